@@ -109,7 +109,7 @@ func (h *Handset) handleProfile(profile registration.Profile) {
 	for _, incident := range profile.Incidents {
 		h.recordings.ObserveIncident(incident.Name)
 	}
-	h.recordings.ObserveEndedAssignments(profile.Ended)
+	h.recordings.ObserveEndedAssignments(profile.Ended, profile.SentAtMillis)
 	h.recordings.SetProfileGroups(currentGroups)
 	h.emitEvent(Event{Type: EventProfileChanged})
 	for _, pending := range h.calls {

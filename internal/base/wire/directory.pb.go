@@ -3605,6 +3605,7 @@ type HandsetProfile struct {
 	Assignments []*Assignment          `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	// The latest tombstones, with only group and removed_at_ms. The handset may never have seen their memberships.
 	EndedAssignments []*Assignment `protobuf:"bytes,4,rep,name=ended_assignments,json=endedAssignments,proto3" json:"ended_assignments,omitempty"`
+	SentAtMs         int64         `protobuf:"varint,5,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"` // By the registrar's wall clock. Set only with ended_assignments.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3665,6 +3666,13 @@ func (x *HandsetProfile) GetEndedAssignments() []*Assignment {
 		return x.EndedAssignments
 	}
 	return nil
+}
+
+func (x *HandsetProfile) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
 }
 
 // Server to handset, in response to a request or after a change of the profile.
@@ -4739,12 +4747,14 @@ const file_directory_proto_rawDesc = "" +
 	"\binterval\x18\x03 \x01(\v2\x19.ringtalk.QualityIntervalR\binterval\"<\n" +
 	"\x10RegistrarAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd8\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf6\x01\n" +
 	"\x0eHandsetProfile\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x126\n" +
 	"\vassignments\x18\x03 \x03(\v2\x14.ringtalk.AssignmentR\vassignments\x12A\n" +
-	"\x11ended_assignments\x18\x04 \x03(\v2\x14.ringtalk.AssignmentR\x10endedAssignments\"\xe2\x01\n" +
+	"\x11ended_assignments\x18\x04 \x03(\v2\x14.ringtalk.AssignmentR\x10endedAssignments\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\"\xe2\x01\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +

@@ -35,6 +35,8 @@ const (
 	// SettleDelay is how long after its hold a burst is settled: complete, incomplete or empty. Listeners
 	// learn of a later change as an amendment.
 	SettleDelay = 3 * time.Second
+	// PlayoutAllowance is how long after the end of a burst a handset that joins may still play a part of it.
+	PlayoutAllowance = 3 * time.Second
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

@@ -631,9 +631,11 @@ type ListRequest struct {
 	// Also lists the bursts of closed incidents of that name that precede the handset's latest membership.
 	IncludesEarlierMemberships bool `protobuf:"varint,8,opt,name=includes_earlier_memberships,json=includesEarlierMemberships,proto3" json:"includes_earlier_memberships,omitempty"`
 	// If not zero, asks for older_token.
-	MinAgeMs      uint32 `protobuf:"varint,9,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinAgeMs uint32 `protobuf:"varint,9,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`
+	// Without includes_earlier_memberships, also lists the memberships that have a burst of at most this age.
+	UnassignedAgeMs uint32 `protobuf:"varint,10,opt,name=unassigned_age_ms,json=unassignedAgeMs,proto3" json:"unassigned_age_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -725,6 +727,13 @@ func (x *ListRequest) GetIncludesEarlierMemberships() bool {
 func (x *ListRequest) GetMinAgeMs() uint32 {
 	if x != nil {
 		return x.MinAgeMs
+	}
+	return 0
+}
+
+func (x *ListRequest) GetUnassignedAgeMs() uint32 {
+	if x != nil {
+		return x.UnassignedAgeMs
 	}
 	return 0
 }
@@ -2863,7 +2872,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x121\n" +
 	"\amissing\x18\x03 \x03(\v2\x17.ringtalk.SequenceRangeR\amissing\x12+\n" +
-	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\xd6\x02\n" +
+	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\x82\x03\n" +
 	"\vListRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x1f\n" +
@@ -2877,7 +2886,9 @@ const file_recording_proto_rawDesc = "" +
 	"\x12played_frame_count\x18\a \x01(\rR\x10playedFrameCount\x12@\n" +
 	"\x1cincludes_earlier_memberships\x18\b \x01(\bR\x1aincludesEarlierMemberships\x12\x1c\n" +
 	"\n" +
-	"min_age_ms\x18\t \x01(\rR\bminAgeMs\"\xf2\x01\n" +
+	"min_age_ms\x18\t \x01(\rR\bminAgeMs\x12*\n" +
+	"\x11unassigned_age_ms\x18\n" +
+	" \x01(\rR\x0funassignedAgeMs\"\xf2\x01\n" +
 	"\tListReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +

@@ -202,6 +202,9 @@ func (r *registrar) findUnacknowledgedProfile(b *binding) *wire.HandsetProfile {
 		return nil
 	}
 	profile := &wire.HandsetProfile{Revision: revision, Assignments: listMemberships(record), EndedAssignments: listEndedAssignments(record)}
+	if len(profile.EndedAssignments) > 0 {
+		profile.SentAtMs = r.service.env.WallClock().UnixMilli()
+	}
 	if record.GetIsEnrolled() {
 		profile.Role = record.Role
 	}

@@ -109,7 +109,9 @@ type Client struct {
 	// latestRemovalMillis is the highest removed_at_ms of any profile.
 	latestRemovalMillis int64
 	hasProfile          bool
-	stateTimer          *clock.Timer
+	// profileAt is when the latest profile arrived, or startedAt.
+	profileAt  clock.Time
+	stateTimer *clock.Timer
 }
 
 type burstID struct {
@@ -127,6 +129,9 @@ type groupState struct {
 	completeTokens []uint64
 	// outcomeTokens has the latest bursts of Config.OnOutcome, whose ranges the application can reopen.
 	outcomeTokens [8]uint64
+	// observedTokens has the bursts with a playable batch or a receipt in this run.
+	observedTokens recentTokens
+	unjoined       *unjoinedQuery
 	listener
 	receiptQueue
 }
@@ -137,6 +142,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 		env: env, config: config, name: endpoint.Credentials().Name, startedAt: env.Scheduler.Now(),
 		groups: map[wire.ID]*groupState{}, requests: map[uint64]*request{}, partialDownloads: map[burstID]int{},
 	}
+	c.profileAt = c.startedAt
 	c.stateTimer, c.saveTimer = env.Scheduler.NewTimer(c.repeatStates), env.Scheduler.NewTimer(c.saveUploads)
 	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)
 	handleReplies[wire.ListReply](c, endpoint, wire.KindListReply)
@@ -232,6 +238,9 @@ func (c *Client) Close() {
 	}
 	for _, id := range wire.SortedIDs(c.groups) {
 		c.groups[id].sendLastReceipts()
+		if query := c.groups[id].unjoined; query != nil {
+			query.timer.Stop()
+		}
 	}
 	for _, open := range c.requests {
 		open.close()

@@ -19,6 +19,7 @@ type departure struct {
 	// joinedAt is zero if a server had answered the join.
 	joinedAt, leftAt     clock.Time
 	mayPrecedeAssignment bool
+	unassignedAt         clock.Time
 	request              *request
 	retryCount           int
 }
@@ -29,23 +30,22 @@ func (g *groupState) addDeparture() {
 	if !g.isTracked() || c.isClosing || !g.hasLatestToken && c.env.Scheduler.Since(g.joinedAt) <= slowJoinDuration {
 		return
 	}
-	if len(g.departures) == maxDepartureCount {
-		latest := g.departures[maxDepartureCount-1]
-		latest.leftAt, latest.lastToken = c.getTime(), math.MaxUint64
-		latest.request.startRound(0)
-		return
-	}
-	d := &departure{
-		afterToken: g.latestToken, lastToken: math.MaxUint64, leftAt: c.getTime(),
-		mayPrecedeAssignment: g.assignmentToken == math.MaxUint64 || !g.hasLatestToken,
-	}
+	d := &departure{mayPrecedeAssignment: g.assignmentToken == math.MaxUint64 || !g.hasLatestToken}
 	if !g.hasLatestToken {
 		d.joinedAt = g.joinedAt
 	}
 	g.startDeparture(d)
 }
 
+// startDeparture makes d cover the bursts after latestToken that have begun by now.
 func (g *groupState) startDeparture(d *departure) {
+	if len(g.departures) == maxDepartureCount {
+		latest := g.departures[maxDepartureCount-1]
+		latest.leftAt, latest.lastToken = g.client.getTime(), math.MaxUint64
+		latest.request.startRound(0)
+		return
+	}
+	d.afterToken, d.lastToken, d.leftAt, d.unassignedAt = g.latestToken, math.MaxUint64, g.client.getTime(), g.unassignedAt
 	d.group, d.request, g.departures = g, newRequest(g, d.sendQuery, d.handleReply), append(g.departures, d)
 	d.request.startRound(0)
 }
@@ -57,11 +57,20 @@ func (d *departure) sendQuery() {
 		session.SendProto(wire.KindListRequest, &wire.ListRequest{
 			Id: d.request.id, Group: d.group.id.Bytes(), AfterToken: d.afterToken, LastToken: d.lastToken,
 			IncludesEarlierMemberships: !d.mayPrecedeAssignment, MinAgeMs: encodeAge(minAge),
+			UnassignedAgeMs: d.group.client.encodeAgeOf(d.unassignedAt),
 		})
 	}
 }
 
 func encodeAge(age time.Duration) uint32 { return uint32(min(age.Milliseconds()+1, math.MaxUint32)) }
+
+// encodeAgeOf returns zero if instant is zero.
+func (c *Client) encodeAgeOf(instant clock.Time) uint32 {
+	if instant == 0 {
+		return 0
+	}
+	return encodeAge(c.env.Scheduler.Since(instant))
+}
 
 func (d *departure) handleReply(reply *wire.ListReply) {
 	switch found := min(reply.GetOlderToken(), d.lastToken); {
@@ -93,7 +102,7 @@ func (d *departure) finishPage(isPartial bool) {
 func (d *departure) addRange(lastToken uint64) {
 	g := d.group
 	missed := g.addTokenRange(d.afterToken, lastToken)
-	missed.notBefore, missed.mayPrecedeAssignment = d.joinedAt, d.mayPrecedeAssignment
+	missed.notBefore, missed.mayPrecedeAssignment, missed.unassignedAt = d.joinedAt, d.mayPrecedeAssignment, d.unassignedAt
 	missed.queryAfter(0)
 	if !g.hasLatestToken || g.latestToken >= d.afterToken { // ReportMissedAfter can ask for earlier bursts.
 		g.latestToken = max(g.latestToken, lastToken)

@@ -40,6 +40,8 @@ type listener struct {
 	firstLiveToken uint64
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
 	assignedAt clock.Time
+	// unassignedAt is when the last profile before the latest new membership arrived, or zero.
+	unassignedAt clock.Time
 	// lateProfileAt is when a first profile that took over slowJoinDuration named this incident, or zero.
 	lateProfileAt clock.Time
 	// The tokens up to assignmentToken precede the join that followed it.
@@ -100,6 +102,9 @@ func (c *Client) Join(group string) {
 		state.joinedAt = c.getTime()
 		state.reportState(wire.ReceiptType_RECEIPT_TYPE_JOINED)
 		state.reportMissedSinceAssignment()
+		if state.getTrackingStart().Sub(c.startedAt) > slowJoinDuration {
+			state.scheduleUnjoinedQuery()
+		}
 	}
 }
 
@@ -121,6 +126,7 @@ func (c *Client) Leave(group wire.ID) {
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 	state.queryEnded(state.latestToken)
 	state.startPolling()
+	state.scheduleUnjoinedQuery()
 }
 
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.
@@ -220,7 +226,7 @@ func (g *groupState) queryAmended(token uint64) {
 }
 
 // reportMissedSinceAssignment covers the bursts between the directory's change and the join, which is
-// long for a handset without coverage. The servers list only the bursts of the present membership.
+// long for a handset without coverage. The servers list only the bursts of the memberships since unassignedAt.
 func (g *groupState) reportMissedSinceAssignment() {
 	if g.assignedAt != 0 && g.joinedAt != 0 && g.client.env.Scheduler.Since(g.assignedAt) < assignmentWindow {
 		g.assignedAt = 0
@@ -268,7 +274,7 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
 		if start := g.getTrackingStart(); baseline > resolvedToken && g.client.env.Scheduler.Since(start) > slowJoinDuration {
 			duringJoin := g.addTokenRange(resolvedToken, baseline)
-			duringJoin.notBefore, duringJoin.mayPrecedeAssignment = start, true
+			duringJoin.notBefore, duringJoin.mayPrecedeAssignment, duringJoin.unassignedAt = start, true, start
 			duringJoin.queryAfter(0)
 		}
 	}
@@ -348,7 +354,7 @@ func (g *groupState) addTokenRange(afterToken, lastToken uint64) *tokenRange {
 	if len(g.tokenRanges) >= maxTokenRangeCount {
 		g.reduceTokenRanges()
 	}
-	added := &tokenRange{group: g, afterToken: afterToken, lastToken: lastToken}
+	added := &tokenRange{group: g, afterToken: afterToken, lastToken: lastToken, unassignedAt: g.unassignedAt}
 	added.mayPrecedeAssignment = lastToken <= g.assignmentToken
 	added.request = newRequest(g, added.advance, added.handleReply)
 	added.request.register() // A range that split creates may query without startRound.

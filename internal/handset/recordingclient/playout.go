@@ -58,6 +58,9 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch) *tokenRange {
 	}
 	g.advanceTo(batch.Token, endedToken)
 	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
+	if isPlayable {
+		g.observedTokens.addToken(batch.Token)
+	}
 	if len(batch.Frames) > 0 && g.firstLiveToken == 0 {
 		g.firstLiveToken = batch.Token
 	}

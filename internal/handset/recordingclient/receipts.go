@@ -52,11 +52,11 @@ func (c *Client) SetProfileGroups(names []string) {
 			state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 		}
 		if c.hasProfile && !slices.Contains(c.profileGroups, name) {
-			state.assignedAt = c.getTime()
+			state.assignedAt, state.unassignedAt = c.getTime(), c.profileAt
 			state.reportMissedSinceAssignment()
 		}
 	}
-	c.profileGroups, c.hasProfile = names, true
+	c.profileGroups, c.hasProfile, c.profileAt = names, true, c.getTime()
 }
 
 // ReportReplayed says that the user has heard the latest download of a burst to its end.
@@ -122,6 +122,7 @@ func (g *groupState) reportState(state wire.ReceiptType) {
 }
 
 func (g *groupState) addReceipt(receipt *wire.Receipt) {
+	g.observedTokens.addToken(receipt.Token)
 	if g.receiptRequest == nil {
 		g.receiptRequest = newRequest(g, g.sendOverdueReceipts, g.handleReceiptsReply)
 	}

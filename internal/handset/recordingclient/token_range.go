@@ -51,8 +51,9 @@ type tokenRange struct {
 	notBefore clock.Time
 	state     rangeState
 	request   *request
-	// mayPrecedeAssignment limits the range to the bursts of the present membership.
+	// mayPrecedeAssignment limits the range to the bursts of the present membership, and of any other since unassignedAt.
 	mayPrecedeAssignment  bool
+	unassignedAt          clock.Time
 	retryCount, pollCount int
 	burstOutcome
 }
@@ -158,6 +159,9 @@ func (r *tokenRange) buildQuery() *wire.ListRequest {
 		Id: r.request.id, Group: r.group.id.Bytes(), AfterToken: r.afterToken, LastToken: r.lastToken,
 		IncludesEarlierMemberships: !r.mayPrecedeAssignment || r.getPlayedCount()+r.unheardCount > 0,
 	}
+	if !query.IncludesEarlierMemberships {
+		query.UnassignedAgeMs = c.encodeAgeOf(r.unassignedAt)
+	}
 	if r.notBefore != 0 && r.lastArrival == 0 {
 		query.MaxAgeMs = encodeAge(c.env.Scheduler.Since(r.notBefore))
 	}
@@ -211,7 +215,7 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 func (r *tokenRange) copyRange(afterToken, lastToken uint64) *tokenRange {
 	added := r.group.addTokenRange(afterToken, lastToken)
 	added.notBefore, added.mayPrecedeAssignment, added.retryCount = r.notBefore, r.mayPrecedeAssignment, r.retryCount
-	added.pollCount = r.pollCount
+	added.pollCount, added.unassignedAt = r.pollCount, r.unassignedAt
 	return added
 }
 
@@ -231,7 +235,7 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 		if existing := r.group.findTokenRange(info.Token); existing == nil {
 			r.group.addTokenRange(info.Token-1, info.Token).applyInfo(info, reply.IsPartial)
 		} else if existing.notBefore != 0 && existing.lastArrival == 0 && existing.completeInfo == nil {
-			existing.notBefore, existing.mayPrecedeAssignment = 0, r.mayPrecedeAssignment
+			existing.notBefore, existing.mayPrecedeAssignment, existing.unassignedAt = 0, r.mayPrecedeAssignment, r.unassignedAt
 			existing.queryAfter(0)
 		}
 		previousToken = info.Token

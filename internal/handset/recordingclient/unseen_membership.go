@@ -8,18 +8,25 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// ObserveEndedAssignments looks for the bursts of memberships that began and ended between two profiles.
-// Call it before SetProfileGroups.
-func (c *Client) ObserveEndedAssignments(ended []*wire.Assignment) {
-	knownUntilMillis := c.latestRemovalMillis
+// ObserveEndedAssignments looks for the bursts of memberships that ended in this run without having been in a profile.
+// sentAtMillis is HandsetProfile.sent_at_ms. Call it before SetProfileGroups.
+func (c *Client) ObserveEndedAssignments(ended []*wire.Assignment, sentAtMillis int64) {
+	knownUntilMillis, notBefore := c.latestRemovalMillis, clock.Time(0)
+	switch runDuration := c.env.Scheduler.Since(c.startedAt); {
+	case c.hasProfile:
+	case sentAtMillis != 0 && runDuration > slowJoinDuration:
+		knownUntilMillis, notBefore = sentAtMillis-runDuration.Milliseconds(), c.startedAt
+	default:
+		knownUntilMillis = math.MaxInt64
+	}
 	for _, assignment := range ended {
 		c.latestRemovalMillis = max(c.latestRemovalMillis, assignment.RemovedAtMs)
-		if !c.hasProfile || c.isStandby || assignment.RemovedAtMs <= knownUntilMillis || slices.Contains(c.profileGroups, assignment.Group) {
+		if c.isStandby || assignment.RemovedAtMs <= knownUntilMillis || slices.Contains(c.profileGroups, assignment.Group) {
 			continue
 		}
-		if g := c.getOrCreateGroup(assignment.Group); g.joinedAt == 0 && len(g.departures) == 0 {
-			g.startDeparture(&departure{afterToken: g.latestToken, lastToken: math.MaxUint64, leftAt: c.getTime(), mayPrecedeAssignment: true})
-		}
+		g := c.getOrCreateGroup(assignment.Group)
+		g.unassignedAt = c.profileAt
+		g.startDeparture(&departure{joinedAt: notBefore, mayPrecedeAssignment: true})
 	}
 }
 

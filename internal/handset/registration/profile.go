@@ -19,6 +19,8 @@ type Profile struct {
 	Incidents []Membership
 	// Ended is HandsetProfile.ended_assignments.
 	Ended []*wire.Assignment
+	// SentAtMillis is HandsetProfile.sent_at_ms.
+	SentAtMillis int64
 	// Generation and then Version order the profiles of a handset.
 	Generation, Version uint64
 }
@@ -36,7 +38,7 @@ type Membership struct {
 func decodeProfile(message *wire.HandsetProfile) Profile {
 	profile := Profile{
 		Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion(),
-		Ended: message.EndedAssignments,
+		Ended: message.EndedAssignments, SentAtMillis: message.SentAtMs,
 	}
 	for _, assignment := range message.Assignments {
 		membership := Membership{Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly}

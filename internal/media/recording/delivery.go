@@ -32,8 +32,6 @@ const (
 const (
 	// reportDuration is how long after a burst the receipts of a handset with coverage are stored.
 	reportDuration = 15 * time.Second
-	// A handset that joins within playoutAllowance of a burst's end may still play a part of it.
-	playoutAllowance = 3 * time.Second
 	// Two servers may date one change of state up to clockAllowance apart.
 	clockAllowance = 250 * time.Millisecond
 )
@@ -139,7 +137,7 @@ func (s *Service) collectReceipts(info *wire.BurstInfo, handset []byte, done fun
 	}
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: &wire.ArchiveCall_Receipts{
 		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token,
-		FromMs: info.StartedAtMs, ToMs: getEndMillis(info) + playoutAllowance.Milliseconds(),
+		FromMs: info.StartedAtMs, ToMs: getEndMillis(info) + wire.PlayoutAllowance.Milliseconds(),
 	}}}
 	// A server of protocol version 1 answers only for one handset.
 	var outdated []wire.ID

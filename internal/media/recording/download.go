@@ -37,11 +37,9 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			send(refusal)
 			return
 		}
-		if !request.IncludesEarlierMemberships {
-			access = access[len(access)-1:]
-		}
 		key := listingKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}
 		s.listBursts(key, func(l *listing) {
+			access := s.selectMemberships(access, l.bursts, request)
 			recent := s.selectRecent(l.bursts, request.MaxAgeMs)
 			s.selectEntitled(peer, access, recent, func(bursts []*wire.BurstInfo, err error) {
 				if err != nil {
@@ -65,6 +63,18 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			})
 		})
 	})
+}
+
+// selectMemberships returns the suffix of access that request asks for.
+func (s *Service) selectMemberships(access entitlement, bursts []*wire.BurstInfo, request *wire.ListRequest) entitlement {
+	isUnseen := func(info *wire.BurstInfo) bool {
+		ageMillis := s.measureAge(info) // It is negative after a wrong wall clock.
+		return access[:1].Contains(info.GroupVersion) && max(ageMillis, -ageMillis) < int64(request.UnassignedAgeMs)
+	}
+	for !request.IncludesEarlierMemberships && len(access) > 1 && !slices.ContainsFunc(bursts, isUnseen) {
+		access = access[1:]
+	}
+	return access
 }
 
 // hasEarlierAccess reports whether access covers a version of the group at or before the oldest of bursts.

@@ -43,7 +43,7 @@ func (s *Service) findReportExpiry(
 ) {
 	current, longest := sentAt+terms.Retention.Milliseconds(), sentAt+terms.LongestRetention.Milliseconds()
 	switch b := s.findBurst(id, receipt.Token); {
-	case current == longest, receipt.Token == 0 && receipt.ChangedAtMs > terms.ChangedAtMs+playoutAllowance.Milliseconds():
+	case current == longest, receipt.Token == 0 && receipt.ChangedAtMs > terms.ChangedAtMs+wire.PlayoutAllowance.Milliseconds():
 		done(current)
 	case receipt.Token == 0:
 		done(longest)

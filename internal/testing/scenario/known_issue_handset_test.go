@@ -82,3 +82,19 @@ func TestMemberWithoutCoverageForFiveSecondsIsNotReached(t *testing.T) {
 	unreached := f.fetchUnreachedMembers()
 	knownissue.ExpectFailure(t, "K26", func(t knownissue.T) { assert.Contains(t, unreached, f.members[0].Name()) })
 }
+
+// With wrong wall clocks, these links look like symmetric ones, whose frames must play.
+func TestAsymmetricLinksWithWrongWallClocksPlayNoLateFrame(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{HandsetLink: netem.Profile{Delay: 5 * time.Millisecond}}, 3)
+	talker, listener := f.members[0], f.members[1]
+	talker.Uplink.Profile.Delay, listener.Downlink.Profile.Delay = 220*time.Millisecond, 220*time.Millisecond
+	for _, member := range f.members[:2] {
+		member.StepWallClock(time.Hour)
+		f.InjectHandsetFault(workload.ActionKill, member).End()
+	}
+	f.RunFor(40 * time.Second)
+	talker.PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
+	f.RunFor(6 * time.Second)
+	maxDelay := f.checkHistory().FrameDelay.Max
+	knownissue.ExpectFailure(t, "audio-2", func(t knownissue.T) { assert.LessOrEqual(t, maxDelay, 400.0) })
+}
