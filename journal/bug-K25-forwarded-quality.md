@@ -10,3 +10,5 @@
 - **Cost:** One more datagram per forwarded interval, which stays in the reports of the handset for one more refresh.
 - **Failed attempt:** Acknowledging the interval of a failed server without counting it removes the double count. It loses those that the server
   never got: 57 to 63 of 65 were counted with all 20 seeds of `TestQualityCountsSurviveRegistrarCrashAndClose`. Those report the outage, so it was not kept.
+- **Second failed attempt:** The registrar sent the ID of each counted interval with bursts to the other replicas. The expected-to-fail test passed, but that took
+  1.88 datagrams per listener and burst, so the unlisted traffic was 7.23 against a budget of 5.80. By the code, a registrar that is cut off would still count twice.

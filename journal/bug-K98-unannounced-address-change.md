@@ -9,3 +9,4 @@
 - **Test:** `TestUnannouncedAddressChangeInASilenceCostsAtMostOneSecond`, expected to fail.
 - **Failed attempt:** With a refresh every 3 s instead of 12 s, the worst listener still lost 62 frames instead of 210, against the test's 50.
   That does not justify four times the refreshes, which would also keep a cellular radio from sleeping.
+- **Second failed attempt:** A refresh every 2 s passes the test. It takes 17.7 `Subscribe` datagrams per listener and burst against a budget of 2.9, and as many replies.

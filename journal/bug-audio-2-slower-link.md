@@ -16,3 +16,4 @@ Found by an independent tester (a model), in the audio path.
 - **Failed attempts.** Limiting only the suspicion of a queue changed nothing. The listener's rule alone played up to 220 ms, and left most listeners silent from 230 ms.
 - **Cost.** If such links really have nearly all of their delay in the burst's direction, frames that were discarded can now play after 400 ms. No node can
   tell that from the symmetric case, as in [K90](bug-K90-estimated-capture-time.md), and silence on a working link is the worse error.
+  `TestAsymmetricLinksWithWrongWallClocksPlayNoLateFrame` is expected to fail: frames play at 460 ms.

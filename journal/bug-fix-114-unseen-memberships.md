@@ -1,0 +1,10 @@
+# fix-114: three kinds of unseen incident gave no notice
+
+- **Found by** an independent tester (a model), in the clients. One of them is the remainder of [clients-80](bug-clients-80-reopened-incident-hides-bursts.md).
+- **Cause.** A tombstone was ignored if its name was still joined, or if it came with the first profile. A reopening replaces the tombstone, and
+  the query after a new membership covered only the latest one.
+- **Fix.** Every new tombstone is queried. In a late first profile, those are new that are younger than the run by `HandsetProfile.sent_at_ms`.
+  `ListRequest.unassigned_age_ms` adds each membership with a burst since the last profile that lacked the group.
+- **Tests.** The three of `reopened_incident_test.go`, which failed before.
+- **Cost.** Two fields, which earlier releases ignore. Both cases depend on the servers' wall clocks (K16).
+- **Rejected, not built.** Querying all eight tombstones of a first profile, which would add to the load of a mass connection.
