@@ -22,3 +22,11 @@ func TestBurstOfThePresentMembershipIsQueriedAlsoDuringLaterOnes(t *testing.T) {
 		require.True(t, open.buildQuery().IncludesEarlierMemberships, name)
 	}
 }
+
+func TestListedBurstIsQueriedAlsoInTheRangeOfALaterMembership(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.group.assignmentToken = 2
+	earlier, later := f.group.addTokenRange(0, 2), f.group.addTokenRange(1, 2)
+	earlier.handleReply(&wire.ListReply{Bursts: []*wire.BurstInfo{{Token: 2, HasEnded: true}}})
+	require.True(t, later.buildQuery().IncludesEarlierMemberships)
+}

@@ -234,8 +234,8 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 		// An existing range has the played count. It may belong to a later join, whose query excludes the burst.
 		if existing := r.group.findTokenRange(info.Token); existing == nil {
 			r.group.addTokenRange(info.Token-1, info.Token).applyInfo(info, reply.IsPartial)
-		} else if existing.notBefore != 0 && existing.lastArrival == 0 && existing.completeInfo == nil {
-			existing.notBefore, existing.mayPrecedeAssignment, existing.unassignedAt = 0, r.mayPrecedeAssignment, r.unassignedAt
+		} else if (existing.notBefore != 0 || existing.mayPrecedeAssignment) && existing.lastArrival == 0 && existing.completeInfo == nil {
+			existing.notBefore, existing.mayPrecedeAssignment = 0, false
 			existing.queryAfter(0)
 		}
 		previousToken = info.Token
