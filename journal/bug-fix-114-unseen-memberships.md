@@ -5,7 +5,7 @@
   the query after a new membership covered only the latest one.
 - **Fix.** Every new tombstone is queried. In a late first profile, those are new that are younger than the run by `HandsetProfile.sent_at_ms`.
   `ListRequest.unassigned_age_ms` adds each membership with a burst since the last profile that lacked the group.
-  A listed burst is also reported if a later membership has a range of its token; a random run found that case.
-- **Tests.** The three of `reopened_incident_test.go`, and `TestListedBurstIsQueriedAlsoInTheRangeOfALaterMembership`, which failed before. The scripts of both finds pass.
+  A listed burst is also reported if a later membership has a range of its token, and so is one that began within 400 ms of a removal. Random runs found both.
+- **Tests.** The four of `reopened_incident_test.go`, and `TestListedBurstIsQueriedAlsoInTheRangeOfALaterMembership`, which failed before. The scripts of both finds pass.
 - **Cost.** Two fields, which earlier releases ignore. Both cases depend on the servers' wall clocks (K16).
 - **Rejected, not built.** Querying all eight tombstones of a first profile, which would add to the load of a mass connection.

@@ -20,8 +20,10 @@ type departure struct {
 	joinedAt, leftAt     clock.Time
 	mayPrecedeAssignment bool
 	unassignedAt         clock.Time
-	request              *request
-	retryCount           int
+	// arrivalDelay excludes the bursts whose audio may still have been on its way when the user left.
+	arrivalDelay time.Duration
+	request      *request
+	retryCount   int
 }
 
 // addDeparture runs before the group's state changes.
@@ -34,7 +36,14 @@ func (g *groupState) addDeparture() {
 	if !g.hasLatestToken {
 		d.joinedAt = g.joinedAt
 	}
+	if !g.isRemoved() {
+		d.arrivalDelay = playoutTimeout
+	}
 	g.startDeparture(d)
+}
+
+func (g *groupState) isRemoved() bool {
+	return g.client.hasProfile && !slices.Contains(g.client.profileGroups, g.name)
 }
 
 // startDeparture makes d cover the bursts after latestToken that have begun by now.
@@ -52,8 +61,7 @@ func (g *groupState) startDeparture(d *departure) {
 
 func (d *departure) sendQuery() {
 	if session := d.request.beginAttempt(replyPolicy); session != nil {
-		// The audio of a later burst may still have been on its way.
-		minAge := d.group.client.env.Scheduler.Since(d.leftAt) + playoutTimeout
+		minAge := d.group.client.env.Scheduler.Since(d.leftAt) + d.arrivalDelay
 		session.SendProto(wire.KindListRequest, &wire.ListRequest{
 			Id: d.request.id, Group: d.group.id.Bytes(), AfterToken: d.afterToken, LastToken: d.lastToken,
 			IncludesEarlierMemberships: !d.mayPrecedeAssignment, MinAgeMs: encodeAge(minAge),

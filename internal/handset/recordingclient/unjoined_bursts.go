@@ -66,7 +66,7 @@ func (q *unjoinedQuery) startQuery() {
 	hasNoEarlierToken := !g.hasLeft && g.hasLatestToken && (g.firstToken == 0 || g.isResumed)
 	isUnanswered := func(open *tokenRange) bool { return open.notBefore != 0 && open.state == awaitingAnswer }
 	switch {
-	case hasNoEarlierToken || g.isRefused || g.client.isStandby || g.client.hasProfile && !slices.Contains(g.client.profileGroups, g.name):
+	case hasNoEarlierToken || g.isRefused || g.client.isStandby || g.isRemoved():
 		q.notBefore = 0
 	case g.joinedAt != 0 && !g.hasLatestToken, len(g.departures) > 0, slices.ContainsFunc(g.tokenRanges, isUnanswered):
 		q.timer.ResetAfter(unjoinedQueryWindow) // The bursts of the joins are not known yet.

@@ -65,3 +65,21 @@ func TestUnseenIncidentWithTheNameOfAJoinedOneReportsItsBursts(t *testing.T) {
 	assert.Len(t, f.listEvents(listener, handset.EventBurstMissed, press.Token), 1)
 	assert.Len(t, f.listEvents(listener, handset.EventBurstMissed, earlier.Token), 1)
 }
+
+func TestBurstThatStartsJustBeforeACloseIsReportedToAnUnansweredJoin(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	f.openIncidentWithBurst()
+	listener.Uplink.Blocked = true
+	listener.Call(func() { assert.NoError(t, listener.Core.Join(f.group.Name)) })
+	f.RunFor(time.Second)
+	press := f.members[0].PressButton(f.group, sim.PressConfig{Duration: time.Second})
+	f.requireWithin(time.Second, press.IsGranted)
+	f.RunFor(40 * time.Millisecond)
+	f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete, IsIncident: true})
+	f.requireWithin(time.Second, func() bool { return len(listener.Core.Profile().Incidents) == 0 })
+	listener.Call(func() { listener.Core.Leave(f.group.Name) })
+	f.RunFor(3 * time.Second)
+	listener.Uplink.Blocked = false
+	f.requireEvent(listener, handset.EventBurstMissed, press.Token, 30*time.Second)
+}
