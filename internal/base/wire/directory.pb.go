@@ -700,6 +700,8 @@ type HandsetRecord struct {
 	FormerNames     []*FormerName `protobuf:"bytes,19,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`              // Oldest first.
 	EnrolledAtS     int64         `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`           // The issue date of the current device's earliest known certificate.
 	FormerAccess    []*Revocation `protobuf:"bytes,26,rep,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`           // Restrictions that a later change may have ended, oldest first.
+	// The role and expiry of the name's latest holder, while an import has replaced it with a deleted one.
+	SuccessorAccess *Revocation `protobuf:"bytes,27,opt,name=successor_access,json=successorAccess,proto3" json:"successor_access,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -877,6 +879,13 @@ func (x *HandsetRecord) GetEnrolledAtS() int64 {
 func (x *HandsetRecord) GetFormerAccess() []*Revocation {
 	if x != nil {
 		return x.FormerAccess
+	}
+	return nil
+}
+
+func (x *HandsetRecord) GetSuccessorAccess() *Revocation {
+	if x != nil {
+		return x.SuccessorAccess
 	}
 	return nil
 }
@@ -4428,7 +4437,7 @@ const file_directory_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
 	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\x12\x1b\n" +
 	"\tis_repair\x18\x1e \x01(\bR\bisRepair\x12\"\n" +
-	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\xa6\x06\n" +
+	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\xe7\x06\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4454,7 +4463,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x10deletion_version\x18\x12 \x01(\x04R\x0fdeletionVersion\x127\n" +
 	"\fformer_names\x18\x13 \x03(\v2\x14.ringtalk.FormerNameR\vformerNames\x12\"\n" +
 	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\x129\n" +
-	"\rformer_access\x18\x1a \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\"U\n" +
+	"\rformer_access\x18\x1a \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12?\n" +
+	"\x10successor_access\x18\x1b \x01(\v2\x14.ringtalk.RevocationR\x0fsuccessorAccess\"U\n" +
 	"\n" +
 	"FormerName\x12!\n" +
 	"\fdisplay_name\x18\x01 \x01(\tR\vdisplayName\x12$\n" +
@@ -4868,81 +4878,82 @@ var file_directory_proto_depIdxs = []int32{
 	6,  // 9: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
 	8,  // 10: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
 	10, // 11: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
-	9,  // 12: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	10, // 13: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	47, // 14: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	48, // 15: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	0,  // 16: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 17: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	50, // 18: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 19: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 20: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 21: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	12, // 22: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	13, // 23: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	14, // 24: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 25: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	16, // 26: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	17, // 27: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	15, // 28: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	18, // 29: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	19, // 30: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 31: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 32: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	34, // 33: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	11, // 34: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	22, // 35: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	23, // 36: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 37: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	26, // 38: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 39: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 40: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 41: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	51, // 42: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	52, // 43: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	53, // 44: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	31, // 45: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	29, // 46: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	54, // 47: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 48: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 49: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 50: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	32, // 51: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	55, // 52: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	30, // 53: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	11, // 54: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	14, // 55: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	14, // 56: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	32, // 57: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 58: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 59: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 60: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	18, // 61: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	25, // 62: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	24, // 63: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 64: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	21, // 65: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 66: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	11, // 67: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	34, // 68: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	36, // 69: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	37, // 70: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	37, // 71: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	34, // 72: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 73: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	6,  // 74: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	39, // 75: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	40, // 76: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	34, // 77: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	34, // 78: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 79: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 80: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	49, // 81: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	10, // 12: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
+	9,  // 13: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	10, // 14: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	47, // 15: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	48, // 16: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	0,  // 17: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 18: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	50, // 19: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 20: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 21: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 22: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	12, // 23: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	13, // 24: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	14, // 25: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 26: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	16, // 27: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	17, // 28: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	15, // 29: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	18, // 30: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	19, // 31: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 32: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 33: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	34, // 34: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	11, // 35: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	22, // 36: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	23, // 37: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 38: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	26, // 39: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 40: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 41: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 42: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	51, // 43: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	52, // 44: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	53, // 45: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	31, // 46: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	29, // 47: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	54, // 48: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 49: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 50: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 51: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	32, // 52: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	55, // 53: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	30, // 54: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	11, // 55: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	14, // 56: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	14, // 57: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	32, // 58: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 59: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 60: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 61: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	18, // 62: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	25, // 63: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	24, // 64: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 65: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	21, // 66: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 67: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	11, // 68: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	34, // 69: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	36, // 70: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	37, // 71: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	37, // 72: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	34, // 73: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 74: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	6,  // 75: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	39, // 76: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	40, // 77: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	34, // 78: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	34, // 79: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 80: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 81: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	49, // 82: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

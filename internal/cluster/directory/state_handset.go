@@ -54,6 +54,10 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 	}
 	record := t.ensureHandset(change.Name)
 	t.keepFormerAccess(record)
+	// The change confirms the record's present role and expiry, so no import may raise them.
+	if record.SuccessorAccess != nil && change.Mode != wire.HandsetChange_MODE_REVOKE {
+		record.SuccessorAccess, record.AccessVersion = nil, t.version
+	}
 	switch change.Mode {
 	case wire.HandsetChange_MODE_REVOKE:
 		t.revokeHandset(record)

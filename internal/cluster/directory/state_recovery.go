@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 )
 
@@ -25,6 +26,7 @@ func (s *state) keepLaterAccess(previous *state) {
 			copyAccess(merged, later)
 			if s.isImport {
 				merged.AccessVersion = later.AccessVersion
+				keepSuccessorAccess(merged, later, isDeletedSince(restored, later))
 			}
 		}
 		if proto.Equal(merged, restored) {
@@ -75,6 +77,26 @@ func copyAccess(record, later *wire.HandsetRecord) {
 	}
 }
 
+// keepSuccessorAccess runs after copyAccess. If isDeleted, it limits record to the role and expiry of the name's latest
+// holder, since either may get the next code. It stores those for an import that returns the latest holder.
+func keepSuccessorAccess(record, later *wire.HandsetRecord, isDeleted bool) {
+	successor := cmp.Or(later.SuccessorAccess, &wire.Revocation{Role: later.Role, ExpiresAtMs: later.ExpiresAtMs})
+	record.SuccessorAccess = nil
+	switch {
+	case successor.Role == "":
+	case !isDeleted:
+		record.Role, record.ExpiresAtMs = successor.Role, successor.ExpiresAtMs
+	default:
+		record.SuccessorAccess = successor
+		if record.Role == identity.RoleOperator.String() || successor.Role == identity.RoleCrew.String() {
+			record.Role = successor.Role
+		}
+		if limit := successor.ExpiresAtMs; limit != 0 {
+			record.ExpiresAtMs = min(cmp.Or(record.ExpiresAtMs, limit), limit)
+		}
+	}
+}
+
 // isMissingFromRecord reports whether a handset's entry of the revocation list is later than its record.
 func (s *state) isMissingFromRecord(revocation *wire.Revocation) bool {
 	return revocation.Version > s.handsets[wire.HandsetID(revocation.Handset)].GetAccessVersion()
@@ -98,7 +120,7 @@ func (t *transaction) reconcileHandset(revocation *wire.Revocation) {
 	}
 	record.Role = cmp.Or(revocation.Role, record.Role)
 	record.ExpiresAtMs, record.RevokedAtMs = revocation.ExpiresAtMs, revocation.RevokedAtMs
-	record.FormerAccess = revocation.FormerAccess
+	record.FormerAccess, record.SuccessorAccess = revocation.FormerAccess, nil
 	record.AccessVersion, t.version = revocation.Version, max(t.version, revocation.Version)+1
 	t.touchProfile(record)
 }

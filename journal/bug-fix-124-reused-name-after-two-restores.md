@@ -1,0 +1,14 @@
+# fix-124: after two restores, a reused name was revoked and had its deleted predecessor's role
+
+- **Found by** an independent tester (a model) of the operator's tools. A new code gave a crew a dispatcher's certificate.
+- **Cause.** The older backup returned the deleted handset, revoked, with its own role and expiry and a new access version.
+  The import of the latest backup took those for later changes.
+- **Fix.** A deleted handset returns with the lower role and the earlier expiry of itself and the name's latest holder. Its record stores
+  that holder's in `successor_access`, and the import of a later backup takes them from there. Any change but a revocation clears the field.
+- **Test.** `TestRestoresKeepThePrivilegesOfAReusedName`, which failed on the old code.
+- **Cost.** It depends on the import's flag of protocol version 3, so an overlay in an upgrade behaves as before.
+- **Open.** The handset stays revoked and needs a new code, so the tester's script still fails
+  (`TestReusedNameIsEnrolledAfterAnOlderAndTheLatestRestore`, expected to fail).
+- **Rejected, not built.** The same field could end the revocation. But between the restores the handset is listed as revoked, so
+  `--revoke-unlisted` skips it, as would an operator who hears that it was stolen. Neither leaves a record, so the second import cannot
+  tell those cases from a plain undo, and would validate that certificate again.
