@@ -30,6 +30,19 @@ test("a tab keeps its notice, scan list and talk group when another tab closes",
   await user.page.getByRole("button", { name: "Scan", pressed: true }).waitFor();
 });
 
+test("a stored burst stays stored although another tab has written an outdated copy", async () => {
+  await cluster.runCommand("group", "create", "Ridge", "Truck 9", "--max-burst=2s");
+  const user = await fixture.signIn("Truck 9");
+  await talkUntilTimeLimit(user);
+  await user.waitForText(".notice", "is stored");
+  await user.page.evaluate(() => {
+    const key = "ringtalk.account.v2.Truck 9";
+    localStorage.setItem(key, (localStorage.getItem(key) ?? "").replace('"stored"', '"storing"'));
+  });
+  await user.page.reload();
+  await user.waitForText(".notice", "is stored");
+});
+
 test("stored values of another shape do not stop the page", async () => {
   await cluster.runCommand("group", "create", "East", "Truck 2");
   const user = await fixture.signIn("Truck 2");

@@ -102,7 +102,7 @@ func BuildPlan(rows []Row, current Snapshot, contractorTag string, needsCode fun
 
 // checkNewHandset refuses a row without a record that would replace or duplicate an existing handset.
 func checkNewHandset(row Row, unlistedNumbers numericNames, contractorTag string) error {
-	if row.Name == directory.FirstOperatorName && row.Role != identity.RoleOperator.String() {
+	if row.Name == directory.FirstOperatorName && (row.Role == "" || contractorTag != "") {
 		return fmt.Errorf("handset name %q belongs to the first operator; choose another", row.Name)
 	}
 	command := "handset add"

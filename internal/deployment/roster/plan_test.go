@@ -88,10 +88,11 @@ func TestCodeFileRefusesOtherContent(t *testing.T) {
 }
 
 func TestPlanRefusesANewRowWithTheNameOfTheFirstOperator(t *testing.T) {
-	for _, content := range []string{"name\noperator", "name,role\noperator,crew"} {
-		_, err := planImport(t, content, false)
-		assert.ErrorContains(t, err, "first operator", content)
-	}
+	_, err := planImport(t, "name\noperator", false)
+	assert.ErrorContains(t, err, "first operator")
+	assert.ErrorContains(t, checkNewHandset(Row{Name: "operator", Role: "crew"}, nil, "acme"), "first operator")
+	_, err = planImport(t, "name,role\noperator,crew", false)
+	assert.NoError(t, err, "a demotion")
 	plan, err := planImport(t, "name,role\noperator,operator", false)
 	require.NoError(t, err)
 	assert.Equal(t, []string{"operator: role operator"}, plan.Promotions)

@@ -42,7 +42,17 @@ function mergeMaps<Value>(
 function mergeBursts(stored: BurstEntry[] = [], previous: BurstEntry[] = [], current: BurstEntry[] = []) {
   const indexBursts = (entries: BurstEntry[]) =>
     new Map(entries.map((entry) => [`${entry.token} ${entry.group}`, entry]));
-  return mergeMaps(indexBursts(stored), indexBursts(previous), indexBursts(current));
+  const [storedEntries, currentEntries] = [indexBursts(stored), indexBursts(current)];
+  // Each tab reads a cached localStorage, so another one can write back an outcome that this one has replaced.
+  for (const [key, entry] of currentEntries) {
+    if (hasStorage(entry, "stored") && hasStorage(storedEntries.get(key), "storing"))
+      storedEntries.set(key, entry);
+  }
+  return mergeMaps(storedEntries, indexBursts(previous), currentEntries);
+}
+
+function hasStorage(entry: BurstEntry | undefined, storage: string): boolean {
+  return entry !== undefined && "storage" in entry && entry.storage === storage;
 }
 
 /** The fields of one group are consistent only within one tab, so they are taken together. */
