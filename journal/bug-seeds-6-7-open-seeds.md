@@ -19,7 +19,7 @@ These failed at `37183fc` and now pass with another execution, which proves noth
 
 | Seeds | Violation |
 |---|---|
-| 1100284, 1108504, 1135944 | Frames after 401 to 427 ms |
+| 1100284, 1108504, 1130277, 1135944 | Frames after 401 to 427 ms |
 | 1101558, 1124888 | Planned gaps of 237 and 314 ms |
 | 1111354 | An alarm after 1.15 s, with two of three servers wiped |
 | 1120354 | `no_quorum` while two of five servers are cut off during handoffs |
