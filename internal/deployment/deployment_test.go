@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/server/datadirectory"
 	"ringtalk/internal/server/serverconfig"
 )
 
@@ -50,6 +51,21 @@ func TestInitializeLaysOutServersForSeveralHosts(t *testing.T) {
 		assert.NoError(t, certificate.Leaf.VerifyHostname(host))
 		_, err = os.Stat(filepath.Join(directory, authorityFileName))
 		assert.Equal(t, name == "b1", err == nil, "presence of the CA key on %s", name)
+	}
+}
+
+func TestFounderKnowsTheURLsOfTheOthersBeforeItReachesThem(t *testing.T) {
+	founders, err := ParseServerList(serverList)
+	require.NoError(t, err)
+	overlay, err := Initialize(t.TempDir(), Spec{Founders: founders})
+	require.NoError(t, err)
+	members, err := datadirectory.LoadMembers(filepath.Join(overlay.GetServerDirectory("a1"), dataDirectoryName))
+	require.NoError(t, err)
+	require.Len(t, members, len(founders))
+	for _, member := range members {
+		config, err := serverconfig.Load(overlay.GetConfigPath(member.Name))
+		require.NoError(t, err)
+		assert.Equal(t, config.HTTP.URL, member.URL)
 	}
 }
 

@@ -122,7 +122,7 @@ func (d *Deployment) enrollFounders() error {
 		address, _ := netip.ParseAddrPort(founder.Address) // A host name is resolved only by the servers.
 		members = append(members, overlay.Member{Name: founder.Name, Site: founder.Site, Address: address})
 		storedMembers = append(storedMembers, datadirectory.Member{
-			Name: founder.Name, Site: founder.Site, Address: founder.Address,
+			Name: founder.Name, Site: founder.Site, Address: founder.Address, URL: founder.GetURL(),
 		})
 	}
 	placements := overlay.PlaceRanges(members, d.RangeCount)

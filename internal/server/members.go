@@ -20,7 +20,7 @@ const (
 	resolutionTimeout     = 5 * time.Second
 	resolutionConcurrency = 32
 	maxNamedAddressCount  = 4
-	// memberSaveDelay keeps membership churn from competing with the replicas for fsync.
+	// memberSaveDelay keeps the restarts of many peers from competing with the replicas for fsync.
 	memberSaveDelay = 5 * time.Second
 )
 
@@ -98,21 +98,32 @@ func listNamedAddresses(members []datadirectory.Member) (addresses []string) {
 }
 
 // watchMembers stores the membership table, so that a restart does not depend on the bootstrap
-// servers. A change of this server's own state is stored at once, so that a restart resumes a drain,
-// and so is a removal.
+// servers. A change of this server's own record is stored at once, so that a restart resumes a drain.
 func (s *server) watchMembers() *stateFile {
 	ring := s.node.Overlay
 	file := s.newStateFile(datadirectory.MembersFileName, func() []byte {
 		return encodeMembers(ring.ListMembersToStore())
 	})
+	records := durableRecords{}
 	ring.OnMemberChange(func(id wire.ID) {
-		if member, _ := ring.GetMember(id); id == ring.SelfID() || member.State == overlay.StateLeft {
+		if member, _ := ring.GetMember(id); records.updateRecord(member) || id == ring.SelfID() {
 			file.scheduleSave(0)
 		} else {
 			file.scheduleSave(memberSaveDelay)
 		}
 	})
 	return file
+}
+
+// durableRecords holds the fields of each member that a crash must not lose, because the member may be
+// unreachable afterwards. For example, a console needs the URL of a cut-off server to get its alarms.
+type durableRecords map[wire.ID]overlay.Member
+
+// updateRecord reports whether member is new or has changed in more than its version and boot ID.
+func (r durableRecords) updateRecord(member overlay.Member) (hasChanged bool) {
+	member.Version, member.BootID = 0, 0
+	hasChanged, r[member.ID] = r[member.ID] != member, member
+	return hasChanged
 }
 
 func encodeMembers(members []overlay.Member) []byte {
