@@ -48,6 +48,8 @@ type server struct {
 	sockets      *wsconn.Acceptor
 	gateway      atomic.Pointer[browser.Gateway]
 	adminHandler atomic.Pointer[admin.Handler]
+
+	auditMarker, recordingMarker storage.Marker
 }
 
 // Run serves until ctx ends, and then hands over its controllers and subscribers before it returns.

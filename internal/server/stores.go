@@ -33,10 +33,23 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 	if err != nil || s.config.RuntimeDirectory == "" {
 		return disk, err
 	}
-	if err := disk.AttachMarker(s.getMarkerPath()); err != nil {
+	if err := s.prepareMarkers(disk); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
 	return disk, nil
+}
+
+// prepareMarkers gives each store its own marker, since an operator may restore any one directory.
+func (s *server) prepareMarkers(disk *storage.PebbleDisk) (err error) {
+	path := s.getMarkerPath()
+	if err = disk.AttachMarker(storage.Marker{Path: path}); err != nil {
+		return err
+	}
+	if s.auditMarker, err = disk.PrepareDependentMarker(path + ".audit"); err != nil {
+		return err
+	}
+	s.recordingMarker, err = disk.PrepareDependentMarker(path + ".recordings")
+	return err
 }
 
 func (s *server) openAlarmDisk() storage.Store {
@@ -50,7 +63,9 @@ func (s *server) openAlarmDisk() storage.Store {
 // separate from the replicas' store, which is loaded whole at startup.
 func (s *server) openArchive() (closeArchive func()) {
 	opened, err := storage.OpenPebbleTable(filepath.Join(s.config.DataDirectory, "audit"), s.logger)
-	disk := s.tolerateFailure(opened, err, func() error { return audit.CheckTable(opened) })
+	disk := s.tolerateFailure(opened, err, func() error {
+		return errors.Join(opened.AttachMarker(s.auditMarker), audit.CheckTable(opened))
+	})
 	jobs, closed := make(chan func(), audit.MaxPendingJobs), make(chan struct{})
 	go func() {
 		defer close(closed)
@@ -77,7 +92,7 @@ func (s *server) openArchive() (closeArchive func()) {
 func (s *server) newRecordingVolume() *archive.DiskVolume {
 	return archive.NewDiskVolume(archive.DiskConfig{
 		Directory:    cmp.Or(s.config.RecordingDirectory, filepath.Join(s.config.DataDirectory, "recordings")),
-		MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger,
+		MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger, Marker: s.recordingMarker,
 		Post: func(call func()) { _ = s.port.Post(call) }, // It fails only at shutdown.
 	})
 }

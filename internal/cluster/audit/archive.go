@@ -44,6 +44,17 @@ type Config struct {
 	Retention time.Duration
 }
 
+// Completeness says whether a read can count on an archive.
+type Completeness struct {
+	// IsPartial means that the archive may lack records whose writers count on it, as on an empty disk or in a new lineage.
+	IsPartial bool `json:"is_partial,omitempty"`
+	// IsUnproven means that a new lineage is the only cause of IsPartial.
+	IsUnproven bool `json:"is_unproven,omitempty"`
+}
+
+// WasWhole reports whether the archive lacks records only if its disk is an old copy.
+func (c Completeness) WasWhole() bool { return !c.IsPartial || c.IsUnproven }
+
 // Archive stores the records of one server. Its methods and callbacks run on the event loop.
 type Archive struct {
 	env    machine.Environment
@@ -52,7 +63,7 @@ type Archive struct {
 	table           *table
 	pendingJobCount int
 	lastArrival     uint64
-	isPartial       bool
+	completeness    Completeness
 	notifyArrival   func()
 
 	buffered []*wire.AuditRecord
@@ -74,22 +85,28 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 	}
 	a := &Archive{
 		env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival,
-		isPartial: opened.isPartial,
+		completeness: opened.getCompleteness(),
 	}
 	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
 	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
+	if opened.Lineage() == storage.UpgradeLineage && !a.IsPartial() {
+		a.SetPartial(false, func(error) {}) // Without a commit, the next start has a new lineage.
+	}
 	return a, nil
 }
 
 // LastArrival returns the arrival number of the newest stored record, or zero.
 func (a *Archive) LastArrival() uint64 { return a.lastArrival }
 
-// IsPartial reports whether the archive may lack records whose writers count on it. That holds for an empty disk.
-func (a *Archive) IsPartial() bool { return a.isPartial }
+// Completeness returns the state after the latest finished job.
+func (a *Archive) Completeness() Completeness { return a.completeness }
+
+// IsPartial returns Completeness.IsPartial.
+func (a *Archive) IsPartial() bool { return a.completeness.IsPartial }
 
 // SetPartial stores the value of IsPartial, which does not change if the write fails.
 func (a *Archive) SetPartial(isPartial bool, done func(error)) {
-	runJob(a, func() (struct{}, error) { return struct{}{}, a.table.commitWithMetadata(&storage.Batch{}, isPartial) },
+	runJob(a, func() (struct{}, error) { return struct{}{}, a.table.setPartial(isPartial) },
 		func(_ struct{}, err error) { done(err) })
 }
 
@@ -202,14 +219,14 @@ func runJob[Result any](a *Archive, work func() (Result, error), done func(Resul
 	}
 	a.pendingJobCount++
 	var lastArrival uint64
-	var isPartial bool
+	var completeness Completeness
 	var err error
 	a.config.Execute(func() {
 		result, err = work()
-		lastArrival, isPartial = a.table.lastArrival, a.table.isPartial
+		lastArrival, completeness = a.table.lastArrival, a.table.getCompleteness()
 	}, func() {
 		a.pendingJobCount--
-		a.isPartial = isPartial
+		a.completeness = completeness
 		if lastArrival > a.lastArrival {
 			a.lastArrival = lastArrival
 			a.notifyArrival()

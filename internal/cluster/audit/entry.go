@@ -48,8 +48,8 @@ type Page struct {
 	Entries []Entry `json:"entries"`
 	// Next is the Filter.Before of the following page, or empty after the last.
 	Next ID `json:"next"`
-	// IsPartial is Archive.IsPartial, in the page of one archive.
-	IsPartial bool `json:"is_partial,omitempty"`
+	// Completeness is set only in the page of one archive.
+	Completeness
 }
 
 // ParseID checks the form of an ID.

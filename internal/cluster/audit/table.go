@@ -18,6 +18,7 @@ import (
 const (
 	arrivalPrefix = 'a' // Then an arrival number. The value is the record's key.
 	cursorPrefix  = 'c' // Then a server's ID. The value is the last arrival number received from it.
+	lineagePrefix = 'l' // The value is the lineage within which partialPrefix is valid. Earlier releases ignore it.
 	recordPrefix  = 'r' // Then the record's key. The value is the record.
 	targetPrefix  = 't' // Then the hash of the target and the record's key. The value is the record's key.
 	versionPrefix = 'v' // The value is formatVersion.
@@ -39,7 +40,12 @@ type table struct {
 	// lastArrival numbers the records in the order of their arrival. It is at least the wall clock
 	// in microseconds, so that a disk that is empty or an old copy does not repeat a number.
 	lastArrival uint64
-	isPartial   bool
+	// isPartial says that the key partialPrefix exists, and hasNewLineage that the key lineagePrefix is outdated.
+	isPartial, hasNewLineage bool
+}
+
+func (t *table) getCompleteness() Completeness {
+	return Completeness{IsPartial: t.isPartial || t.hasNewLineage, IsUnproven: !t.isPartial && t.hasNewLineage}
 }
 
 // Transfer is the records of an archive whose arrival numbers are above After and at most Through.
@@ -81,10 +87,14 @@ func openTable(disk storage.Table) (*table, error) {
 	t := &table{Table: disk}
 	version, versionErr := t.Get(joinKey(versionPrefix))
 	partial, partialErr := t.Get(joinKey(partialPrefix))
-	if err := cmp.Or(versionErr, partialErr); err != nil {
+	lineage, lineageErr := t.Get(joinKey(lineagePrefix))
+	if err := cmp.Or(versionErr, partialErr, lineageErr); err != nil {
 		return nil, err
 	}
-	t.isPartial = version == nil || partial != nil
+	if lineage == nil {
+		lineage = encodeNumber(storage.UpgradeLineage)
+	}
+	t.isPartial, t.hasNewLineage = version == nil || partial != nil, !bytes.Equal(lineage, encodeNumber(t.Lineage()))
 	if version != nil && !bytes.Equal(version, []byte{formatVersion}) {
 		return nil, fmt.Errorf("the audit archive has format version %d, expected %d", version, formatVersion)
 	}
@@ -124,6 +134,14 @@ func (t *table) commitChanges(batch *storage.Batch) error {
 		return nil
 	}
 	return t.commitWithMetadata(batch, t.isPartial)
+}
+
+func (t *table) setPartial(isPartial bool) error {
+	batch := &storage.Batch{}
+	batch.Put(joinKey(lineagePrefix), encodeNumber(t.Lineage()))
+	err := t.commitWithMetadata(batch, isPartial)
+	t.hasNewLineage = t.hasNewLineage && err != nil
+	return err
 }
 
 func (t *table) commitWithMetadata(batch *storage.Batch, isPartial bool) error {
@@ -200,7 +218,7 @@ func (t *table) readTransfer(after uint64) (Transfer, error) {
 }
 
 func (t *table) readPage(filter Filter) (page Page, err error) {
-	page.IsPartial = t.isPartial
+	page.Completeness = t.getCompleteness()
 	prefix := joinKey(recordPrefix)
 	if filter.Target != "" {
 		prefix = joinKey(targetPrefix, hashFields(filter.Target))

@@ -93,7 +93,7 @@ func TestCompactionsContinueWithoutAPeriodicScheduler(t *testing.T) {
 func TestLineageContinuesOnlyWithProof(t *testing.T) {
 	fileSystem, markerPath := vfs.NewCrashableMem(), filepath.Join(t.TempDir(), "marker")
 	disk := openTestDisk(t, fileSystem, "store")
-	require.NoError(t, disk.AttachMarker(markerPath))
+	require.NoError(t, disk.AttachMarker(Marker{Path: markerPath}))
 	commitAndCopy := func(key string) (store *vfs.MemFS, marker []byte) {
 		require.NoError(t, disk.Commit(newPutBatch(key, true)))
 		marker, err := os.ReadFile(markerPath)
@@ -118,10 +118,36 @@ func TestLineageContinuesOnlyWithProof(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, os.WriteFile(markerPath, test.marker, 0o600))
 			restarted := openTestDisk(t, test.store.CrashClone(vfs.CrashCloneCfg{}), "store")
-			require.NoError(t, restarted.AttachMarker(markerPath))
+			require.NoError(t, restarted.AttachMarker(Marker{Path: markerPath}))
 			require.Equal(t, test.isContinued, restarted.Lineage() == disk.Lineage())
 		})
 	}
+}
+
+func TestDependentMarkerFollowsTheLineageOfTheRanges(t *testing.T) {
+	fileSystem, path := vfs.NewCrashableMem(), filepath.Join(t.TempDir(), "marker")
+	restartStore := func(name string, marker Marker) *PebbleDisk {
+		fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		disk := openTestDisk(t, fileSystem, name)
+		require.NoError(t, disk.AttachMarker(marker))
+		return disk
+	}
+	restartServer := func() (dependentLineage uint64) {
+		ranges := restartStore("ranges", Marker{Path: path})
+		marker, err := ranges.PrepareDependentMarker(path + ".audit")
+		require.NoError(t, err)
+		require.NoError(t, ranges.Commit(newPutBatch("a", true)))
+		dependent := restartStore("audit", marker)
+		require.NoError(t, dependent.Commit(newPutBatch("a", true)))
+		return dependent.Lineage()
+	}
+	require.NoError(t, restartStore("ranges", Marker{Path: path}).Commit(newPutBatch("a", true))) // An earlier release.
+	require.Equal(t, UpgradeLineage, restartServer())
+	require.Equal(t, UpgradeLineage, restartServer())
+	require.NoError(t, os.Remove(path))
+	newLineage := restartServer()
+	require.NotEqual(t, UpgradeLineage, newLineage)
+	require.Equal(t, newLineage, restartServer())
 }
 
 func TestMemoryDiskFaults(t *testing.T) {

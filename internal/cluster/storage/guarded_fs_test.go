@@ -139,11 +139,11 @@ func TestStoreOpensOnAFullVolumeAndWritesOnceThereIsSpace(t *testing.T) {
 
 func TestFailedWriteOfTheMarkerIsAFault(t *testing.T) {
 	disk, path := openTestDisk(t, vfs.NewMem(), "store"), filepath.Join(t.TempDir(), "marker")
-	require.NoError(t, disk.AttachMarker(path))
-	require.NoError(t, disk.lineage.closeMarker())
+	require.NoError(t, disk.AttachMarker(Marker{Path: path}))
+	require.NoError(t, disk.lineage.CloseMarker())
 	require.Error(t, disk.Commit(newPutBatch("a", true)))
 	require.Error(t, disk.Fault())
-	require.NoError(t, disk.AttachMarker(path))
+	require.NoError(t, disk.AttachMarker(Marker{Path: path}))
 	require.NoError(t, disk.Commit(newPutBatch("a", true)))
 	require.NoError(t, disk.Fault())
 }

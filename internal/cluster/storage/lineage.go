@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 
@@ -18,11 +19,34 @@ const (
 	lineageRecordSize = 16
 )
 
-// lineageTracker proves that a store is not an old copy. Every synchronous write increments a
+// UpgradeLineage is the lineage of a store that an earlier release ran without a marker, directly before this start.
+// Every other lineage of a LineageTracker is odd.
+const UpgradeLineage uint64 = math.MaxUint64 - 1
+
+// Marker is a small file by which a store keeps its lineage across restarts of the process. It must belong to one
+// store and must never be copied or restored with it: use a directory such as /run. The zero value is no marker.
+type Marker struct {
+	Path string
+	// IsUpgrade selects UpgradeLineage in place of a new one. Like any lineage, it continues only after a commit.
+	IsUpgrade bool
+}
+
+// PrepareDependentMarker returns the marker at path for another store of the server whose ranges are in d. If d has a
+// new lineage, that store gets one too. The call must precede the first write to d.
+func (d *PebbleDisk) PrepareDependentMarker(path string) (Marker, error) {
+	if isNewLineage := d.lineage.syncCount == 0; isNewLineage {
+		return Marker{Path: path}, os.WriteFile(path, nil, 0o600)
+	}
+	// Only an earlier release starts a lineage without creating the file.
+	_, err := os.Stat(path)
+	return Marker{Path: path, IsUpgrade: errors.Is(err, os.ErrNotExist)}, nil
+}
+
+// LineageTracker proves that a store is not an old copy. Every synchronous write increments a
 // counter in the store, and then copies it, with the kernel's boot ID, to a marker file outside the
 // store. A store whose counter has reached the marker's has lost nothing. The marker is never
 // synced: it is valid only until the next reboot, while the page cache is intact.
-type lineageTracker struct {
+type LineageTracker struct {
 	id        uint64
 	syncCount uint64
 	// marker is nil unless AttachMarker has succeeded.
@@ -30,20 +54,30 @@ type lineageTracker struct {
 	kernelBootID []byte
 }
 
-func newLineageTracker() *lineageTracker { return &lineageTracker{id: rand.Uint64() | 1} }
+// NewLineageTracker returns a tracker with a new lineage.
+func NewLineageTracker() *LineageTracker { return &LineageTracker{id: rand.Uint64() | 1} }
 
 // Lineage implements Disk. Without AttachMarker, every OpenPebble starts a new lineage.
-func (d *PebbleDisk) Lineage() uint64 { return d.lineage.id }
+func (d *PebbleDisk) Lineage() uint64 { return d.lineage.Lineage() }
 
-// AttachMarker lets the store keep its lineage across restarts of the process, by means of a small
-// file at path. It must directly follow OpenPebble. The file must belong to this store alone and
-// must never be copied or restored with it: use a directory such as /run.
-func (d *PebbleDisk) AttachMarker(path string) error {
+// AttachMarker must directly follow OpenPebble.
+func (d *PebbleDisk) AttachMarker(marker Marker) error {
+	return d.lineage.AttachMarker(d.database, marker)
+}
+
+// Lineage is Disk.Lineage.
+func (t *LineageTracker) Lineage() uint64 { return t.id }
+
+// AttachMarker continues the lineage of database if marker proves it. It must precede CommitBatch.
+func (t *LineageTracker) AttachMarker(database *pebble.DB, marker Marker) error {
+	if marker.Path == "" {
+		return nil
+	}
 	kernelBootID, err := readKernelBootID()
 	if err != nil {
 		return fmt.Errorf("read the kernel's boot ID: %w", err)
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(marker.Path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return fmt.Errorf("open lineage marker: %w", err)
 	}
@@ -51,15 +85,17 @@ func (d *PebbleDisk) AttachMarker(path string) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("read lineage marker: %w", err), file.Close())
 	}
-	d.lineage.marker, d.lineage.kernelBootID = file, kernelBootID
-	if stored, closer, err := d.database.Get([]byte(lineageKey)); err == nil {
+	t.marker, t.kernelBootID = file, kernelBootID
+	if marker.IsUpgrade {
+		t.id = UpgradeLineage
+	} else if stored, closer, err := database.Get([]byte(lineageKey)); err == nil {
 		defer closer.Close()
-		d.lineage.continueIfProven(stored, marked)
+		t.continueIfProven(stored, marked)
 	}
 	return nil
 }
 
-func (t *lineageTracker) continueIfProven(stored, marked []byte) {
+func (t *LineageTracker) continueIfProven(stored, marked []byte) {
 	marked, isSameBoot := bytes.CutSuffix(marked, t.kernelBootID)
 	if !isSameBoot || len(marked) != lineageRecordSize || len(stored) != lineageRecordSize {
 		return
@@ -70,21 +106,22 @@ func (t *lineageTracker) continueIfProven(stored, marked []byte) {
 	}
 }
 
-// commitBatch commits batch synchronously. The marker is updated before the write is acknowledged.
-func (t *lineageTracker) commitBatch(batch *pebble.Batch) error {
+// CommitBatch applies batch to database synchronously. It updates the marker before it returns.
+func (t *LineageTracker) CommitBatch(database *pebble.DB, batch *pebble.Batch) error {
 	t.syncCount++
 	record := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, t.id), t.syncCount)
 	if err := batch.Set([]byte(lineageKey), record, nil); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.Sync); err != nil || t.marker == nil {
+	if err := database.Apply(batch, pebble.Sync); err != nil || t.marker == nil {
 		return err
 	}
 	_, err := t.marker.WriteAt(append(record, t.kernelBootID...), 0)
 	return err
 }
 
-func (t *lineageTracker) closeMarker() error {
+// CloseMarker closes the marker's file, if there is one.
+func (t *LineageTracker) CloseMarker() error {
 	if t.marker == nil {
 		return nil
 	}

@@ -37,7 +37,7 @@ type PebbleDisk struct {
 	options    *pebble.Options
 	directory  string
 	fileSystem *guardedFS
-	lineage    *lineageTracker
+	lineage    *LineageTracker
 	post       func(func())
 	// requests has capacity for the one outstanding Write.
 	requests chan writeRequest
@@ -78,7 +78,7 @@ func (f *guardedFS) openDisk(directory string, options *pebble.Options, post fun
 		return nil, err
 	}
 	disk := &PebbleDisk{
-		database: database, options: options, directory: directory, fileSystem: f, lineage: newLineageTracker(), post: post,
+		database: database, options: options, directory: directory, fileSystem: f, lineage: NewLineageTracker(), post: post,
 		requests: make(chan writeRequest, 1), closed: make(chan error, 1),
 	}
 	go disk.serveWrites()
@@ -178,7 +178,7 @@ func (d *PebbleDisk) Commit(batch *Batch) error {
 	if !batch.Sync {
 		return pebbleBatch.Commit(pebble.NoSync)
 	}
-	if err := d.lineage.commitBatch(pebbleBatch); err != nil {
+	if err := d.lineage.CommitBatch(d.database, pebbleBatch); err != nil {
 		d.markerErr.Store(&err)
 		return err
 	}
@@ -205,7 +205,7 @@ func (d *PebbleDisk) serveWrites() {
 		err := d.Commit(request.batch)
 		d.post(func() { request.done(err) })
 	}
-	d.closed <- errors.Join(d.database.Close(), d.lineage.closeMarker())
+	d.closed <- errors.Join(d.database.Close(), d.lineage.CloseMarker())
 }
 
 // pebbleLogger sends Pebble's messages to a structured logger.

@@ -16,6 +16,8 @@ type Table interface {
 	// Scan visits the pairs in bounds until visit returns false. The slices are valid only during the call.
 	Scan(bounds Bounds, visit func(key, value []byte) bool) error
 	Commit(batch *Batch) error
+	// Lineage is Disk.Lineage.
+	Lineage() uint64
 	// Fault is Disk.Fault. Any goroutine may call it.
 	Fault() error
 }

@@ -1,12 +1,15 @@
 package recording
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/media/recording/archive"
 )
 
@@ -15,39 +18,68 @@ import (
 type awaitedCopies struct {
 	// requests has the zero ID while a store that opened empty, or in a new lineage, has not determined its peers.
 	requests replacementRequests
-	// storedPeers has the keys of requests that are in the index.
-	storedPeers []wire.ID
-	timer       *clock.Timer
-	isPolling   bool
-	// storedLineage is the lineage that is in the index, or zero.
-	lineage, storedLineage uint64
-	// failedVersions has the record versions of the peers that had failed according to the disk. While such a record is
-	// current, even an old copy of the disk has all that it shares with that peer. It is nil for any other loss.
+	// stored is the state of the index. Its IDs follow the keys of requests.
+	stored    archive.AwaitedPeers
+	timer     *clock.Timer
+	isPolling bool
+	// lineage is that of the volume, once it has opened.
+	lineage uint64
+	// failedVersions is the value of stored.FailedVersions when the store opened, if a new lineage is its only loss. Otherwise it is nil.
 	failedVersions map[wire.ID]uint64
+	// currentFailedVersions is the next value of stored.FailedVersions.
+	currentFailedVersions map[wire.ID]uint64
 }
 
-func (s *Service) initializeAwaitedCopies(lineage uint64) {
-	s.awaited = awaitedCopies{requests: replacementRequests{}, timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers)}
-	s.awaited.lineage, s.awaited.failedVersions = lineage, map[wire.ID]uint64{}
-	for _, member := range s.layers.Overlay.Members() {
-		if member.IsFailed {
-			s.awaited.failedVersions[member.ID] = member.Version
-		}
+func (s *Service) initializeAwaitedCopies() {
+	s.awaited = awaitedCopies{
+		requests: replacementRequests{}, currentFailedVersions: map[wire.ID]uint64{}, timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers),
 	}
+	for _, member := range s.layers.Overlay.Members() {
+		s.updateFailedVersion(member.ID)
+	}
+	s.layers.Overlay.OnMemberChange(s.updateFailedVersion)
 	if s.layers.Overlay.Self().AwaitsCopies {
 		s.awaited.timer.ResetAfter(maxCatchUpInterval)
 	}
 }
 
-// loadAwaitedPeers runs when the store has opened.
-func (s *Service) loadAwaitedPeers(peers []wire.ID, lineage uint64, hasRecords bool) {
+func (s *Service) updateFailedVersion(peer wire.ID) {
 	a := &s.awaited
-	a.storedPeers, a.storedLineage = peers, lineage
-	if s.awaitCopiesSinceStart(peers...); !hasRecords || a.requests[wire.ID{}] != nil {
+	if member, _ := s.layers.Overlay.GetMember(peer); member.IsFailed {
+		a.currentFailedVersions[peer] = member.Version
+	} else {
+		delete(a.currentFailedVersions, peer)
+	}
+	s.scheduleFailedVersionsWrite()
+}
+
+// hasUnstoredFailure ignores the stored entries that are outdated, since their versions exempt no peer.
+func (a *awaitedCopies) hasUnstoredFailure() bool {
+	for peer, version := range a.currentFailedVersions {
+		if storedVersion, isStored := a.stored.FailedVersions[peer]; !isStored || storedVersion != version {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Service) scheduleFailedVersionsWrite() {
+	if s.writer.isOpen && s.awaited.hasUnstoredFailure() {
+		s.writer.timer.ResetIfEarlier(s.getTime().Add(commitInterval))
+	}
+}
+
+// loadAwaitedPeers runs when the store has opened.
+func (s *Service) loadAwaitedPeers(stored archive.AwaitedPeers, lineage uint64, hasRecords bool) {
+	a := &s.awaited
+	a.stored, a.lineage, a.failedVersions = stored, lineage, stored.FailedVersions
+	if s.awaitCopiesSinceStart(stored.IDs...); !hasRecords || a.requests[wire.ID{}] != nil {
 		a.failedVersions = nil
 	}
-	if lineage != 0 && lineage != a.lineage && s.catchUp.unconfirmed == nil {
+	if cmp.Or(stored.Lineage, storage.UpgradeLineage) != lineage && s.catchUp.unconfirmed == nil {
 		s.awaitCopiesSinceStart(wire.ID{})
+	} else if stored.Lineage != lineage && hasRecords { // Without a commit, the next start has a new lineage.
+		s.writer.timer.ResetIfEarlier(s.getTime())
 	}
 }
 
@@ -153,14 +185,14 @@ func (s *Service) listAwaitedPeers() (peers [][]byte) {
 }
 
 func (s *Service) scheduleAwaitedPeersWrite() {
-	if !slices.Equal(wire.SortedIDs(s.awaited.requests), s.awaited.storedPeers) {
+	if !slices.Equal(wire.SortedIDs(s.awaited.requests), s.awaited.stored.IDs) {
 		s.writer.timer.ResetIfEarlier(s.getTime())
 	}
 }
 
 // scheduleLineageWrite runs before a stop, so that the next run can tell a store without commits from an emptied one.
 func (s *Service) scheduleLineageWrite() {
-	if s.writer.isOpen && s.awaited.storedLineage != s.awaited.lineage {
+	if s.writer.isOpen && s.awaited.stored.Lineage != s.awaited.lineage {
 		s.writer.timer.ResetIfEarlier(s.getTime())
 	}
 }
@@ -168,16 +200,21 @@ func (s *Service) scheduleLineageWrite() {
 // addAwaitedPeersWrite makes the index have the awaited peers no later than the other changes of batch.
 func (s *Service) addAwaitedPeersWrite(batch *writeBatch) {
 	a := &s.awaited
-	if peers := wire.SortedIDs(a.requests); !slices.Equal(peers, a.storedPeers) || s.writer.isOpen && a.lineage != a.storedLineage {
-		batch.writes = append(batch.writes, &archive.Write{Action: archive.ActionSetAwaitedPeers, AwaitedPeers: peers, Lineage: a.lineage})
+	isOutdated := s.writer.isOpen && (a.lineage != a.stored.Lineage || a.hasUnstoredFailure())
+	if ids := wire.SortedIDs(a.requests); isOutdated || !slices.Equal(ids, a.stored.IDs) {
+		peers := archive.AwaitedPeers{IDs: ids, Lineage: a.lineage, FailedVersions: maps.Clone(a.currentFailedVersions)}
+		batch.writes = append(batch.writes, &archive.Write{Action: archive.ActionSetAwaitedPeers, AwaitedPeers: peers})
 	}
 }
 
 func (s *Service) finishAwaitedPeersWrite(batch writeBatch) {
 	for _, write := range batch.writes {
 		if write.Action == archive.ActionSetAwaitedPeers && write.Err == nil && s.writer.isOpen {
-			s.awaited.storedPeers, s.awaited.storedLineage = write.AwaitedPeers, write.Lineage
+			s.awaited.stored = write.AwaitedPeers
 			s.scheduleAwaitedPeersWrite()
 		}
+	}
+	if s.writer.fault == nil && !s.stats.IsDiskFull {
+		s.scheduleFailedVersionsWrite()
 	}
 }

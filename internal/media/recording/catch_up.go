@@ -52,7 +52,7 @@ func (s *Service) beginCatchUp(hasRecords bool) {
 		c.wasEmpty, c.isCheckingAudio = !hasRecords, hasRecords
 		if c.timer.ResetAfter(0); hasRecords {
 			s.discardLostAudio(nil)
-		} else if s.awaited.storedLineage != s.awaited.lineage {
+		} else if s.awaited.stored.Lineage != s.awaited.lineage {
 			s.awaitCopiesSinceStart(wire.ID{})
 		}
 	}

@@ -50,8 +50,6 @@ const (
 // Config describes one server's recording.
 type Config struct {
 	Volume archive.Volume
-	// Lineage is that of the ranges' disk. It changes whenever the disk may be an old copy.
-	Lineage uint64
 }
 
 // Layers are the parts of the server that recording observes and uses.
@@ -148,7 +146,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 	s.initializeWriter()
 	s.initializeRepair()
 	s.initializeLostServers()
-	s.initializeAwaitedCopies(config.Lineage)
+	s.initializeAwaitedCopies()
 	env.Scheduler.AfterFunc(firstScrubDelay, s.runScrub)
 	s.catchUp.timer = env.Scheduler.NewTimer(s.pollCatchUp)
 	layers.Host.OnRangeChange(s.handleRangeChange)

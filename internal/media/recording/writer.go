@@ -79,14 +79,14 @@ type commitResult struct {
 	// These are set by the commit that opened the archive.
 	clockCorrections []byte
 	lineage          uint64
-	awaitedPeers     []wire.ID
+	awaitedPeers     archive.AwaitedPeers
 	intervals        map[wire.ID]*wire.StoreInterval
 }
 
 func (r *commitResult) readOpenedArchive(opened *archive.Archive) error {
 	var intervalsErr, peersErr, clockErr error
 	r.intervals, intervalsErr = opened.ListIntervals()
-	r.awaitedPeers, r.lineage, peersErr = opened.ListAwaitedPeers()
+	r.awaitedPeers, peersErr = opened.ListAwaitedPeers()
 	r.clockCorrections, clockErr = opened.ReadClockCorrections()
 	return cmp.Or(intervalsErr, peersErr, clockErr)
 }
@@ -136,7 +136,7 @@ func (s *Service) commit() {
 	result := commitResult{isMigrated: w.isMigrated}
 	s.volume.RunWrite(func() {
 		if result.openErr = s.volume.Open(); result.openErr == nil && !wasOpen {
-			result.openErr = result.readOpenedArchive(s.archive)
+			result.lineage, result.openErr = s.volume.Lineage(), result.readOpenedArchive(s.archive)
 		}
 		if result.openErr != nil {
 			return

@@ -223,11 +223,13 @@ func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, erro
 
 // checkAuditAnswers returns ErrPartialView unless answers, which include archivistAnswers, have every stored entry.
 func (s *Service) checkAuditAnswers(archivistAnswers, answers map[wire.ID]auditAnswer) error {
-	wholeCount := 0
+	counts := archivistCounts{answerCount: len(archivistAnswers)}
 	for server, answer := range answers {
 		s.addLostBootIDs(answer.LostBootIDs...)
-		if _, isArchivist := archivistAnswers[server]; isArchivist && !answer.IsPartial {
-			wholeCount++
+		if _, isArchivist := archivistAnswers[server]; isArchivist && answer.WasWhole() {
+			if counts.wasWholeCount++; !answer.IsPartial {
+				counts.wholeCount++
+			}
 		}
 	}
 	missing := slices.DeleteFunc(s.listArchiveHolders(), func(server wire.ID) bool {
@@ -235,14 +237,14 @@ func (s *Service) checkAuditAnswers(archivistAnswers, answers map[wire.ID]auditA
 		return hasAnswered
 	})
 	switch {
-	case s.isAuditReadQuorum(len(archivistAnswers), wholeCount, len(missing)):
+	case s.isAuditReadQuorum(counts, len(missing)):
 		return nil
-	case s.isAuditReadQuorum(len(archivistAnswers), wholeCount, 0):
+	case s.isAuditReadQuorum(counts, 0):
 		return fmt.Errorf("%w: the servers %q may hold a part of the audit log; start or remove them",
 			ErrPartialView, s.listServerNames(missing, nil))
 	default:
 		return fmt.Errorf("%w: the audit log is on the replicas of range %d, and only %d of them can be read and have caught up",
-			ErrPartialView, archivistRange, wholeCount)
+			ErrPartialView, archivistRange, counts.wholeCount)
 	}
 }
 
@@ -261,10 +263,14 @@ func (s *Service) addLostBootIDs(bootIDs ...uint64) {
 	s.lostBootIDs = slices.Compact(slices.Sorted(slices.Values(append(s.lostBootIDs, bootIDs...))))
 }
 
-// isAuditReadQuorum reports whether a set of archives has every stored entry: it has either the whole archives of a
-// majority of the archivists, or the archive of every server. The set has those of answerCount archivists and
-// wholeCount whole ones, and lacks missingCount of listArchiveHolders.
-func (s *Service) isAuditReadQuorum(answerCount, wholeCount, missingCount int) bool {
+// archivistCounts counts the archivists in a set of archives: all, those with Completeness.WasWhole, and the whole ones.
+type archivistCounts struct{ answerCount, wasWholeCount, wholeCount int }
+
+// isAuditReadQuorum reports whether a set of archives has every stored entry. It must have the whole archives of a
+// majority of the archivists; or those of all archivists, of which a minority may be old copies, as in the recovery of
+// a range; or the archive of every server. The set lacks missingCount of listArchiveHolders.
+func (s *Service) isAuditReadQuorum(counts archivistCounts, missingCount int) bool {
 	voterCount := len(s.Overlay.LocateRange(archivistRange).ListVoters())
-	return s.Overlay.KnowsRing() && (s.isArchivistMajority(wholeCount) || answerCount >= voterCount && missingCount == 0)
+	return s.Overlay.KnowsRing() && (s.isArchivistMajority(counts.wholeCount) || counts.wasWholeCount >= max(voterCount, 1) ||
+		counts.answerCount >= voterCount && missingCount == 0)
 }

@@ -30,8 +30,8 @@ type auditArrivalQuery struct {
 
 // auditArrival is the state of an archive.
 type auditArrival struct {
-	Number    uint64 `json:"number"`
-	IsPartial bool   `json:"is_partial,omitempty"`
+	Number uint64 `json:"number"`
+	audit.Completeness
 	// LostBootIDs is auditReplication.lostBootIDs.
 	LostBootIDs []uint64 `json:"lost_boot_ids,omitempty"`
 	// bootID is that of the answering server.
@@ -62,7 +62,7 @@ func newAuditCatchUp(s *Service) *auditCatchUp {
 			progress.cursor, progress.isCursorKnown = min(progress.cursor, query.Cursor), false
 		}
 		s.auditCopyTimer.ResetAfter(0)
-		done(auditArrival{Number: s.Archive.LastArrival(), IsPartial: s.Archive.IsPartial(), LostBootIDs: s.lostBootIDs}, nil)
+		done(auditArrival{Number: s.Archive.LastArrival(), Completeness: s.Archive.Completeness(), LostBootIDs: s.lostBootIDs}, nil)
 	})
 	c := &auditCatchUp{service: s, arrivals: map[wire.ID]*auditArrival{}, handoverArrival: s.Archive.LastArrival()}
 	s.env.Scheduler.AfterFunc(auditCatchUpInterval, c.checkCopies)
@@ -146,7 +146,7 @@ func (c *auditCatchUp) checkCopies() {
 	if c.updateHandover(); !s.isArchivist() {
 		c.isDone = false
 		clear(c.arrivals)
-		if !s.Archive.IsPartial() && s.Overlay.IsJoined() && s.auditBypass.getFault() == nil {
+		if s.Archive.Completeness().WasWhole() && s.Overlay.IsJoined() && s.auditBypass.getFault() == nil {
 			s.Archive.SetPartial(true, func(error) {}) // The next check repeats a failed write.
 		}
 		return
@@ -155,21 +155,30 @@ func (c *auditCatchUp) checkCopies() {
 		return
 	}
 	c.isChecking = true
-	isComplete, copyCount := s.Overlay.IsJoined(), 0
-	archivists := s.listArchivists()
+	isComplete, archivists := s.Overlay.IsJoined(), s.listArchivists()
 	peers := slices.DeleteFunc(slices.Clone(archivists), func(id wire.ID) bool { return id == s.Overlay.SelfID() })
+	var counts archivistCounts
+	countArchivist := func(completeness audit.Completeness) {
+		if counts.answerCount++; completeness.WasWhole() {
+			counts.wasWholeCount++
+		}
+	}
+	if len(peers) < len(archivists) {
+		countArchivist(s.Archive.Completeness())
+	}
 	checkSource := func(peer wire.ID, finish func()) {
 		isArchivist := slices.Contains(peers, peer)
 		c.checkCopy(peer, isArchivist, func(hasCopy, isRefused bool) {
-			if isComplete = isComplete && (hasCopy || isRefused); hasCopy && isArchivist {
-				copyCount++
+			isComplete = isComplete && (hasCopy || isRefused)
+			if arrival := c.arrivals[peer]; hasCopy && isArchivist && arrival != nil {
+				countArchivist(arrival.Completeness)
 			}
 			finish()
 		})
 	}
 	isQuorum := func(missingCount int) bool {
-		selfCount := len(archivists) - len(peers)
-		return isComplete && s.Archive.IsPartial() && s.isAuditReadQuorum(selfCount+copyCount, c.countWholeCopies(), missingCount)
+		counts.wholeCount = c.countWholeCopies()
+		return isComplete && s.Archive.IsPartial() && s.isAuditReadQuorum(counts, missingCount)
 	}
 	// The earlier answers include those of the archivists that have been replaced since.
 	rpc.VisitAll(c.listSources(peers, wire.SortedIDs(c.arrivals)), checkSource, func() {
@@ -239,7 +248,9 @@ func (c *auditCatchUp) checkCopy(peer wire.ID, isArchivist bool, done func(hasCo
 		}
 		s.addLostBootIDs(answer.LostBootIDs...)
 		member, _ := s.Overlay.GetMember(peer)
-		answer.bootID, answer.IsPartial = member.BootID, answer.IsPartial || !isArchivist
+		if answer.bootID = member.BootID; !isArchivist {
+			answer.Completeness = audit.Completeness{IsPartial: true}
+		}
 		arrival := c.arrivals[peer]
 		// A lower number means that the peer has lost its disk, and after a restart it may have.
 		if arrival == nil || answer.Number < arrival.Number || !arrival.isCopied && answer.bootID != arrival.bootID ||

@@ -131,3 +131,63 @@ func TestAuditEntryOfAConfirmedAlarmSurvivesACrash(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, actions, "alarm.raise")
 }
+
+// startWithAuditDisks returns a cluster whose audit archives survive restarts.
+func startWithAuditDisks(t *testing.T, serverCount int) *fixture {
+	f := startCluster(t, serverCount)
+	for _, server := range f.Servers {
+		server.AuditDisk = storage.NewMemoryDisk()
+		f.InjectServerFault(workload.ActionKill, server).End()
+		f.RunFor(10 * time.Second)
+	}
+	return f
+}
+
+func TestArchivistWithAnOldDiskDoesNotCountTowardsACompleteRead(t *testing.T) {
+	for name, action := range map[string]workload.Action{"whole disk": workload.ActionRollback, "audit directory": workload.ActionKill} {
+		t.Run(name, func(t *testing.T) {
+			f := startWithAuditDisks(t, 3)
+			stale, reverted, current := f.Servers[0], f.Servers[1], f.Servers[2]
+			reverted.SaveDiskCopy()
+			auditCopy := reverted.AuditDisk.Clone()
+			isolation := f.InjectServerFault(workload.ActionIsolate, stale)
+			current.Call(func() { current.Node.Directory.RecordAudit(audit.Entry{Action: "recording.fetch"}) })
+			f.RunFor(5 * time.Second)
+			crash := f.InjectServerFault(workload.ActionKill, current)
+			reverted.AuditDisk = auditCopy
+			for _, action := range []workload.Action{action, workload.ActionKill} {
+				f.InjectServerFault(action, reverted).End()
+				isolation.End()
+				f.RunFor(10 * time.Second)
+				actions, err := f.fetchAuditActions(stale)
+				require.NotContains(t, actions, "recording.fetch")
+				require.ErrorIs(t, err, operations.ErrPartialView)
+			}
+			crash.End()
+			f.RunFor(15 * time.Second)
+			f.InjectServerFault(workload.ActionKill, current)
+			actions, err := f.fetchAuditActions(stale)
+			require.NoError(t, err)
+			assert.Contains(t, actions, "recording.fetch")
+		})
+	}
+}
+
+func TestAuditLogIsCompleteOnceEveryArchivistHasRebooted(t *testing.T) {
+	f := startWithAuditDisks(t, 6)
+	f.Servers[0].Call(func() { f.Servers[0].Node.Directory.RecordAudit(audit.Entry{Action: "recording.fetch"}) })
+	f.RunFor(5 * time.Second)
+	var archivists []*sim.Server
+	for _, server := range f.Servers {
+		isArchivist := server.Node.Host.GetRange(0) != nil
+		if outage := f.InjectServerFault(sim.ActionPowerLoss, server); isArchivist {
+			archivists = append(archivists, server)
+			outage.EndAfter(time.Second)
+		}
+	}
+	f.RunFor(20 * time.Second)
+	f.InjectServerFault(workload.ActionKill, archivists[0])
+	actions, err := f.fetchAuditActions(archivists[1])
+	require.NoError(t, err)
+	assert.Contains(t, actions, "recording.fetch")
+}

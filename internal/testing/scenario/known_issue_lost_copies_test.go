@@ -8,28 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
-
-func TestStoreWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
-	f.storeBursts(6)
-	snapshots := map[*sim.Server]*archive.MemoryVolume{}
-	for _, server := range f.Servers {
-		require.False(t, server.Recordings.HasNoAudio())
-		snapshots[server] = server.Recordings.Clone()
-	}
-	stores := f.listStorageServers(f.storeBurst(f.members[0]))
-	f.InjectServerFault(workload.ActionKill, stores[1])
-	f.restartWithLoss(stores[0], func(_ *testing.T, server *sim.Server) { server.Recordings = snapshots[server] })
-	page, err := f.search(recording.Query{})
-	require.NoError(t, err)
-	require.Len(t, page.Recordings, 6)
-	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, stores[0].Name()) })
-}
 
 func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
 	f, _, partner, failed := startWithStoredBurst(t)
@@ -43,26 +25,6 @@ func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
 }
 
-func TestStoreWithAnOldDiskWithoutALineageIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
-	f.storeBursts(6)
-	for _, server := range f.Servers { // The next commit leaves the index without a lineage, like one of f440436.
-		require.NoError(t, archive.New(server.Recordings).Apply([]*archive.Write{{Action: archive.ActionSetAwaitedPeers}}))
-	}
-	f.storeBursts(6)
-	for _, server := range f.Servers {
-		server.SaveDiskCopy()
-	}
-	stores := f.listStorageServers(f.storeBurst(f.members[0]))
-	f.InjectServerFault(workload.ActionKill, stores[1])
-	f.InjectServerFault(workload.ActionRollback, stores[0]).End()
-	f.RunFor(20 * time.Second)
-	page, err := f.search(recording.Query{})
-	require.NoError(t, err)
-	require.Len(t, page.Recordings, 12)
-	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, stores[0].Name()) })
-}
-
 func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
 	f, _, store, partner := startWithStoredBurst(t)
 	f.InjectServerFault(sim.ActionPowerLoss, partner)
@@ -72,4 +34,19 @@ func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 1)
 	knownissue.ExpectFailure(t, "fix-123", func(t knownissue.T) { assert.Equal(t, []string{partner.Name()}, page.UnreachableServers) })
+}
+
+func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
+	snapshots := f.storeBurstsAndCloneVolumes(6)
+	for _, snapshot := range snapshots {
+		snapshot.SetUpgradeLineage()
+	}
+	stores := f.listStorageServers(f.storeBurst(f.members[0]))
+	f.InjectServerFault(workload.ActionKill, stores[1])
+	f.restartWithLoss(stores[0], func(_ *testing.T, server *sim.Server) { server.Recordings = snapshots[server] })
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 6)
+	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, stores[0].Name()) })
 }

@@ -256,3 +256,57 @@ func TestNewDiskOfADrainedServerIsNoLoss(t *testing.T) {
 		f.InjectServerFault(workload.ActionWipe, replaced).End()
 	}
 }
+
+func TestStoreWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
+	snapshots := f.storeBurstsAndCloneVolumes(6)
+	stores := f.listStorageServers(f.storeBurst(f.members[0]))
+	f.InjectServerFault(workload.ActionKill, stores[1])
+	f.restartWithLoss(stores[0], func(_ *testing.T, server *sim.Server) { server.Recordings = snapshots[server] })
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 6)
+	require.Contains(t, page.UnreachableServers, stores[0].Name())
+}
+
+func TestStoreWithAnOldDiskWithoutALineageIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
+	f.storeBursts(6)
+	for _, server := range f.Servers { // This commit leaves the index without a lineage, like one of f440436.
+		require.NoError(t, archive.New(server.Recordings).Apply([]*archive.Write{{Action: archive.ActionSetAwaitedPeers}}))
+	}
+	f.storeBursts(6)
+	for _, server := range f.Servers {
+		server.SaveDiskCopy()
+	}
+	stores := f.listStorageServers(f.storeBurst(f.members[0]))
+	f.InjectServerFault(workload.ActionKill, stores[1])
+	f.InjectServerFault(workload.ActionRollback, stores[0]).End()
+	f.RunFor(20 * time.Second)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 12)
+	require.Contains(t, page.UnreachableServers, stores[0].Name())
+}
+
+func TestOldRecordingDirectoryAwaitsAPartnerThatFailedAfterTheCopy(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
+	snapshots := f.storeBurstsAndCloneVolumes(6)
+	press := f.storeBurst(f.members[0])
+	f.flushCaches()
+	stores := f.listStorageServers(press)
+	f.InjectServerFault(workload.ActionKill, stores[1])
+	f.restartWithLoss(stores[0], failStore)
+	f.restartWithLoss(stores[0], func(_ *testing.T, server *sim.Server) { server.Recordings = snapshots[server] })
+	f.requireUnavailable(press, stores[0], stores[1])
+}
+
+func (f *recordingFixture) storeBurstsAndCloneVolumes(burstCount int) map[*sim.Server]*archive.MemoryVolume {
+	f.storeBursts(burstCount)
+	snapshots := map[*sim.Server]*archive.MemoryVolume{}
+	for _, server := range f.Servers {
+		require.False(f.t, server.Recordings.HasNoAudio())
+		snapshots[server] = server.Recordings.Clone()
+	}
+	return snapshots
+}

@@ -32,6 +32,10 @@ func (s *Server) applyAction(action workload.Action, targets []*Server) (revert 
 		return s.replaceDisk(s.Disk)
 	case ActionPowerLoss:
 		s.Disk.ResetLineage()
+		s.Recordings.ResetLineage()
+		if s.AuditDisk != nil {
+			s.AuditDisk.ResetLineage()
+		}
 		s.hasRebooted = true
 		return s.replaceDisk(s.Disk)
 	case workload.ActionWipe:

@@ -8,21 +8,41 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-func (t *transaction) setAwaitedPeers(peers []wire.ID, lineage uint64) {
-	change := Change{Key: []byte{awaitedPrefix}}
-	for _, peer := range peers {
-		change.Value = append(change.Value, peer[:]...)
-	}
-	t.changes = append(t.changes, change, Change{[]byte{lineagePrefix}, encodeNumber(lineage)})
+// AwaitedPeers describes the records that the index may lack.
+type AwaitedPeers struct {
+	// IDs has the servers that must restore lost copies. It is complete within the volume's lineage Lineage,
+	// which is zero in an empty index and in that of an earlier release.
+	IDs     []wire.ID
+	Lineage uint64
+	// FailedVersions has the record versions of the failed peers. While such a record is current, even an old copy
+	// of the index has all that it shares with that peer.
+	FailedVersions map[wire.ID]uint64
 }
 
-// ListAwaitedPeers returns the AwaitedPeers and Lineage of the latest write with ActionSetAwaitedPeers.
-func (a *Archive) ListAwaitedPeers() (peers []wire.ID, lineage uint64, err error) {
-	encodedLineage, lineageErr := a.volume.Get([]byte{lineagePrefix})
-	_, _ = binary.Decode(encodedLineage, binary.BigEndian, &lineage) // An absent value is zero.
-	value, err := a.volume.Get([]byte{awaitedPrefix})
-	for encoded := range slices.Chunk(value, wire.IDSize) {
-		peers = append(peers, wire.ParseID(encoded))
+func (t *transaction) setAwaitedPeers(peers AwaitedPeers) {
+	awaited, failed := Change{Key: []byte{awaitedPrefix}}, Change{Key: []byte{failedPrefix}}
+	for _, peer := range peers.IDs {
+		awaited.Value = append(awaited.Value, peer[:]...)
 	}
-	return peers, lineage, cmp.Or(err, lineageErr)
+	for _, peer := range wire.SortedIDs(peers.FailedVersions) {
+		failed.Value = binary.BigEndian.AppendUint64(append(failed.Value, peer[:]...), peers.FailedVersions[peer])
+	}
+	t.changes = append(t.changes, awaited, failed, Change{[]byte{lineagePrefix}, encodeNumber(peers.Lineage)})
+}
+
+// ListAwaitedPeers returns the argument of the latest write with ActionSetAwaitedPeers.
+func (a *Archive) ListAwaitedPeers() (AwaitedPeers, error) {
+	peers := AwaitedPeers{FailedVersions: map[wire.ID]uint64{}}
+	lineage, lineageErr := a.volume.Get([]byte{lineagePrefix})
+	_, _ = binary.Decode(lineage, binary.BigEndian, &peers.Lineage) // An absent value is zero.
+	awaited, awaitedErr := a.volume.Get([]byte{awaitedPrefix})
+	for encoded := range slices.Chunk(awaited, wire.IDSize) {
+		peers.IDs = append(peers.IDs, wire.ParseID(encoded))
+	}
+	const entrySize = wire.IDSize + numberSize
+	failed, failedErr := a.volume.Get([]byte{failedPrefix})
+	for ; len(failed) >= entrySize; failed = failed[entrySize:] {
+		peers.FailedVersions[wire.ParseID(failed[:wire.IDSize])] = binary.BigEndian.Uint64(failed[wire.IDSize:])
+	}
+	return peers, cmp.Or(awaitedErr, lineageErr, failedErr)
 }

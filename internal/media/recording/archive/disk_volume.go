@@ -49,6 +49,7 @@ type DiskConfig struct {
 	Directory string
 	// MinFreeBytes is the space of the file system that recordings never take. Zero selects the default.
 	MinFreeBytes uint64
+	Marker       storage.Marker
 	// Post runs its argument on the machine's goroutine.
 	Post   func(func())
 	Logger *slog.Logger
@@ -69,6 +70,8 @@ type DiskVolume struct {
 	workers       sync.WaitGroup
 	// linkedSegments has the segments whose directory entries this process has synced.
 	linkedSegments map[string]bool
+	// lineage is nil until the index has opened.
+	lineage *storage.LineageTracker
 	// The writer reuses these for each commit.
 	segmentWriter *bufio.Writer
 	batch         pebble.Batch
@@ -136,6 +139,9 @@ func (v *DiskVolume) openIndex(isReadOnly bool) error {
 	if err = upgradeFormat(index.DB); err == nil && isReadOnly {
 		err = checkMigrated(index.DB)
 	}
+	if err == nil && v.lineage == nil {
+		err = v.attachMarker(index.DB)
+	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", v.config.Directory, err), index.Close())
 	}
@@ -143,6 +149,18 @@ func (v *DiskVolume) openIndex(isReadOnly bool) error {
 	v.index.Store(index)
 	return nil
 }
+
+func (v *DiskVolume) attachMarker(index *pebble.DB) error {
+	lineage := storage.NewLineageTracker()
+	err := lineage.AttachMarker(index, v.config.Marker)
+	if err == nil {
+		v.lineage = lineage
+	}
+	return err
+}
+
+// Lineage implements Volume.
+func (v *DiskVolume) Lineage() uint64 { return v.lineage.Lineage() }
 
 // checkMigrated returns an error unless the conversion from format 1, which must write, has finished.
 func checkMigrated(index *pebble.DB) error {
@@ -221,7 +239,7 @@ func (v *DiskVolume) Close() error {
 		defer close(closed)
 		v.workers.Wait()
 		if index := v.index.Load(); index != nil {
-			closed <- index.Close()
+			closed <- errors.Join(index.Close(), v.lineage.CloseMarker())
 		}
 	}()
 	select {
@@ -316,7 +334,7 @@ func (v *DiskVolume) Commit(changes []Change) error {
 			return err
 		}
 	}
-	if err := index.Apply(batch, pebble.Sync); err != nil {
+	if err := v.lineage.CommitBatch(index.DB, batch); err != nil {
 		return err
 	}
 	return v.checkIndexExists()

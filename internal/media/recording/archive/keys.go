@@ -30,7 +30,8 @@ const (
 	// Earlier releases ignore these keys.
 	awaitedPrefix = 'a' // -> server IDs
 	clockPrefix   = 'c' // -> Write.ClockCorrections
-	lineagePrefix = 'l' // -> Write.Lineage
+	lineagePrefix = 'l' // -> AwaitedPeers.Lineage
+	failedPrefix  = 'v' // -> server ID and record version of each failed peer
 	expiredPrefix = 'e' // -> expiredBounds
 	lengthPrefix  = 'z' // segment -> the length of its file, had it never been truncated
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/cluster/storage"
 )
 
 const (
@@ -34,6 +35,9 @@ type MemoryVolume struct {
 	unsynced   []Change
 	finishSync func()
 	syncTimer  *clock.Timer
+	lineage    uint64
+	// lastLineage is shared by a volume and its clones.
+	lastLineage *uint64
 }
 
 type extent struct {
@@ -45,6 +49,7 @@ type extent struct {
 func NewMemoryVolume() *MemoryVolume {
 	return &MemoryVolume{
 		index: btreemap.New[[]byte, []byte](btreeDegree, bytes.Compare), segments: map[string][]extent{},
+		lineage: 1, lastLineage: new(uint64(1)),
 	}
 }
 
@@ -57,12 +62,28 @@ func (v *MemoryVolume) Attach(scheduler *clock.Scheduler, drawLatency func() tim
 
 // Clone returns a detached copy of the durable contents.
 func (v *MemoryVolume) Clone() *MemoryVolume {
-	clone := &MemoryVolume{index: v.index.Clone(), segments: map[string][]extent{}}
+	clone := &MemoryVolume{index: v.index.Clone(), segments: map[string][]extent{}, lastLineage: v.lastLineage}
+	clone.ResetLineage()
 	for name, extents := range v.segments {
 		clone.segments[name] = slices.Clone(extents)
 	}
 	return clone
 }
+
+// ResetLineage models a reboot between two runs of a server.
+func (v *MemoryVolume) ResetLineage() {
+	*v.lastLineage++
+	v.lineage = *v.lastLineage
+}
+
+// SetUpgradeLineage models the first start after an upgrade from a release that stores no lineage.
+func (v *MemoryVolume) SetUpgradeLineage() {
+	v.index.Delete([]byte{lineagePrefix})
+	v.lineage = storage.UpgradeLineage
+}
+
+// Lineage implements Volume.
+func (v *MemoryVolume) Lineage() uint64 { return v.lineage }
 
 // SetStalled suspends or resumes the completion of writes. Resuming arms a timer of the machine.
 func (v *MemoryVolume) SetStalled(isStalled bool) {

@@ -16,6 +16,8 @@ type Volume interface {
 	// Open makes the volume usable unless it is. After an error, the other methods return errors too.
 	// It runs on the writer.
 	Open() error
+	// Lineage is storage.Disk.Lineage for the index. It runs on the writer, after Open has succeeded.
+	Lineage() uint64
 	// Get returns a copy of the value of key, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
 	// Scan visits the pairs with lower <= key < upper until visit returns false. The slices are valid

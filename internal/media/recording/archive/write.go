@@ -59,9 +59,8 @@ type Write struct {
 	// Record needs only Partner, and Info or Report, unless it was read from the archive.
 	Record *wire.ArchiveRecord
 	Audio  []byte
-	// AwaitedPeers is the argument of ActionSetAwaitedPeers. It is complete within the disk lineage Lineage.
-	AwaitedPeers []wire.ID
-	Lineage      uint64
+	// AwaitedPeers is the argument of ActionSetAwaitedPeers.
+	AwaitedPeers AwaitedPeers
 	// ClockCorrections is the opaque argument of ActionSetClockCorrections.
 	ClockCorrections []byte
 
@@ -94,7 +93,7 @@ func (a *Archive) Apply(writes []*Write) error {
 
 func (t *transaction) applyWrite(write *Write) error {
 	if write.Action == ActionSetAwaitedPeers {
-		t.setAwaitedPeers(write.AwaitedPeers, write.Lineage)
+		t.setAwaitedPeers(write.AwaitedPeers)
 		return nil
 	}
 	if write.Action == ActionSetClockCorrections {
