@@ -6,3 +6,5 @@
 - **Test.** `TestRebootedStoreAwaitsNoServerOfItsSite`. The fix has no cost.
 - **Still open.** A peer of another site that fails while the store is down is still awaited. Exempting it would let an old disk deny the bursts that the two shared.
   `TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown` is expected to fail.
+- **No fix exists** with two writes per burst. In one execution the two store a burst, confirm it and lose power before any third server has heard of it, and the store returns with a copy from just before that burst.
+  In the other they lose power just before it. Every running server has the same disk and messages in both, and an export may succeed only in the second.

@@ -20,6 +20,13 @@
 - **Fix.** The index also has the lineage of the ranges' disk. In a new lineage the store awaits every peer, except one that had failed according to that disk and has not returned.
 - **Tests.** `TestStoreWithAnOldDiskDeniesNoBurstWhileItsPartnerIsDown`, `TestRebootedStoreAwaitsNoServerThatHadFailedBefore`.
 - **Cost.** A reboot looks like an old disk. After one within another server's `hold_down`, exports fail and the store's drain waits until that server returns or is removed.
-- **Still open.** An old copy of only the recording directory keeps the lineage, and a copy from `f440436` has none. `TestStoreWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown` is expected to fail.
 - **Failed attempt.** Awaiting every peer after each start passes that test. But then one dead server and any restart make all exports fail, and two tests of searches and drains failed.
-  The index would need a lineage marker of its own.
+
+## An old recording directory, or a disk from `f440436`
+
+- **Symptom.** With real servers, an export wrote 14 of 18 bursts and succeeded.
+- **Fix.** The index has its own lineage marker, and an index without a lineage counts as new. The exempt failed peers are in the index (key `v`), since the membership file may be newer than it.
+- **Tests.** The two that were expected to fail, `TestOldRecordingDirectoryAwaitsAPartnerThatFailedAfterTheCopy` and `TestOldCopyOfAVolumeHasANewLineage`. That export now fails.
+- **Cost.** Each commit writes the marker, without a sync, and a peer's failure takes a commit. An upgrade from `f440436` with a reboot exempts no failed peer.
+- **Still open.** `f440436` leaves no marker of the index. If its ranges' marker is valid, the upgrade trusts the index, and likewise the audit archive; otherwise one server that is down would fail
+  all exports after a rolling upgrade. A directory that is restored during that very restart goes unnoticed. `TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown` is expected to fail.
