@@ -1559,6 +1559,75 @@ func (x *SelectionLapse) GetIsDeletion() bool {
 	return false
 }
 
+// What the proposer of a restriction has read about the groups and tags of an incident's member.
+type SourceCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incident      string                 `protobuf:"bytes,1,opt,name=incident,proto3" json:"incident,omitempty"`
+	Handset       string                 `protobuf:"bytes,2,opt,name=handset,proto3" json:"handset,omitempty"`
+	Base          *MemberSelection       `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`   // The check fails unless this is the member's selection. Absent if the read was incomplete.
+	Lapse         *SelectionLapse        `protobuf:"bytes,4,opt,name=lapse,proto3" json:"lapse,omitempty"` // Absent if the read shows only that no lapse in transit lowers the member.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceCheck) Reset() {
+	*x = SourceCheck{}
+	mi := &file_directory_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceCheck) ProtoMessage() {}
+
+func (x *SourceCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceCheck.ProtoReflect.Descriptor instead.
+func (*SourceCheck) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SourceCheck) GetIncident() string {
+	if x != nil {
+		return x.Incident
+	}
+	return ""
+}
+
+func (x *SourceCheck) GetHandset() string {
+	if x != nil {
+		return x.Handset
+	}
+	return ""
+}
+
+func (x *SourceCheck) GetBase() *MemberSelection {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *SourceCheck) GetLapse() *SelectionLapse {
+	if x != nil {
+		return x.Lapse
+	}
+	return nil
+}
+
 type CodeRedemption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CodeHash      []byte                 `protobuf:"bytes,1,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
@@ -1569,7 +1638,7 @@ type CodeRedemption struct {
 
 func (x *CodeRedemption) Reset() {
 	*x = CodeRedemption{}
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1650,7 @@ func (x *CodeRedemption) String() string {
 func (*CodeRedemption) ProtoMessage() {}
 
 func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1663,7 @@ func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeRedemption.ProtoReflect.Descriptor instead.
 func (*CodeRedemption) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14}
+	return file_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CodeRedemption) GetCodeHash() []byte {
@@ -1623,7 +1692,7 @@ type CertificateRenewal struct {
 
 func (x *CertificateRenewal) Reset() {
 	*x = CertificateRenewal{}
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1704,7 @@ func (x *CertificateRenewal) String() string {
 func (*CertificateRenewal) ProtoMessage() {}
 
 func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1717,7 @@ func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRenewal.ProtoReflect.Descriptor instead.
 func (*CertificateRenewal) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{15}
+	return file_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CertificateRenewal) GetHandset() string {
@@ -1697,7 +1766,7 @@ type DirectoryChange struct {
 
 func (x *DirectoryChange) Reset() {
 	*x = DirectoryChange{}
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1778,7 @@ func (x *DirectoryChange) String() string {
 func (*DirectoryChange) ProtoMessage() {}
 
 func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1791,7 @@ func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChange.ProtoReflect.Descriptor instead.
 func (*DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{16}
+	return file_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DirectoryChange) GetChange() isDirectoryChange_Change {
@@ -1852,7 +1921,7 @@ type OutboxReceipt struct {
 
 func (x *OutboxReceipt) Reset() {
 	*x = OutboxReceipt{}
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1933,7 @@ func (x *OutboxReceipt) String() string {
 func (*OutboxReceipt) ProtoMessage() {}
 
 func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1946,7 @@ func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxReceipt.ProtoReflect.Descriptor instead.
 func (*OutboxReceipt) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17}
+	return file_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutboxReceipt) GetDestination() uint32 {
@@ -1910,6 +1979,7 @@ type DirectoryCommand struct {
 	Base             *DirectoryRevision `protobuf:"bytes,10,opt,name=base,proto3" json:"base,omitempty"`                                                // If present, a conflicting write of another request since then refuses the command.
 	RequestId        uint64             `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                   // If not 0, the command is recorded as a DirectoryWrite.
 	DeletedHandsets  []string           `protobuf:"bytes,12,rep,name=deleted_handsets,json=deletedHandsets,proto3" json:"deleted_handsets,omitempty"`   // Conflict with their addition to a group.
+	SourceChecks     []*SourceCheck     `protobuf:"bytes,13,rep,name=source_checks,json=sourceChecks,proto3" json:"source_checks,omitempty"`            // Applied before the changes. From minor version 3.
 	Repair           *Rollback          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`                                            // Its corrections and is_repaired are added to the Rollback of its generation.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1917,7 +1987,7 @@ type DirectoryCommand struct {
 
 func (x *DirectoryCommand) Reset() {
 	*x = DirectoryCommand{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1999,7 @@ func (x *DirectoryCommand) String() string {
 func (*DirectoryCommand) ProtoMessage() {}
 
 func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2012,7 @@ func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCommand.ProtoReflect.Descriptor instead.
 func (*DirectoryCommand) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DirectoryCommand) GetFormatVersion() uint32 {
@@ -2029,6 +2099,13 @@ func (x *DirectoryCommand) GetDeletedHandsets() []string {
 	return nil
 }
 
+func (x *DirectoryCommand) GetSourceChecks() []*SourceCheck {
+	if x != nil {
+		return x.SourceChecks
+	}
+	return nil
+}
+
 func (x *DirectoryCommand) GetRepair() *Rollback {
 	if x != nil {
 		return x.Repair
@@ -2047,7 +2124,7 @@ type DirectoryWrite struct {
 
 func (x *DirectoryWrite) Reset() {
 	*x = DirectoryWrite{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2136,7 @@ func (x *DirectoryWrite) String() string {
 func (*DirectoryWrite) ProtoMessage() {}
 
 func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2149,7 @@ func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryWrite.ProtoReflect.Descriptor instead.
 func (*DirectoryWrite) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DirectoryWrite) GetVersion() uint64 {
@@ -2108,7 +2185,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2197,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2210,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -2176,7 +2253,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2265,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2278,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -2234,15 +2311,16 @@ type DirectoryResult struct {
 	TimeMs       int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                   // Of the command.
 	IsSuperseded bool                   `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"` // Nothing was applied, because of a write since the command's base.
 	// Of a command with a request ID: that ID, and the range's version after it.
-	RequestId     uint64 `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	RequestId     uint64         `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Version       uint64         `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	FailedChecks  []*SourceCheck `protobuf:"bytes,9,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"` // Of the members that still follow their groups and tags.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2332,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2345,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -2326,6 +2404,13 @@ func (x *DirectoryResult) GetVersion() uint64 {
 	return 0
 }
 
+func (x *DirectoryResult) GetFailedChecks() []*SourceCheck {
+	if x != nil {
+		return x.FailedChecks
+	}
+	return nil
+}
+
 type AuditRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2341,7 +2426,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2438,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2451,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -2429,7 +2514,7 @@ type MemberChanges struct {
 
 func (x *MemberChanges) Reset() {
 	*x = MemberChanges{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2526,7 @@ func (x *MemberChanges) String() string {
 func (*MemberChanges) ProtoMessage() {}
 
 func (x *MemberChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2539,7 @@ func (x *MemberChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
 func (*MemberChanges) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberChanges) GetAdded() []*MemberRecord {
@@ -2498,7 +2583,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2595,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2608,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -2681,6 +2766,7 @@ type DirectoryAnswer struct {
 	Version            uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                                 // Of the range.
 	UndeliveredVersion uint64                 `protobuf:"varint,7,opt,name=undelivered_version,json=undeliveredVersion,proto3" json:"undelivered_version,omitempty"` // Of the oldest entry for the destinations of an Outbox query, or zero.
 	HasResult          bool                   `protobuf:"varint,8,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
+	MayLackChanges     bool                   `protobuf:"varint,9,opt,name=may_lack_changes,json=mayLackChanges,proto3" json:"may_lack_changes,omitempty"` // Only after with_permissions: the range awaits its repair, or the restore of lost groups.
 	RecordingAccess    *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search             *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	Rollback           *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
@@ -2690,7 +2776,7 @@ type DirectoryAnswer struct {
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2788,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2801,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -2767,6 +2853,13 @@ func (x *DirectoryAnswer) GetHasResult() bool {
 	return false
 }
 
+func (x *DirectoryAnswer) GetMayLackChanges() bool {
+	if x != nil {
+		return x.MayLackChanges
+	}
+	return false
+}
+
 func (x *DirectoryAnswer) GetRecordingAccess() *RecordingAccessAnswer {
 	if x != nil {
 		return x.RecordingAccess
@@ -2797,7 +2890,7 @@ type RollbackQuery struct {
 
 func (x *RollbackQuery) Reset() {
 	*x = RollbackQuery{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2902,7 @@ func (x *RollbackQuery) String() string {
 func (*RollbackQuery) ProtoMessage() {}
 
 func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2915,7 @@ func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackQuery.ProtoReflect.Descriptor instead.
 func (*RollbackQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RollbackQuery) GetRanges() []uint32 {
@@ -2843,7 +2936,7 @@ type RollbackAnswer struct {
 
 func (x *RollbackAnswer) Reset() {
 	*x = RollbackAnswer{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2948,7 @@ func (x *RollbackAnswer) String() string {
 func (*RollbackAnswer) ProtoMessage() {}
 
 func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2961,7 @@ func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackAnswer.ProtoReflect.Descriptor instead.
 func (*RollbackAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RollbackAnswer) GetRollback() *Rollback {
@@ -2903,7 +2996,7 @@ type RecordingAccessQuery struct {
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3008,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3021,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -2974,7 +3067,7 @@ type RecordingAccessAnswer struct {
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3079,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3092,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -3111,7 +3204,7 @@ type DirectorySnapshot struct {
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3216,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3229,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -3269,7 +3362,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3374,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3387,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -3323,7 +3416,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3428,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3441,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -3384,7 +3477,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3489,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3502,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -3445,7 +3538,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3550,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3563,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -3506,7 +3599,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3611,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3624,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -3565,7 +3658,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3670,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3683,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{37}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -3621,7 +3714,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3726,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3739,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{38}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -3697,7 +3790,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3802,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3815,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -3767,7 +3860,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3872,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3885,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{40}
+	return file_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -3840,7 +3933,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3945,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3958,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{41}
+	return file_directory_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -3892,7 +3985,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3997,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4010,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{42}
+	return file_directory_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -3945,7 +4038,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4050,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4063,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{43}
+	return file_directory_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -4004,7 +4097,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4109,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4153,7 @@ type Rollback_Correction struct {
 
 func (x *Rollback_Correction) Reset() {
 	*x = Rollback_Correction{}
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4165,7 @@ func (x *Rollback_Correction) String() string {
 func (*Rollback_Correction) ProtoMessage() {}
 
 func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4235,7 @@ type Rollback_Enrollment struct {
 
 func (x *Rollback_Enrollment) Reset() {
 	*x = Rollback_Enrollment{}
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4247,7 @@ func (x *Rollback_Enrollment) String() string {
 func (*Rollback_Enrollment) ProtoMessage() {}
 
 func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,13 +4297,14 @@ type DirectoryQuery_Groups struct {
 	WithMembers      bool                   `protobuf:"varint,2,opt,name=with_members,json=withMembers,proto3" json:"with_members,omitempty"`
 	Members          []string               `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"` // If not empty, selects the groups of these handsets, with only them as members.
 	SelectsIncidents bool                   `protobuf:"varint,4,opt,name=selects_incidents,json=selectsIncidents,proto3" json:"selects_incidents,omitempty"`
+	WithPermissions  bool                   `protobuf:"varint,5,opt,name=with_permissions,json=withPermissions,proto3" json:"with_permissions,omitempty"` // With members: adds their permissions and selections, and the sources. From protocol version 3.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4316,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4329,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25, 0}
+	return file_directory_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -4266,6 +4360,13 @@ func (x *DirectoryQuery_Groups) GetSelectsIncidents() bool {
 	return false
 }
 
+func (x *DirectoryQuery_Groups) GetWithPermissions() bool {
+	if x != nil {
+		return x.WithPermissions
+	}
+	return false
+}
+
 type DirectoryQuery_Handsets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Empty selects all.
@@ -4277,7 +4378,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4390,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4302,7 +4403,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25, 1}
+	return file_directory_proto_rawDescGZIP(), []int{26, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -4335,7 +4436,7 @@ type DirectoryQuery_Outbox struct {
 
 func (x *DirectoryQuery_Outbox) Reset() {
 	*x = DirectoryQuery_Outbox{}
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4448,7 @@ func (x *DirectoryQuery_Outbox) String() string {
 func (*DirectoryQuery_Outbox) ProtoMessage() {}
 
 func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4461,7 @@ func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Outbox.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Outbox) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25, 2}
+	return file_directory_proto_rawDescGZIP(), []int{26, 2}
 }
 
 func (x *DirectoryQuery_Outbox) GetDestinations() []uint32 {
@@ -4569,7 +4670,12 @@ const file_directory_proto_rawDesc = "" +
 	"\x04role\x18\a \x01(\tR\x04role\x12%\n" +
 	"\x0eis_provisional\x18\x1e \x01(\bR\risProvisional\x12\x1f\n" +
 	"\vis_deletion\x18\x1f \x01(\bR\n" +
-	"isDeletion\"H\n" +
+	"isDeletion\"\xa2\x01\n" +
+	"\vSourceCheck\x12\x1a\n" +
+	"\bincident\x18\x01 \x01(\tR\bincident\x12\x18\n" +
+	"\ahandset\x18\x02 \x01(\tR\ahandset\x12-\n" +
+	"\x04base\x18\x03 \x01(\v2\x19.ringtalk.MemberSelectionR\x04base\x12.\n" +
+	"\x05lapse\x18\x04 \x01(\v2\x18.ringtalk.SelectionLapseR\x05lapse\"H\n" +
 	"\x0eCodeRedemption\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\fR\akeyHash\"\x8b\x01\n" +
@@ -4595,7 +4701,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcd\x04\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x89\x05\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -4610,7 +4716,8 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04base\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\v \x01(\x06R\trequestId\x12)\n" +
-	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\x12*\n" +
+	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\x12:\n" +
+	"\rsource_checks\x18\r \x03(\v2\x15.ringtalk.SourceCheckR\fsourceChecks\x12*\n" +
 	"\x06repair\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\x06repair\"]\n" +
 	"\x0eDirectoryWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -4625,7 +4732,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x13CertificateApproval\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1e\n" +
-	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\xd3\x02\n" +
+	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\x8f\x03\n" +
 	"\x0fDirectoryResult\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x06R\voperationId\x123\n" +
 	"\bfailures\x18\x02 \x03(\v2\x17.ringtalk.ChangeFailureR\bfailures\x129\n" +
@@ -4635,7 +4742,8 @@ const file_directory_proto_rawDesc = "" +
 	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\x06R\trequestId\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\"\xd3\x01\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12:\n" +
+	"\rfailed_checks\x18\t \x03(\v2\x15.ringtalk.SourceCheckR\ffailedChecks\"\xd3\x01\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
@@ -4647,7 +4755,7 @@ const file_directory_proto_rawDesc = "" +
 	"\rMemberChanges\x12,\n" +
 	"\x05added\x18\x01 \x03(\v2\x16.ringtalk.MemberRecordR\x05added\x122\n" +
 	"\bmodified\x18\x02 \x03(\v2\x16.ringtalk.MemberRecordR\bmodified\x120\n" +
-	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\x83\x06\n" +
+	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xae\x06\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
@@ -4659,19 +4767,20 @@ const file_directory_proto_rawDesc = "" +
 	"\foperation_id\x18\a \x01(\x06H\x00R\voperationId\x12K\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x125\n" +
 	"\brollback\x18\x1e \x01(\v2\x17.ringtalk.RollbackQueryH\x00R\brollback\x12/\n" +
-	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a\x88\x01\n" +
+	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a\xb3\x01\n" +
 	"\x06Groups\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\fwith_members\x18\x02 \x01(\bR\vwithMembers\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12+\n" +
-	"\x11selects_incidents\x18\x04 \x01(\bR\x10selectsIncidents\x1aW\n" +
+	"\x11selects_incidents\x18\x04 \x01(\bR\x10selectsIncidents\x12)\n" +
+	"\x10with_permissions\x18\x05 \x01(\bR\x0fwithPermissions\x1aW\n" +
 	"\bHandsets\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12!\n" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x1a,\n" +
 	"\x06Outbox\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\rR\fdestinationsB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\xef\x03\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\x99\x04\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
@@ -4682,7 +4791,8 @@ const file_directory_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\x13undelivered_version\x18\a \x01(\x04R\x12undeliveredVersion\x12\x1d\n" +
 	"\n" +
-	"has_result\x18\b \x01(\bR\thasResult\x12J\n" +
+	"has_result\x18\b \x01(\bR\thasResult\x12(\n" +
+	"\x10may_lack_changes\x18\t \x01(\bR\x0emayLackChanges\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\x124\n" +
 	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollbackJ\x04\b\x03\x10\x04\"'\n" +
@@ -4806,7 +4916,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -4824,51 +4934,52 @@ var file_directory_proto_goTypes = []any{
 	(*HandsetChange)(nil),           // 13: ringtalk.HandsetChange
 	(*AssignmentChange)(nil),        // 14: ringtalk.AssignmentChange
 	(*SelectionLapse)(nil),          // 15: ringtalk.SelectionLapse
-	(*CodeRedemption)(nil),          // 16: ringtalk.CodeRedemption
-	(*CertificateRenewal)(nil),      // 17: ringtalk.CertificateRenewal
-	(*DirectoryChange)(nil),         // 18: ringtalk.DirectoryChange
-	(*OutboxReceipt)(nil),           // 19: ringtalk.OutboxReceipt
-	(*DirectoryCommand)(nil),        // 20: ringtalk.DirectoryCommand
-	(*DirectoryWrite)(nil),          // 21: ringtalk.DirectoryWrite
-	(*ChangeFailure)(nil),           // 22: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 23: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 24: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 25: ringtalk.AuditRecord
-	(*MemberChanges)(nil),           // 26: ringtalk.MemberChanges
-	(*DirectoryQuery)(nil),          // 27: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 28: ringtalk.DirectoryAnswer
-	(*RollbackQuery)(nil),           // 29: ringtalk.RollbackQuery
-	(*RollbackAnswer)(nil),          // 30: ringtalk.RollbackAnswer
-	(*RecordingAccessQuery)(nil),    // 31: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 32: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 33: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 34: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 35: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 36: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 37: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 38: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 39: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 40: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 41: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 42: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 43: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 44: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 45: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 46: ringtalk.MemberSelection.Group
-	(*Rollback_Correction)(nil),     // 47: ringtalk.Rollback.Correction
-	(*Rollback_Enrollment)(nil),     // 48: ringtalk.Rollback.Enrollment
-	nil,                             // 49: ringtalk.Rollback.Correction.RejoinedEntry
-	nil,                             // 50: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 51: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 52: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Outbox)(nil),   // 53: ringtalk.DirectoryQuery.Outbox
-	(*SearchQuery)(nil),             // 54: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 55: ringtalk.SearchAnswer
+	(*SourceCheck)(nil),             // 16: ringtalk.SourceCheck
+	(*CodeRedemption)(nil),          // 17: ringtalk.CodeRedemption
+	(*CertificateRenewal)(nil),      // 18: ringtalk.CertificateRenewal
+	(*DirectoryChange)(nil),         // 19: ringtalk.DirectoryChange
+	(*OutboxReceipt)(nil),           // 20: ringtalk.OutboxReceipt
+	(*DirectoryCommand)(nil),        // 21: ringtalk.DirectoryCommand
+	(*DirectoryWrite)(nil),          // 22: ringtalk.DirectoryWrite
+	(*ChangeFailure)(nil),           // 23: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 24: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 25: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 26: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 27: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 28: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 29: ringtalk.DirectoryAnswer
+	(*RollbackQuery)(nil),           // 30: ringtalk.RollbackQuery
+	(*RollbackAnswer)(nil),          // 31: ringtalk.RollbackAnswer
+	(*RecordingAccessQuery)(nil),    // 32: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 33: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 34: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 35: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 36: ringtalk.RegistrationRequest
+	(*QualityReport)(nil),           // 37: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 38: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 39: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 40: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 41: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 42: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 43: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 44: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 45: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 46: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 47: ringtalk.MemberSelection.Group
+	(*Rollback_Correction)(nil),     // 48: ringtalk.Rollback.Correction
+	(*Rollback_Enrollment)(nil),     // 49: ringtalk.Rollback.Enrollment
+	nil,                             // 50: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 51: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 52: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 53: ringtalk.DirectoryQuery.Handsets
+	(*DirectoryQuery_Outbox)(nil),   // 54: ringtalk.DirectoryQuery.Outbox
+	(*SearchQuery)(nil),             // 55: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 56: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
 	2,  // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
-	46, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	47, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,  // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
 	2,  // 4: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 5: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
@@ -4881,79 +4992,83 @@ var file_directory_proto_depIdxs = []int32{
 	10, // 12: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
 	9,  // 13: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
 	10, // 14: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	47, // 15: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	48, // 16: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	48, // 15: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	49, // 16: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
 	0,  // 17: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
 	5,  // 18: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	50, // 19: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	51, // 19: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
 	1,  // 20: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
 	6,  // 21: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
 	6,  // 22: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	12, // 23: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	13, // 24: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	14, // 25: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 26: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	16, // 27: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	17, // 28: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	15, // 29: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	18, // 30: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	19, // 31: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 32: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 33: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	34, // 34: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	11, // 35: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	22, // 36: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	23, // 37: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 38: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	26, // 39: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 40: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 41: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 42: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	51, // 43: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	52, // 44: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	53, // 45: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	31, // 46: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	29, // 47: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	54, // 48: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 49: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 50: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 51: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	32, // 52: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	55, // 53: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	30, // 54: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	11, // 55: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	14, // 56: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	14, // 57: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	32, // 58: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 59: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 60: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 61: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	18, // 62: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	25, // 63: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	24, // 64: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 65: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	21, // 66: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 67: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	11, // 68: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	34, // 69: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	36, // 70: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	37, // 71: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	37, // 72: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	34, // 73: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 74: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	6,  // 75: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	39, // 76: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	40, // 77: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	34, // 78: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	34, // 79: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 80: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 81: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	49, // 82: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	3,  // 23: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
+	15, // 24: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
+	12, // 25: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	13, // 26: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	14, // 27: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 28: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	17, // 29: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	18, // 30: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	15, // 31: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	19, // 32: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	20, // 33: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 34: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 35: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	35, // 36: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	16, // 37: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
+	11, // 38: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	23, // 39: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	24, // 40: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 41: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	16, // 42: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
+	27, // 43: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 44: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 45: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 46: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	52, // 47: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	53, // 48: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	54, // 49: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	32, // 50: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	30, // 51: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	55, // 52: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 53: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 54: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 55: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	33, // 56: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	56, // 57: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	31, // 58: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	11, // 59: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	14, // 60: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	14, // 61: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	33, // 62: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 63: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 64: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 65: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	19, // 66: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	26, // 67: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	25, // 68: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 69: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	22, // 70: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 71: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	11, // 72: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	35, // 73: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	37, // 74: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	38, // 75: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	38, // 76: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	35, // 77: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 78: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	6,  // 79: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	40, // 80: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	41, // 81: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	35, // 82: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	35, // 83: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 84: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 85: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	50, // 86: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -4964,7 +5079,7 @@ func file_directory_proto_init() {
 	file_search_proto_init()
 	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
 	file_directory_proto_msgTypes[11].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[16].OneofWrappers = []any{
+	file_directory_proto_msgTypes[17].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
 		(*DirectoryChange_Assignment)(nil),
@@ -4973,7 +5088,7 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[25].OneofWrappers = []any{
+	file_directory_proto_msgTypes[26].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
@@ -4990,7 +5105,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

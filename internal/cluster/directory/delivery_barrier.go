@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,8 @@ const lapseTimeout = 3 * time.Second
 
 // awaitLapses calls done once the incidents in changes know every confirmed change of the groups and tags of the
 // members that changes restrict. An incident compares the two to distinguish a restriction from an addition by name.
-func (s *Service) awaitLapses(changes []GroupChange, done func()) {
+// If a range does not answer, or after lapseTimeout, done gets the result of checkSources instead.
+func (s *Service) awaitLapses(changes []GroupChange, done func([]*wire.SourceCheck)) {
 	restrictedByGroup, groups := map[string][]string{}, []string{}
 	for _, change := range changes {
 		if names := listRestrictedByName(change); len(names) > 0 {
@@ -23,25 +25,30 @@ func (s *Service) awaitLapses(changes []GroupChange, done func()) {
 		}
 	}
 	if len(groups) == 0 || s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
-		done()
+		done(nil)
 		return
 	}
-	timeout := s.env.Scheduler.AfterFunc(lapseTimeout, done)
-	var handsets []string
+	timeout := s.env.Scheduler.AfterFunc(lapseTimeout, func() { s.checkSources(sortUnique(groups), restrictedByGroup, done) })
+	var handsets, incidents []string
 	s.fetchByName(groups, wire.GroupID, func(names []string) *wire.DirectoryQuery {
 		return newGroupQuery(&wire.DirectoryQuery_Groups{Names: names, SelectsIncidents: true})
 	}, func(answer *wire.DirectoryAnswer) {
 		for _, incident := range answer.Groups {
-			handsets = append(handsets, restrictedByGroup[incident.Name]...)
+			handsets, incidents = append(handsets, restrictedByGroup[incident.Name]...), append(incidents, incident.Name)
 		}
-	}, func(map[string]error) {
+	}, func(errs map[string]error) {
+		groups = slices.AppendSeq(incidents, maps.Keys(errs))
 		// A change of a group travels to its members' records, and from there to their incidents.
 		recordRanges := s.findRanges(handsets, wire.HandsetID)
-		s.awaitDeliveries(s.listRanges(), recordRanges, timeout, func() {
-			s.awaitDeliveries(recordRanges, s.findRanges(groups, wire.GroupID), timeout, func() {
-				if timeout.IsArmed() {
+		s.awaitDeliveries(s.listRanges(), recordRanges, timeout, func(assignmentErr error) {
+			s.awaitDeliveries(recordRanges, s.findRanges(groups, wire.GroupID), timeout, func(lapseErr error) {
+				switch {
+				case !timeout.IsArmed():
+				case len(errs) > 0 || assignmentErr != nil || lapseErr != nil:
+					timeout.ResetAfter(0)
+				default:
 					timeout.Stop()
-					done()
+					done(nil)
 				}
 			})
 		})
@@ -63,8 +70,9 @@ func (s *Service) findRanges(names []string, computeID func(string) wire.ID) []w
 }
 
 // awaitDeliveries calls done once each available range of sources has delivered the entries that its outbox now has
-// for destinations, or timeout has fired.
-func (s *Service) awaitDeliveries(sources, destinations []wire.RangeID, timeout *clock.Timer, done func()) {
+// for destinations, or timeout has fired. It passes the error of a source that did not answer.
+func (s *Service) awaitDeliveries(sources, destinations []wire.RangeID, timeout *clock.Timer, done func(error)) {
+	var firstErr error
 	selected := &wire.DirectoryQuery_Outbox{Destinations: convertAll(destinations, func(id wire.RangeID) uint32 { return uint32(id) })}
 	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Outbox_{Outbox: selected}}
 	var pollSource func(source wire.RangeID, awaitedVersion uint64, finish func())
@@ -73,8 +81,8 @@ func (s *Service) awaitDeliveries(sources, destinations []wire.RangeID, timeout 
 			finish()
 			return
 		}
-		s.fetchUnlessMajorityIsDown(source, query, func(answer *wire.DirectoryAnswer, _ error) {
-			awaitedVersion = cmp.Or(awaitedVersion, answer.Version)
+		s.fetchUnlessMajorityIsDown(source, query, func(answer *wire.DirectoryAnswer, err error) {
+			awaitedVersion, firstErr = cmp.Or(awaitedVersion, answer.Version), cmp.Or(firstErr, err)
 			if answer.UndeliveredVersion == 0 || answer.UndeliveredVersion > awaitedVersion {
 				finish()
 			} else {
@@ -82,5 +90,6 @@ func (s *Service) awaitDeliveries(sources, destinations []wire.RangeID, timeout 
 			}
 		})
 	}
-	rpc.VisitWithLimit(maxRangeReads, sources, func(source wire.RangeID, finish func()) { pollSource(source, 0, finish) }, done)
+	rpc.VisitWithLimit(maxRangeReads, sources, func(source wire.RangeID, finish func()) { pollSource(source, 0, finish) },
+		func() { done(firstErr) })
 }

@@ -128,14 +128,18 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 	record.ExcludedMembers, record.Restrictions = slices.Sorted(maps.Keys(g.isExcluded)), encodeRestrictions(g.restrictions)
 	record.Members = make([]*wire.MemberRecord, 0, len(g.members))
 	for id, member := range g.members {
-		record.Members = append(record.Members, &wire.MemberRecord{
-			Name: member.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
-			IsSelfAdded: member.isSelfAdded, IsRestricted: member.isRestricted,
-			VersionAge: g.Version - g.memberVersions[id], Selection: g.selections[id],
-		})
+		record.Members = append(record.Members, g.encodeMember(id, member))
 	}
 	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return strings.Compare(a.Name, b.Name) })
 	return record
+}
+
+func (g *Group) encodeMember(id wire.ID, member Member) *wire.MemberRecord {
+	return &wire.MemberRecord{
+		Name: member.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
+		IsSelfAdded: member.isSelfAdded, IsRestricted: member.isRestricted,
+		VersionAge: g.Version - g.memberVersions[id], Selection: g.selections[id],
+	}
 }
 
 // encodeWithHistory returns the form in a snapshot.

@@ -1,8 +1,6 @@
 package directory_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -277,17 +275,7 @@ func TestAdditionByNameFollowsAConfirmedChangeOfTheMembersGroups(t *testing.T) {
 
 // lowerMemberDuringOutage limits a member of storm to priority 1 in north, while its record has no majority.
 func (s *simulation) lowerMemberDuringOutage() (name string, outage *sim.Fault) {
-	incidentReplicas, _ := s.listReplicas(getGroupRange("storm"))
-	sourceReplicas, _ := s.listReplicas(getGroupRange("north"))
-	var stopped []*sim.Server
-	for index := 0; len(stopped) < 2; index++ {
-		name = fmt.Sprint("crew-", index)
-		stopped, _ = s.listReplicas(wire.HandsetID(name).Range(simulatedRangeCount))
-		stopped = slices.DeleteFunc(stopped, func(server *sim.Server) bool {
-			return slices.Contains(incidentReplicas, server) || slices.Contains(sourceReplicas, server)
-		})
-		require.Less(s.t, index, 1000)
-	}
+	name, stopped := s.findSeparateName("crew", wire.HandsetID)
 	s.putGroup("north", directory.NewMembers(name)...)
 	s.addStormSources("north")
 	s.RunFor(time.Second)

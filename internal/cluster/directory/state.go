@@ -105,12 +105,14 @@ func (s *state) apply(encoded []byte) *transaction {
 	for _, revocation := range command.KnownRevocations {
 		t.reconcileHandset(revocation)
 	}
+	failedChecks := t.applySourceChecks(command.SourceChecks)
 	for index, change := range command.Changes {
 		t.advanceVersion()
 		if err := t.applyChange(change); err != nil {
 			t.recordFailure(index, err)
 		}
 	}
+	t.result.FailedChecks = slices.DeleteFunc(failedChecks, func(check *wire.SourceCheck) bool { return s.findSelection(check) == nil })
 	t.recordRepair(command.Repair)
 	t.recordWrite(command)
 	t.reportUndeliveredRevocations(command)

@@ -20,6 +20,10 @@ func (s *state) answerQuery(
 	switch query := query.Query.(type) {
 	case *wire.DirectoryQuery_Groups_:
 		answer.Groups = s.selectGroups(query.Groups)
+		if query.Groups.GetWithPermissions() {
+			rollback := s.computeRollback(generation, 0)
+			answer.MayLackChanges = isRepairPending(rollback) || rollback.GetHasLostGroups()
+		}
 	case *wire.DirectoryQuery_Handsets_:
 		answer.Handsets = s.selectHandsets(query.Handsets)
 	case *wire.DirectoryQuery_RecordingAccess:
@@ -55,7 +59,7 @@ func selectByName[T any](table map[wire.ID]*T, names []string, computeID func(st
 
 func (s *state) selectGroups(query *wire.DirectoryQuery_Groups) []*wire.GroupRecord {
 	if len(query.Members) > 0 {
-		return s.selectMemberships(query.Members)
+		return s.selectMemberships(query.Members, query.WithPermissions)
 	}
 	groups := slices.DeleteFunc(selectByName(s.groups, query.Names, wire.GroupID),
 		func(group *Group) bool { return query.SelectsIncidents && !group.IsIncident })
@@ -63,12 +67,17 @@ func (s *state) selectGroups(query *wire.DirectoryQuery_Groups) []*wire.GroupRec
 }
 
 // selectMemberships returns the groups that have one of the handsets, with no other members.
-func (s *state) selectMemberships(handsets []string) (records []*wire.GroupRecord) {
+func (s *state) selectMemberships(handsets []string, withPermissions bool) (records []*wire.GroupRecord) {
 	handsetIDs := convertAll(handsets, wire.HandsetID)
 	for _, group := range listByID(s.groups) {
 		record := &wire.GroupRecord{Name: group.Name}
+		if withPermissions {
+			record.Version, record.IsIncident, record.Sources = group.Version, group.IsIncident, group.sources
+		}
 		for _, id := range handsetIDs {
-			if member, isMember := group.members[id]; isMember {
+			if member, isMember := group.members[id]; isMember && withPermissions {
+				record.Members = append(record.Members, group.encodeMember(id, member))
+			} else if isMember {
 				record.Members = append(record.Members, &wire.MemberRecord{Name: member.Name})
 			}
 		}

@@ -147,6 +147,17 @@ func (g *Group) filterSources(selection *wire.MemberSelection) *wire.MemberSelec
 	}
 }
 
+// selectSources returns the groups and tags of lapse that the incident g selects.
+func (g *Group) selectSources(lapse *wire.SelectionLapse) *wire.MemberSelection {
+	selection := &wire.MemberSelection{Version: lapse.SelectionVersion, Tags: lapse.Tags}
+	for _, group := range lapse.StandingGroups {
+		selection.Groups = append(selection.Groups, &wire.MemberSelection_Group{
+			Name: group.Group, Version: group.Version,
+		})
+	}
+	return g.filterSources(selection)
+}
+
 // sendLapses reports the selections of record that are outdated, as all are if its groups or tags haveChanged.
 func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 	// A tag selects only a defined handset, so an undefined record has lost its tags in a rollback.
@@ -229,13 +240,7 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	if incident == nil || incident.isExcluded[lapse.Handset] || lapse.SelectionVersion < incident.sources.GetVersion() {
 		return nil
 	}
-	selection := &wire.MemberSelection{Version: lapse.SelectionVersion, Tags: lapse.Tags}
-	for _, group := range lapse.StandingGroups {
-		selection.Groups = append(selection.Groups, &wire.MemberSelection_Group{
-			Name: group.Group, Version: group.Version,
-		})
-	}
-	selection = incident.filterSources(selection)
+	selection := incident.selectSources(lapse)
 	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true, IsDerived: true}
 	previous, isMember := incident.members[id]
 	unrestricted := previous

@@ -29,7 +29,13 @@ func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]
 			}
 		}
 	}
-	s.awaitLapses(validChanges, func() { b.submit(done) })
+	s.awaitLapses(validChanges, func(checks []*wire.SourceCheck) {
+		for _, check := range checks {
+			part := b.parts[s.findRange(wire.GroupID(check.Incident))]
+			part.sourceChecks = append(part.sourceChecks, check)
+		}
+		b.submit(done)
+	})
 }
 
 // ChangeHandsets is like ChangeGroups for handsets. A handset is deleted only after it has been removed
@@ -134,6 +140,7 @@ type batchPart struct {
 	changes          []*wire.DirectoryChange
 	outcomes         []*Outcome
 	knownRevocations []*wire.Revocation
+	sourceChecks     []*wire.SourceCheck
 }
 
 func (s *Service) newBatch(actor string, changeCount int) *batch {
@@ -169,7 +176,7 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 	part := b.parts[rangeID]
 	command := &wire.DirectoryCommand{
 		OperationId: b.service.chooseOperationID(b.actor, part.changes), Actor: b.actor, Changes: part.changes,
-		KnownRevocations: part.knownRevocations,
+		KnownRevocations: part.knownRevocations, SourceChecks: part.sourceChecks,
 	}
 	b.service.storeInOrder(rangeID, command, func(result *wire.DirectoryResult, err error) {
 		for _, outcome := range part.outcomes {
@@ -186,6 +193,7 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 				*part.outcomes[failure.Index] = Outcome{Err: refusal}
 			}
 		}
+		part.reportFailedChecks(result.FailedChecks)
 		b.replaceLostCodes(rangeID, command, result, func() { b.confirmRevocations(part, result.Revocations, done) })
 	})
 }
