@@ -5,47 +5,41 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// A server whose disk is full or stalled cannot store its drain, so its peers report that drain to its next process.
+// A server whose disk is full or stalled cannot store a drain or its cancellation, and an old disk lacks them. So the peers
+// report the last record of its previous process, and it follows the newest one.
 
 // isDrained excludes a server that was removed without a drain.
 func (m *Member) isDrained() bool {
 	return m.State == StateDraining || m.State == StateLeft && m.LossNumber == 0
 }
 
-// trackDrain updates previousDrain and drainCancellation after the entry's record has replaced previous.
-func (e *memberEntry) trackDrain(previous Member) {
-	switch {
-	case e.State != StateActive:
-		e.previousDrain = nil
-	case e.BootID == previous.BootID:
-		if previous.isDrained() {
-			e.drainCancellation = &memberEntry{Member: e.Member}
-		}
-	case previous.BootID != 0 && previous.isDrained():
-		e.previousDrain = &memberEntry{Member: previous}
-	default:
-		e.previousDrain = nil
+// reportPreviousProcess sends peer the last record that its previous process has announced.
+func (o *Overlay) reportPreviousProcess(session *transport.Session, peer *memberEntry) {
+	if earlier := peer.previousProcess; earlier != nil {
+		o.sendMember(session, earlier)
 	}
 }
 
-// reportEarlierDrain sends peer the drain or cancellation that an earlier process of it has announced.
-func (o *Overlay) reportEarlierDrain(session *transport.Session, peer *memberEntry) {
-	for _, earlier := range []*memberEntry{peer.drainCancellation, peer.previousDrain} {
-		if earlier != nil && earlier.BootID != peer.BootID {
-			o.sendMember(session, earlier)
-		}
-	}
-}
+// IgnoreEarlierStates keeps the records of earlier processes from changing this server's state from now on.
+func (o *Overlay) IgnoreEarlierStates() { o.storedVersion = 0 }
 
-// resumeDrain starts a drain if reported, a record of this server, has one that is newer than every known active record.
-func (o *Overlay) resumeDrain(reported Member) {
-	isUnstored := o.storedVersion != 0 && reported.Version > o.storedVersion && reported.BootID != o.self.BootID
-	if isUnstored && reported.State == StateActive {
-		o.storedVersion = reported.Version
+// followEarlierState resumes or cancels a drain if reported is the newest known record of an earlier process of this server.
+func (o *Overlay) followEarlierState(reported Member) {
+	if o.storedVersion == 0 || reported.Version <= o.storedVersion || reported.BootID == o.self.BootID {
+		return
 	}
 	// Before protocol version 3, a removal has no LossNumber.
-	if isUnstored && reported.isDrained() && o.self.State == StateActive && o.ClusterVersion() >= wire.ProtocolVersion3 {
+	isDrained := reported.isDrained() && o.ClusterVersion() >= wire.ProtocolVersion3
+	isInService := reported.State != StateDraining && reported.State != StateLeft
+	switch {
+	case isDrained && o.self.State == StateActive:
 		o.env.Logger.Warn("resuming a drain that the disk has not stored")
 		o.SetState(StateDraining)
+	case isInService && o.self.isDrained():
+		o.env.Logger.Warn("cancelling a drain whose cancellation the disk has not stored")
+		o.SetState(StateActive)
+	}
+	if isDrained || isInService {
+		o.storedVersion = reported.Version
 	}
 }

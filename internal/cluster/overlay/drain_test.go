@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestRestartResumesADrainThatTheDiskHasNotStored(t *testing.T) {
@@ -43,32 +44,74 @@ func TestRestartResumesADrainThatTheDiskHasNotStored(t *testing.T) {
 	}
 }
 
-// restartAfterCancelledDrain returns the state of a server with an old disk, after a peer that missed its cancellation has returned.
-func restartAfterCancelledDrain(t *testing.T, restartsWitnesses bool) State {
-	ring := startRing(t, newTestNetwork(), 4, 1)
-	stale, server := ring.servers[2], ring.servers[3]
+// cancelDrainWithStalePeer stops a server with an old disk, and a peer that has missed the cancellation of its drain.
+func cancelDrainWithStalePeer(t *testing.T) (ring *testRing, server, stale *testServer) {
+	ring = startRing(t, newTestNetwork(), 4, 1)
+	stale, server = ring.servers[2], ring.servers[3]
 	server.config.Members = server.ListMembersToStore()
 	server.host.Call(func() { server.SetState(StateLeft) })
 	ring.network.RunFor(2 * time.Second)
-	stale.config.Members = stale.ListMembersToStore()
-	stale.host.Crash()
+	crashWithStoredTable(stale)
 	server.host.Call(func() { server.SetState(StateActive) })
 	ring.network.RunFor(2 * time.Second)
 	server.host.Crash()
-	if restartsWitnesses {
-		for _, witness := range ring.servers[:2] {
-			witness.config.Members = witness.ListMembersToStore()
-			witness.host.Crash()
-			ring.bootServer(witness)
-		}
+	return ring, server, stale
+}
+
+func crashWithStoredTable(servers ...*testServer) {
+	for _, server := range servers {
+		server.config.Members, server.config.State = server.ListMembersToStore(), server.Self().State
+		server.host.Crash()
 	}
-	ring.bootServer(server)
-	ring.network.RunFor(5 * time.Second)
-	ring.bootServer(stale)
-	ring.network.RunFor(5 * time.Second)
-	return server.Self().State
+}
+
+func (r *testRing) bootInOrder(servers ...*testServer) {
+	for _, server := range servers {
+		r.bootServer(server)
+		r.network.RunFor(5 * time.Second)
+	}
 }
 
 func TestStalePeerDoesNotResumeACancelledDrainOnAnOldDisk(t *testing.T) {
-	assert.Equal(t, StateActive, restartAfterCancelledDrain(t, false))
+	ring, server, stale := cancelDrainWithStalePeer(t)
+	ring.bootInOrder(server, stale)
+	assert.Equal(t, StateActive, server.Self().State)
+}
+
+func TestCancelledDrainStaysCancelledAfterItsWitnessesHaveRestarted(t *testing.T) {
+	ring, server, stale := cancelDrainWithStalePeer(t)
+	for _, witness := range ring.servers[:2] {
+		crashWithStoredTable(witness)
+		ring.bootServer(witness)
+	}
+	ring.bootInOrder(server, stale)
+	assert.Equal(t, StateActive, server.Self().State)
+}
+
+func TestLateWitnessCancelsAResumedDrainUnlessItWasRequestedAgain(t *testing.T) {
+	for isRequested, expected := range map[bool]State{false: StateActive, true: StateDraining} {
+		ring, server, stale := cancelDrainWithStalePeer(t)
+		crashWithStoredTable(ring.servers[:2]...)
+		ring.bootInOrder(stale, server)
+		require.Equal(t, StateDraining, server.Self().State)
+		if isRequested {
+			server.IgnoreEarlierStates()
+		}
+		ring.bootInOrder(ring.servers[:2]...)
+		assert.Equal(t, expected, server.Self().State)
+	}
+}
+
+func TestDiskFromDuringADrainDoesNotUndoItsCancellation(t *testing.T) {
+	for _, expected := range []State{StateActive, StateDraining} {
+		ring := startRing(t, newTestNetwork(), 4, 1)
+		server := ring.servers[3]
+		server.host.Call(func() { server.SetState(StateDraining) })
+		server.config.Members, server.config.State = server.ListMembersToStore(), StateDraining
+		server.host.Call(func() { server.SetState(expected) })
+		ring.network.RunFor(2 * time.Second)
+		server.host.Crash()
+		ring.bootInOrder(server)
+		assert.Equal(t, expected, server.Self().State)
+	}
 }

@@ -180,7 +180,7 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 			o.queueMember(entry)
 		}
 		if sender := o.members[session.Peer().ID]; sender != nil && record.Name == sender.Name {
-			o.reportEarlierDrain(session, sender)
+			o.reportPreviousProcess(session, sender)
 		}
 	}
 	for _, record := range update.Ranges {

@@ -8,7 +8,12 @@ import (
 	"ringtalk/internal/testing/knownissue"
 )
 
-func TestCancelledDrainStaysCancelledAfterItsWitnessesHaveRestarted(t *testing.T) {
-	state := restartAfterCancelledDrain(t, true)
+func TestLateWitnessCancelsAResumedDrainAfterAnotherRestart(t *testing.T) {
+	ring, server, stale := cancelDrainWithStalePeer(t)
+	crashWithStoredTable(ring.servers[:2]...)
+	ring.bootInOrder(stale, server)
+	crashWithStoredTable(server)
+	ring.bootInOrder(server, ring.servers[0], ring.servers[1])
+	state := server.Self().State
 	knownissue.ExpectFailure(t, "fix-127", func(t knownissue.T) { assert.Equal(t, StateActive, state) })
 }

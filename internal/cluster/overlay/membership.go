@@ -21,10 +21,8 @@ type memberEntry struct {
 	failureReportedAt clock.Time
 	hash              uint64
 	isQueued          bool
-	// previousDrain is nil unless the previous process of this active server was drained.
-	previousDrain *memberEntry
-	// drainCancellation is the latest record with which the server has cancelled a drain, or nil.
-	drainCancellation *memberEntry
+	// previousProcess is the last known record with another boot ID, or nil.
+	previousProcess *memberEntry
 }
 
 func (e *memberEntry) isReportedFailed() bool { return e.failureReportedAt != 0 }
@@ -42,7 +40,7 @@ type membership struct {
 	conflictingVersion   uint64
 	isRefutationRequired bool
 	hasEarlierRun        bool
-	// storedVersion is that of this server's stored record, or of a later active one of an earlier process.
+	// storedVersion is that of this server's stored record, or of a later one of an earlier process.
 	// It is zero once this process has set its state.
 	storedVersion uint64
 	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
@@ -193,7 +191,7 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	case entry == o.self:
 		if hash != entry.hash {
 			o.requireVersionAbove(member.Version)
-			o.resumeDrain(member)
+			o.followEarlierState(member)
 		}
 		return nil
 	case cmp.Or(
@@ -207,7 +205,9 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	previous := entry.Member
 	member = o.restoreLossFields(previous, member)
 	o.storeMember(entry, member, isReportedFailed)
-	entry.trackDrain(previous)
+	if previous.BootID != 0 && previous.BootID != member.BootID {
+		entry.previousProcess = &memberEntry{Member: previous}
+	}
 	o.updateLink(previous, entry)
 	previous.Version = member.Version
 	if previous != member {

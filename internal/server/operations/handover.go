@@ -39,13 +39,15 @@ type handover struct {
 	hasBegunStop  bool
 	stopDeadline  clock.Time
 	isGatewayIdle func() bool
+	// departure is replaced with each change of state.
+	departure *departure
 	// drainWaiters share the probe that probeTimer ends.
 	drainWaiters []func(ServerStatus, error)
 	probeTimer   *clock.Timer
 }
 
 func (s *Service) initializeHandover() {
-	s.isGatewayIdle = func() bool { return true }
+	s.isGatewayIdle, s.departure = func() bool { return true }, &departure{}
 	s.handoverTimer = s.env.Scheduler.AfterFunc(handoverPollInterval, s.pollHandover)
 	s.probeTimer = s.env.Scheduler.NewTimer(func() { s.finishProbe(s.BeginDrain()) })
 	s.Overlay.OnMemberChange(func(id wire.ID) {
@@ -86,6 +88,7 @@ func (s *Service) checkWarmUp() error {
 
 // BeginStop hands over leadership and subscribers before a restart. The replicas stay.
 func (s *Service) BeginStop() {
+	s.Overlay.IgnoreEarlierStates()
 	if s.Overlay.Self().State == overlay.StateActive {
 		s.stopDeadline = cmp.Or(s.stopDeadline, s.env.Scheduler.Now().Add(maxStopDelay))
 		s.stopAfterRepair()
@@ -108,6 +111,7 @@ func (s *Service) stopAfterRepair() {
 // range would lose its majority.
 func (s *Service) BeginDrain() error {
 	if s.isLeaving() {
+		s.Overlay.IgnoreEarlierStates()
 		return nil
 	}
 	if s.hasBegunStop {
@@ -144,13 +148,14 @@ func (s *Service) changeState(state overlay.State) {
 }
 
 func (s *Service) restartHandover() {
-	s.emptySince, s.busyAt = 0, s.env.Scheduler.Now()
+	s.emptySince, s.busyAt, s.departure = 0, s.env.Scheduler.Now(), &departure{}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
 }
 
 func (s *Service) pollHandover() {
 	state := s.Overlay.Self().State
 	if state == overlay.StateActive {
+		s.emptySince = 0 // The overlay may have cancelled a resumed drain.
 		if s.stopDeadline != 0 {
 			s.stopAfterRepair()
 		}
@@ -177,6 +182,9 @@ func (s *Service) pollHandover() {
 		s.emptySince = s.env.Scheduler.Now()
 	case state == overlay.StateDraining && s.reachesActiveServer() && s.IsHandedOver():
 		s.changeState(overlay.StateLeft)
+	}
+	if s.Overlay.Self().State == overlay.StateLeft {
+		s.confirmDeparture()
 	}
 }
 
@@ -215,6 +223,7 @@ func (s *Service) setLocalDraining(isDraining bool, done func(ServerStatus, erro
 		s.drainAfterProbe(done)
 		return
 	}
+	s.Overlay.IgnoreEarlierStates()
 	if !isDraining {
 		s.finishProbe(errDrainCancelled)
 		if s.isLeaving() {

@@ -77,7 +77,7 @@ func (s *Service) describeSelf() ServerStatus {
 	status.PendingRecordingBytes = s.Recordings.Stats().PendingRepairBytes
 	status.PendingAlarmCount = s.Alarms.CountUncopied()
 	status.ProtocolVersion = s.Endpoint.ProtocolVersion()
-	status.IsDrained = s.Overlay.Self().State == overlay.StateLeft && s.IsHandedOver()
+	status.IsDrained = s.HasDeparted() && s.IsHandedOver()
 	status.ReplicaCount, status.LeaderCount = replicaStats.ReplicaCount, replicaStats.LeaderCount
 	status.SessionCount, status.SubscriptionCount = transportStats.SessionCount, forwarderStats.SubscriberCount
 	status.DatagramsSent, status.DatagramsReceived = transportStats.DatagramsSent, transportStats.DatagramsReceived

@@ -37,10 +37,12 @@ type Service struct {
 	Layers
 	// SaveRevocations, unless nil, writes this server's copy of the revocation list to its disk.
 	SaveRevocations func(done func(error))
-	env             machine.Environment
-	datagramRate    int
-	qualityBySite   map[string]*siteCounters
-	histories       historyTable
+	// SaveMembers is like SaveRevocations for the membership table.
+	SaveMembers   func(done func(error))
+	env           machine.Environment
+	datagramRate  int
+	qualityBySite map[string]*siteCounters
+	histories     historyTable
 	methodTable
 	handover
 	auditReplication
@@ -69,6 +71,7 @@ func New(env machine.Environment, layers Layers) *Service {
 	releaseMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
 	shareMethod.registerWithCaller(s, s.supplyShare)
 	drainMethod.registerAsync(s, s.setLocalDraining)
+	storeDepartureMethod.registerWithCaller(s, s.storeDeparture)
 	s.renewingHandsets = map[wire.ID]bool{}
 	s.Endpoint.Handle(wire.KindRenewalRequest, transport.FromHandsets, s.handleRenewal)
 	return s

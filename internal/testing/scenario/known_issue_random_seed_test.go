@@ -14,7 +14,6 @@ import (
 func TestRandomScenariosWithKnownFailuresPass(t *testing.T) {
 	t.Parallel()
 	for bugID, seeds := range map[string][]uint64{
-		"seeds-6": {1207370, 1217122, 1217514},
 		"seeds-7": {1100144, 1202987, 1213598, 1214514},
 	} {
 		var err error

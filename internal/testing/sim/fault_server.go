@@ -154,10 +154,10 @@ func (c *Cluster) DrainServer(server *Server) *Fault {
 		if !server.IsHealthy() {
 			return false
 		}
-		switch server.Node.Overlay.Self().State {
-		case overlay.StateActive:
+		switch {
+		case server.Node.Overlay.Self().State == overlay.StateActive:
 			server.Call(func() { _ = server.Node.Operations.BeginDrain() })
-		case overlay.StateLeft:
+		case server.Node.Operations.HasDeparted():
 			server.Call(server.Node.Operations.AnnounceExit)
 			server.stopNode()
 			server.IsRemoved = true
