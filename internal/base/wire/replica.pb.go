@@ -33,6 +33,10 @@ const (
 	RangeNotice_RANGE_NOTICE_NOT_LEADER   RangeNotice = 2
 	// A committed configuration has removed the receiver.
 	RangeNotice_RANGE_NOTICE_REMOVED RangeNotice = 3
+	// The leader cannot reach the successor of a leaving voter. Ignored before protocol version 3.
+	RangeNotice_RANGE_NOTICE_TAKEOVER_QUERY RangeNotice = 4
+	// The answer of a voter that reaches every server of the placement.
+	RangeNotice_RANGE_NOTICE_TAKEOVER_OFFER RangeNotice = 5
 )
 
 // Enum value maps for RangeNotice.
@@ -42,12 +46,16 @@ var (
 		1: "RANGE_NOTICE_LEADER_QUERY",
 		2: "RANGE_NOTICE_NOT_LEADER",
 		3: "RANGE_NOTICE_REMOVED",
+		4: "RANGE_NOTICE_TAKEOVER_QUERY",
+		5: "RANGE_NOTICE_TAKEOVER_OFFER",
 	}
 	RangeNotice_value = map[string]int32{
-		"RANGE_NOTICE_UNSPECIFIED":  0,
-		"RANGE_NOTICE_LEADER_QUERY": 1,
-		"RANGE_NOTICE_NOT_LEADER":   2,
-		"RANGE_NOTICE_REMOVED":      3,
+		"RANGE_NOTICE_UNSPECIFIED":    0,
+		"RANGE_NOTICE_LEADER_QUERY":   1,
+		"RANGE_NOTICE_NOT_LEADER":     2,
+		"RANGE_NOTICE_REMOVED":        3,
+		"RANGE_NOTICE_TAKEOVER_QUERY": 4,
+		"RANGE_NOTICE_TAKEOVER_OFFER": 5,
 	}
 )
 
@@ -1646,12 +1654,14 @@ const file_replica_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x16.ringtalk.RangeOutcomeR\aoutcome\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\fR\x06leader*\x81\x01\n" +
+	"\x06leader\x18\x04 \x01(\fR\x06leader*\xc3\x01\n" +
 	"\vRangeNotice\x12\x1c\n" +
 	"\x18RANGE_NOTICE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19RANGE_NOTICE_LEADER_QUERY\x10\x01\x12\x1b\n" +
 	"\x17RANGE_NOTICE_NOT_LEADER\x10\x02\x12\x18\n" +
-	"\x14RANGE_NOTICE_REMOVED\x10\x03*\xf3\x01\n" +
+	"\x14RANGE_NOTICE_REMOVED\x10\x03\x12\x1f\n" +
+	"\x1bRANGE_NOTICE_TAKEOVER_QUERY\x10\x04\x12\x1f\n" +
+	"\x1bRANGE_NOTICE_TAKEOVER_OFFER\x10\x05*\xf3\x01\n" +
 	"\x0eRangeOperation\x12\x1f\n" +
 	"\x1bRANGE_OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RANGE_OPERATION_STORE\x10\x01\x12\x19\n" +

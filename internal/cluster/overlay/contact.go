@@ -1,6 +1,11 @@
 package overlay
 
-import "ringtalk/internal/base/clock"
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+)
 
 // GetLastContact returns when another server last answered a ping, or zero if none has.
 func (o *Overlay) GetLastContact() (contactAt clock.Time) {
@@ -8,4 +13,10 @@ func (o *Overlay) GetLastContact() (contactAt clock.Time) {
 		contactAt = max(contactAt, link.confirmedAt)
 	}
 	return contactAt
+}
+
+// HasAnsweredWithin reports whether id is this server, or a live one that has answered a ping within period.
+func (o *Overlay) HasAnsweredWithin(id wire.ID, period time.Duration) bool {
+	link := o.links[id]
+	return id == o.self.ID || link != nil && !link.isDown && link.confirmedAt != 0 && o.env.Scheduler.Since(link.confirmedAt) < period
 }

@@ -154,5 +154,9 @@ func (r *Range) handleNotice(sender member, notice wire.RangeNotice) {
 		r.forgetLeader(sender.id)
 	case wire.RangeNotice_RANGE_NOTICE_REMOVED:
 		r.host.deleteReplica(r)
+	case wire.RangeNotice_RANGE_NOTICE_TAKEOVER_QUERY:
+		r.handleTakeoverQuery(sender)
+	case wire.RangeNotice_RANGE_NOTICE_TAKEOVER_OFFER:
+		r.handleTakeoverOffer(sender)
 	}
 }

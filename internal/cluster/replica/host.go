@@ -207,6 +207,7 @@ func (h *Host) sweepReplicas() {
 			h.deleteReplica(r)
 		case r.leadership != nil:
 			r.trimLog()
+			r.queryTakeover()
 			r.advanceHandoff()
 		case !isOutdated && published.ConfigIndex != r.configuration.entry.index:
 			h.overlay.PublishRange(r.Descriptor())

@@ -54,6 +54,8 @@ type leadership struct {
 	// transferTarget is the replica to which leadership is being transferred, or zero.
 	transferTarget   uint64
 	transferDeadline clock.Time
+	// takeoverOfferedAt is the time of the first offer since the successor became unreachable, or zero.
+	takeoverOfferedAt clock.Time
 }
 
 func (r *Range) beginLeadership() {

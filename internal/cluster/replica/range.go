@@ -43,6 +43,8 @@ type Range struct {
 	election election
 	// leadership is nil unless Raft has made this replica the leader.
 	leadership *leadership
+	// takeoverTerm is the term that follows this replica's latest offer to take over a handoff.
+	takeoverTerm uint64
 	// recovery is nil unless the replica is consulting its peers after a restart.
 	recovery *recovery
 	// voteFloor is the newest entry that the replica may have acknowledged and does not have, or zero.

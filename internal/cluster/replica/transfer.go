@@ -23,11 +23,7 @@ const (
 // replica and has been caught up for minWarmUp. All candidates rank above a leader that is
 // stopping, draining, stalled or outgoing. An unstable one gets the leadership only from a leader that cannot keep it.
 func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
-	if !r.configuration.hasQuorum(r.canAcknowledge) {
-		return
-	}
-	if r.canKeepLeading() && (r.mayElectionNeedSlowDisk() || !r.host.writer.isStalled && r.hasPendingTimeout()) {
-		r.scheduleHandoffStep(handoffPollInterval)
+	if r.isTakeoverPending() {
 		return
 	}
 	candidates := r.listLeaderCandidates()
@@ -36,6 +32,18 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 		candidates = slices.DeleteFunc(r.configuration.listVoters(), func(m member) bool {
 			return m.id == r.replicaID || !r.canAcknowledge(m)
 		})
+	}
+	r.transferToFirstReady(candidates, minWarmUp)
+}
+
+// transferToFirstReady ignores the candidates after this replica.
+func (r *Range) transferToFirstReady(candidates []member, minWarmUp time.Duration) {
+	if !r.configuration.hasQuorum(r.canAcknowledge) {
+		return
+	}
+	if r.canKeepLeading() && (r.mayElectionNeedSlowDisk() || !r.host.writer.isStalled && r.hasPendingTimeout()) {
+		r.scheduleHandoffStep(handoffPollInterval)
+		return
 	}
 	for _, candidate := range candidates {
 		if candidate.id == r.replicaID {
