@@ -36,7 +36,9 @@ const (
 
 // election is a replica's state for finding or becoming a leader.
 type election struct {
-	role raft.StateType
+	// leaderlessSince is zero while the replica has a live leader.
+	leaderlessSince clock.Time
+	role            raft.StateType
 	// leaderBootID is the boot ID of the leader's server when this replica recognized it.
 	leaderBootID uint64
 	// timer starts the next campaign. It is stopped while the replica has a live leader.
@@ -164,7 +166,17 @@ func (r *Range) listLeaderCandidates() []member {
 	return candidates
 }
 
+// HasLostLeaderWithin reports whether the replica has been without a live leader for less than period.
+func (r *Range) HasLostLeaderWithin(period time.Duration) bool {
+	return r.election.leaderlessSince != 0 && r.host.env.Scheduler.Since(r.election.leaderlessSince) < period
+}
+
 func (r *Range) updateElectionTimer() {
+	if r.hasLiveLeader() {
+		r.election.leaderlessSince = 0
+	} else if r.election.leaderlessSince == 0 {
+		r.election.leaderlessSince = r.host.env.Scheduler.Now()
+	}
 	switch {
 	case r.node == nil:
 	case r.hasLiveLeader():

@@ -19,6 +19,9 @@ const contactTimeout = 3 * time.Second
 // resumptionDelay covers the messages that waited during a pause of the process, and the news that peers send after it.
 const resumptionDelay = 500 * time.Millisecond
 
+// electionGracePeriod covers a change of leader, which would otherwise make all replicas of the range unready at once.
+const electionGracePeriod = time.Second
+
 // ErrPartialView means that other servers may know a different answer than this one.
 var ErrPartialView = errors.New("the answer may be incomplete")
 
@@ -56,7 +59,7 @@ func (s *Service) checkContact() error {
 	}
 	localRanges := s.Host.ListLocalRanges()
 	for _, local := range localRanges {
-		if hasMajority, _ := s.AssessRange(local); !hasMajority {
+		if hasMajority, _ := s.assessRangeWithGrace(local, electionGracePeriod); !hasMajority {
 			return fmt.Errorf("the replica of range %d reaches no leader with a majority", local.ID())
 		}
 	}

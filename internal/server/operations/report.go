@@ -49,12 +49,18 @@ func (s *Service) buildReport(includesRanges bool) (report, error) {
 
 // AssessRange returns this server's view of one of its replicas.
 func (s *Service) AssessRange(local *replica.Range) (hasMajority, isUnderReplicated bool) {
+	return s.assessRangeWithGrace(local, 0)
+}
+
+// assessRangeWithGrace accepts the absence of a leader for gracePeriod.
+func (s *Service) assessRangeWithGrace(local *replica.Range, gracePeriod time.Duration) (hasMajority, isUnderReplicated bool) {
 	isUnhealthy := func(id wire.ID) bool { return !s.Overlay.IsAlive(id) || s.Overlay.IsDiskStalled(id) }
 	voters := local.Descriptor().ListVoters()
 	healthyCount := len(slices.DeleteFunc(slices.Clone(voters), isUnhealthy))
 	// A replica whose disk is stalled falls behind, but still hears the leader.
 	hearsLeader := local.IsCurrent() || s.Overlay.IsDiskStalled(s.Overlay.SelfID())
-	hasMajority = hearsLeader && !isUnhealthy(local.Leader()) && 2*healthyCount > len(voters)
+	hasLeader := !isUnhealthy(local.Leader()) || local.HasLostLeaderWithin(gracePeriod)
+	hasMajority = hearsLeader && hasLeader && 2*healthyCount > len(voters)
 	return hasMajority, hasMajority && healthyCount < overlay.ReplicaCount
 }
 
