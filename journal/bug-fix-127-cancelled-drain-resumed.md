@@ -2,7 +2,11 @@
 
 - **Found by** an independent tester (a model) of the fix of core-60.
 - **Cause.** `resumeDrain` compared a reported drain only with the stored record, and no peer reported the cancellation.
-- **Fix.** Peers report the cancellation to the server's later processes, which ignore any older drain.
-- **Test.** `TestStalePeerDoesNotResumeACancelledDrainOnAnOldDisk`.
-- **Cost.** One more record in answer to each announcement of a server that has cancelled a drain and restarted.
-- **Limit.** The drain still resumes if the stale peer answers first, or if every peer that saw the cancellation has restarted.
+- **First fix, incomplete.** Peers reported a cancellation that they had seen. They forgot it in a restart, and it had no effect after the stale peer's answer.
+- **Fix.** Peers report the last record of a server's previous process, whatever its state, and store a cancellation at once. The server follows the newest such record, in
+  either direction, until a request or the end of its drain sets its state. So a disk from during the drain does not undo the cancellation either.
+- **Tests.** `TestCancelledDrainStaysCancelledAfterItsWitnessesHaveRestarted`, `TestLateWitnessCancelsAResumedDrainUnlessItWasRequestedAgain` and
+  `TestDiskFromDuringADrainDoesNotUndoItsCancellation` failed with the first fix.
+- **Cost.** One more record in answer to each announcement of a server that has restarted.
+- **Open.** The drain stays if it ends, or the server restarts again, before any peer that saw the cancellation answers
+  (`TestLateWitnessCancelsAResumedDrainAfterAnotherRestart`, expected to fail). Waiting for every peer would bring back core-60 whenever one is down.

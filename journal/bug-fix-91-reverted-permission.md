@@ -24,5 +24,14 @@
 - **Rejected, not built:** comparing the lapse's version with the addition's. They come from two ranges, so a wrong order could make a member permanent.
 - **Tests:** `TestAdditionByNameFollowsAConfirmedChangeOfTheMembersGroups` failed on the old code. Also `TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority`.
 - **Cost:** one read before a change with restricted members. For an incident, also one of every range.
-- **Limit:** the wait ends after 3 s, so that no other range can block a restriction. The delayed change then applies last, and can only lower or remove the member.
-  `TestAdditionByNameFollowsAChangeThatAnOutageDelays` is expected to fail.
+
+## A change that an outage delays
+
+- **Symptom:** with two of five real servers killed, 9 of 30 confirmed additions were lowered after their return. A delayed raise made a restricted member permanent.
+- **Cause:** the wait ends after 3 s, so that no other range can block a restriction. The delayed change then applied last.
+- **Fix:** if the wait is incomplete, the proposer reads the member's groups and tags itself, and its command carries the lapse (`checkSources`). That lapse applies only to the
+  selection that was read, so it cannot overwrite a later one. If a needed range does not answer, the change applies but returns an error. The range stores that result, so no
+  further attempt of the request confirms it. The same run: 0 of 30.
+- **Rejected, not built:** confirming it anyway. Without that range, only wall clocks could tell whether its change came before the addition or after.
+- **Tests:** the four in `source_check_test.go` failed on the old code. Also `TestSourceCheckDoesNotOverwriteALaterSelection`.
+- **Cost:** while a range is down, up to 1.5 s more, and one more read of every range. A restriction reports an error, although it is in effect, if the member depends on that range.

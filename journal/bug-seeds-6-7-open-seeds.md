@@ -2,13 +2,7 @@
 
 Found by the simulator. No fix was tried. `TestRandomScenariosWithKnownFailuresPass` is expected to fail.
 
-## seeds-6: a drain waits for a server that has left
-
-- **Symptom.** Seeds 1207370, 1217122, 1217514 and 1218241 at `eda8ba3`: 4 of 20,000, against none of 38,000 at `37183fc`.
-- **Cause,** from the logs of the first three. Since the fix of fix-71, a store that has rebooted awaits its possible partners, and its drain waits for them.
-  One of them has finished its own drain and stopped, but its peers do not have that departure: it was disconnected at that moment, or they lost power.
-  The fix stays, because fix-71 denied stored bursts.
-- **Suggested fix.** Call a drain finished only when a peer has stored the departure.
+seeds-6 is [fixed](bug-seeds-6-lost-departure.md).
 
 ## seeds-7: gaps in the audio
 
