@@ -112,7 +112,7 @@ func (f *serverListFlags) addTo(command *cobra.Command) *cobra.Command {
 	addOverlayFlag(command, &f.directory)
 	command.Flags().StringVar(&f.listPath, "servers", "", "`file` with one \"NAME SITE HOST:PORT [URL]\" per line")
 	command.Flags().StringSliceVar(&f.authorityNames, "authority-on", nil,
-		"`names` of the servers that get the whole CA key, or \"none\"; the others then issue no certificates (default: each gets a share)")
+		"`names` of the servers that get the whole CA key, or \"none\"; the others then issue no certificates (default: each gets a share, unless init had this flag)")
 	return command
 }
 

@@ -129,3 +129,29 @@ func TestRemovalOfTheLastOtherSiteNamesARemedyForTheCAKey(t *testing.T) {
 	s.waitUntil("renewal succeeds", func() bool { return s.newCommand(renewal).Run() == nil })
 	assert.NotContains(t, s.runCommand(0, "status"), warning)
 }
+
+func TestReplacedServerGetsNewKeysWhileItIsDrained(t *testing.T) {
+	s := startOperatorShell(t)
+	replaced := s.cluster.Servers()[2]
+	replaced.Kill()
+	s.runCommand(0, "replace-server "+replaced.Name+s.getOverlayFlag())
+	require.NoError(t, replaced.Start())
+	require.NoError(t, s.cluster.WaitUntilReady(t.Context()))
+	require.NoError(t, replaced.Drain(t.Context()))
+	s.waitUntil("the departure is known", func() bool {
+		status, err := s.cluster.Servers()[0].Admin.GetStatus(t.Context())
+		return err == nil && len(status.LeftServers) == 1
+	})
+	// The operator moves each server's files to its host.
+	path, renewCommand := s.cluster.Deployment.GetCredentialsPath(replaced.Name), "authority renew-server "+replaced.Name+s.getOverlayFlag()
+	require.NoError(t, os.Remove(path))
+	s.runCommand(0, renewCommand)
+
+	require.NoError(t, os.Remove(path))
+	s.runCommand(0, "remove-server "+replaced.Name)
+	s.waitUntil("the removal is known", func() bool {
+		status, err := s.cluster.Servers()[0].Admin.GetStatus(t.Context())
+		return err == nil && len(status.RemovedServers) == 1
+	})
+	assert.Contains(t, s.runCommand(2, renewCommand), "was removed")
+}

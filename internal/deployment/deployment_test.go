@@ -166,3 +166,20 @@ func TestNoServerDirectoryHoldsTheAuthority(t *testing.T) {
 	_, err := shares[0].Combine(shares[1])
 	assert.Error(t, err, "the disks of one site give the key")
 }
+
+func TestAddedServerGetsNoShareIfTheFoundersRestrictTheCAKey(t *testing.T) {
+	founders, err := ParseServerList(serverList)
+	require.NoError(t, err)
+	require.NoError(t, RestrictAuthority(founders, []string{"b1"}))
+	created, err := Initialize(t.TempDir(), Spec{Founders: founders})
+	require.NoError(t, err)
+	overlay, err := Open(created.Directory)
+	require.NoError(t, err)
+	for name, isRequested := range map[string]bool{"a3": false, "a4": true} {
+		server := ServerSpec{Name: name, Site: "a", Address: "a1.example:7402", HoldsAuthority: isRequested}
+		require.NoError(t, overlay.EnrollServer(server, nil))
+		require.NoError(t, overlay.RenewServer(name))
+		_, err = os.Stat(filepath.Join(overlay.GetServerDirectory(name), authorityFileName))
+		assert.Equal(t, isRequested, err == nil, "presence of the CA key on %s", name)
+	}
+}

@@ -18,7 +18,12 @@ import (
 
 // EnrollServer writes the directory of a server that joins through the bootstrap addresses, or
 // through founders if there are none.
+// If RestrictAuthority was applied to the founders, it gets no share of the CA key.
 func (d *Deployment) EnrollServer(server ServerSpec, bootstrap []string) error {
+	hasShare := func(spec ServerSpec) bool { return !spec.HoldsAuthority && !spec.OmitsAuthority }
+	if hasShare(server) && !slices.ContainsFunc(d.Founders, hasShare) {
+		server.OmitsAuthority = true
+	}
 	config, err := d.buildConfig(server, bootstrap)
 	if err != nil {
 		return err

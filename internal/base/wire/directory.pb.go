@@ -700,7 +700,7 @@ type HandsetRecord struct {
 	FormerNames     []*FormerName `protobuf:"bytes,19,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`              // Oldest first.
 	EnrolledAtS     int64         `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`           // The issue date of the current device's earliest known certificate.
 	FormerAccess    []*Revocation `protobuf:"bytes,26,rep,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`           // Restrictions that a later change may have ended, oldest first.
-	// The role and expiry of the name's latest holder, while an import has replaced it with a deleted one.
+	// The role and expiry of the name's latest holder, while it is deleted or an import has replaced it with a deleted one.
 	SuccessorAccess *Revocation `protobuf:"bytes,27,opt,name=successor_access,json=successorAccess,proto3" json:"successor_access,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

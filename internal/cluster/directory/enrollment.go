@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -83,6 +85,22 @@ func (s *Service) checkLostRedemption(record *wire.HandsetRecord, generation uin
 // ApproveRenewal permits a new certificate for an authenticated handset, unless it is revoked. With
 // revokesEarlier, every certificate with an earlier date than the approval's becomes invalid.
 func (s *Service) ApproveRenewal(handset identity.Identity, revokesEarlier bool, done func(Approval, error)) {
+	if !s.awaitsRestore(handset) {
+		s.submitRenewal(handset, revokesEarlier, done)
+		return
+	}
+	s.fetchHandsetsByName([]string{handset.Name}, true, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
+		// Such a record has been restored, or serversValidFrom was set on the overlay that enrolled the handset.
+		if record := records[handset.Name]; record.GetIsEnrolled() && record.EnrolledAtS < s.serversValidFrom.Unix() {
+			s.submitRenewal(handset, revokesEarlier, done)
+			return
+		}
+		done(Approval{}, cmp.Or(errs[handset.Name], fmt.Errorf("the certificate of handset %q is from a replaced overlay, and can be "+
+			"renewed only after the restore of its backup; without a backup, enroll the handset with a new code", handset.Name)))
+	})
+}
+
+func (s *Service) submitRenewal(handset identity.Identity, revokesEarlier bool, done func(Approval, error)) {
 	renewal := &wire.CertificateRenewal{
 		Handset: handset.Name, IssuedAtS: handset.IssuedAt.Unix(), Role: s.GetRole(handset).String(),
 		RevokesEarlier: revokesEarlier,

@@ -30,12 +30,26 @@ func (s *Service) listMissingRolesEntry(rangeID wire.RangeID) []*wire.Revocation
 	return []*wire.Revocation{entry}
 }
 
+func (s *Service) findRolesEntry(peer identity.Identity) *wire.Revocation {
+	return s.revocations.entries[wire.HandsetID(formatRolesEntryName(s.findRange(peer.ID)))]
+}
+
+// awaitsRestore reports whether peer has a certificate of a replaced overlay, whose revocations and roles this server may lack.
+// A renewed certificate would be newer than those, and so outlast the restore.
+func (s *Service) awaitsRestore(peer identity.Identity) bool {
+	if peer.IssuedAt.Unix() >= s.serversValidFrom.Unix() || s.findRolesEntry(peer).GetVersion() >= uint64(s.serversValidFrom.UnixMicro()) {
+		return false
+	}
+	// A leader of an earlier release writes no such entry.
+	return s.overlay.ClusterVersion() >= wire.ProtocolVersion3 || s.overlay.LocateRange(s.findRange(peer.ID)).Generation == 0
+}
+
 // getUnlistedRole returns the role of a peer for which the revocation list has none.
 func (s *Service) getUnlistedRole(peer identity.Identity) identity.Role {
 	if s.serversValidFrom.IsZero() || peer.IsServer() || peer.Role <= identity.RoleCrew || peer.Name == FirstOperatorName {
 		return peer.Role
 	}
-	entry := s.revocations.entries[wire.HandsetID(formatRolesEntryName(s.findRange(peer.ID)))]
+	entry := s.findRolesEntry(peer)
 	if entry != nil && peer.IssuedAt.Unix() < int64(entry.Version/versionsPerSecond) {
 		return identity.RoleCrew
 	}

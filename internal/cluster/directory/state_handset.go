@@ -63,6 +63,9 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 		t.revokeHandset(record)
 		t.recordAudit("handset.revoke", record.Name)
 	case wire.HandsetChange_MODE_DELETE:
+		if t.minorVersion >= accessMinorVersion && record.Role != "" {
+			record.SuccessorAccess = &wire.Revocation{Role: record.Role, ExpiresAtMs: record.ExpiresAtMs}
+		}
 		t.setDisplayName(record, "")
 		record.IsDefined, record.Role, record.Tags, record.ExpiresAtMs = false, "", nil, 0
 		record.DeletionVersion = t.version

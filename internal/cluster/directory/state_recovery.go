@@ -84,6 +84,8 @@ func keepSuccessorAccess(record, later *wire.HandsetRecord, isDeleted bool) {
 	record.SuccessorAccess = nil
 	switch {
 	case successor.Role == "":
+	case !record.IsDefined && later.SuccessorAccess != nil:
+		record.SuccessorAccess = successor
 	case !isDeleted:
 		record.Role, record.ExpiresAtMs = successor.Role, successor.ExpiresAtMs
 	default:

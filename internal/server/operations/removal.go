@@ -108,7 +108,10 @@ func NewRunningServerError(name string) error {
 func (s *Service) listRemovedServers() map[string]time.Time {
 	removed := map[string]time.Time{}
 	for name, revocation := range s.Directory.ListServerRevocations() {
-		if member, err := s.findServer(name); err != nil || member.State == overlay.StateLeft {
+		member, err := s.findServer(name)
+		// A record's version is at least the start of its process in Unix milliseconds, and a revoked process announces none.
+		isReplacement := member.LossNumber == 0 && member.Version > revocation.Version/1000
+		if err != nil || member.State == overlay.StateLeft && !isReplacement {
 			removed[name] = time.Unix(revocation.MinIssuedAtS, 0).UTC()
 		}
 	}

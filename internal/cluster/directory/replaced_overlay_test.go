@@ -1,0 +1,56 @@
+package directory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/node"
+)
+
+func TestCertificateOfAReplacedOverlayIsRenewedOnlyAfterTheRestore(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	restoreRange, replacedAt := s.backUpRanges(), s.Servers[0].Node.Endpoint.Credentials().IssuedAt.Add(-time.Millisecond)
+	for _, server := range s.Servers {
+		server.Node.Directory.RevokeServersBefore(replacedAt)
+	}
+	renewCertificate := func(name string, issuedAt time.Time) (directory.Approval, error) {
+		return callNode(s, func(n *node.Node, done func(directory.Approval, error)) {
+			var peer identity.Identity
+			peer.ID, peer.Name, peer.Kind = wire.HandsetID(name), name, identity.KindHandset
+			peer.Role, peer.IssuedAt = identity.RoleOperator, issuedAt
+			n.Directory.ApproveRenewal(peer, false, done)
+		})
+	}
+	_, err := renewCertificate(directory.FirstOperatorName, replacedAt.Truncate(time.Second))
+	require.NoError(t, err)
+	_, err = renewCertificate("bob", replacedAt.Add(-time.Minute))
+	require.ErrorContains(t, err, "restore")
+	assert.False(t, directory.IsRefusal(err), "the handset must retry")
+
+	restoreRange(wire.HandsetID("bob").Range(simulatedRangeCount))
+	var approval directory.Approval
+	for attempt := 0; err != nil && attempt < 500; attempt++ {
+		approval, err = renewCertificate("bob", replacedAt.Add(-time.Minute))
+		s.RunFor(20 * time.Millisecond)
+	}
+	require.NoError(t, err)
+	assert.Equal(t, identity.RoleCrew, approval.Role)
+}
+
+func TestEnrolledHandsetIsRenewedAfterItsOverlayHasRevokedEarlierServers(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	enrolled := s.enrollHandset("ann", "dispatcher")
+	s.RunFor(2 * time.Second)
+	approval, err := callNode(s, func(n *node.Node, done func(directory.Approval, error)) {
+		n.Directory.RevokeServersBefore(s.WallClock())
+		n.Directory.ApproveRenewal(enrolled, false, done)
+	})
+	require.NoError(t, err)
+	assert.Equal(t, identity.RoleDispatcher, approval.Role)
+}
