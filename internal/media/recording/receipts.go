@@ -32,7 +32,9 @@ type reportQueue struct {
 	open            map[reportKey]*wire.DeliveryReport
 	// byteCount includes the batches that are being stored.
 	byteCount int
-	timer     *clock.Timer
+	// refusedCount is the number of batches that no store has accepted at the first attempt, and that are retried.
+	refusedCount int
+	timer        *clock.Timer
 	// receiptCounts has each handset's receipts since the last sweep.
 	receiptCounts map[wire.ID]int
 	buffer        []byte
@@ -49,6 +51,9 @@ type reportBatch struct {
 	group            wire.ID
 	reports          []*wire.DeliveryReport
 	acknowledgements []acknowledgement
+	// hasAcknowledgedReceipts says that the batch may be the last copy of some receipts.
+	hasAcknowledgedReceipts bool
+	isRefused               bool
 }
 
 type acknowledgement struct {
@@ -70,6 +75,7 @@ func (s *Service) initializeReports() {
 
 // handleReceiptsRequest acknowledges receipts once they are durable. Those that say only "played live" are
 // acknowledged at once, in the datagram that answers the refresh: their handset repeats them after a crash.
+// It does so only for a few seconds, so all receipts must be durable while the stores refuse a batch.
 func (s *Service) handleReceiptsRequest(session *transport.Session, request *wire.ReceiptsRequest) {
 	q, id, handset := &s.reports, wire.ParseID(request.Group), session.Peer().ID
 	q.receiptCounts[handset] += len(request.Receipts)
@@ -91,7 +97,7 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 			})
 		}, func() {
 			receipts := slices.DeleteFunc(request.Receipts, func(receipt *wire.Receipt) bool { return expiries[receipt] <= sentAt })
-			mustBeDurable := len(receipts) > 0 && s.layers.Overlay.Self().State != overlay.StateActive
+			mustBeDurable := len(receipts) > 0 && (s.layers.Overlay.Self().State != overlay.StateActive || q.refusedCount > 0)
 			for _, receipt := range receipts {
 				s.addReceipt(id, receipt, sentAt, expiries[receipt])
 				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
@@ -101,6 +107,9 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 				batch := s.getReportBatch(id)
 				batch.acknowledgements = append(batch.acknowledgements, reply)
 			} else {
+				if len(receipts) > 0 {
+					s.getReportBatch(id).hasAcknowledgedReceipts = true
+				}
 				reply.send()
 			}
 		})
@@ -170,16 +179,24 @@ func (s *Service) flushReports() {
 	}
 }
 
-// storeReports tries again unless one store has the batch, which then finds a partner, or every store is full.
+// storeReports tries again unless one store has the batch, which then finds a partner.
+// If every store is full, it discards a batch that its handsets will repeat.
 func (s *Service) storeReports(batch *reportBatch) {
 	copies := placement{group: batch.group, policy: placeNewReport}
 	copies.send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
 		s.sendReports(server, &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes()}, done)
 	}
 	s.placeCopies(copies, func(storedCount int, refusal wire.RecordingRefusal) {
-		if storedCount == 0 && refusal == unavailable {
+		if storedCount == 0 && (refusal == unavailable || batch.hasAcknowledgedReceipts) {
+			if !batch.isRefused {
+				batch.isRefused = true
+				s.reports.refusedCount++
+			}
 			s.env.Scheduler.AfterFunc(reportInterval, func() { s.storeReports(batch) })
 			return
+		}
+		if batch.isRefused {
+			s.reports.refusedCount--
 		}
 		for _, report := range batch.reports {
 			s.reports.byteCount -= len(report.Receipts)

@@ -86,6 +86,21 @@ func TestReportOfLiveAudioSurvivesTheCrashOfItsServer(t *testing.T) {
 	}
 }
 
+func TestReportOfLiveAudioOutlastsFullStores(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	f.RunFor(20 * time.Second)
+	press := f.storeBurst(f.members[0])
+	for _, isFull := range []bool{true, false} {
+		for _, server := range f.Servers {
+			server.Recordings.SetFull(isFull)
+		}
+		f.RunFor(time.Minute)
+	}
+	for _, listener := range f.members[1:] {
+		assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+	}
+}
+
 func TestDownloadOfAHandsetIsAudited(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	press, listener := f.storeBurst(f.members[0]), f.members[1]
