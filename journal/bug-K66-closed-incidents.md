@@ -11,5 +11,7 @@
 - **Profiled, and not fixed (size-1):** with 100,000 members a read takes 110 ms and a deletion 202 ms. Of the read, 34% is encoding and 31% sorting.
   Of the deletion, 49% is planning and 26% editing the maps. No local change reaches one frame's 20 ms: that needs reads in pages, a deletion in several
   log entries, and snapshots in steps, since each compaction encodes the group too. `TestGroupOfTheLargestSizeIsReadAndDeletedInShortSteps` is expected to fail.
+- **Failed attempt (size-1):** a deletion that moved the group to the closed ones, without a plan, a copy or an edit, took 102 ms of processor time instead of 191 (medians of 7, on a busy host).
+  It must still sort the members, queue their tombstones and audit them. A snapshot of that range took 162 to 207 ms, so the stall would remain. It was not kept.
 - **Open:** reading or deleting a group is still one step; reading 100,000
   members took 134 to 176 ms on that host. The elections during an import of 400,000 handsets were not investigated.

@@ -9,6 +9,7 @@
 - **Cost.** It depends on the import's flag of protocol version 3, so an overlay in an upgrade behaves as before.
 - **Open.** The handset stays revoked and needs a new code, so the tester's script still fails
   (`TestReusedNameIsEnrolledAfterAnOlderAndTheLatestRestore`, expected to fail).
-- **Rejected, not built.** The same field could end the revocation. But between the restores the handset is listed as revoked, so
-  `--revoke-unlisted` skips it, as would an operator who hears that it was stolen. Neither leaves a record, so the second import cannot
-  tell those cases from a plain undo, and would validate that certificate again.
+- **Failed attempt.** The field also said whether the holder had access, an explicit revocation cleared that, and the second import ended the revocation.
+  The tester's script passed. But between the restores the handset is listed as revoked, so `--revoke-unlisted`, which the command decides, skips it.
+  With real servers and the command of `f440436`, a handset that such a roster omitted was enrolled again after the second restore, and renewed its certificate.
+  That command skips every state without access, so a new state would not help. Wrong access is worse than a new code.
