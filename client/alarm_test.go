@@ -63,6 +63,9 @@ func TestAlarmOfDefaultHandsetIsRepeatedAfterRestart(t *testing.T) {
 	require.NoError(t, console.AcknowledgeAlarm(alarms[0]))
 	require.Equal(t, "dana", restarted.waitForAlarmState(t, client.AlarmAcknowledged).AcknowledgedBy)
 	acknowledged := restarted.OwnAlarms()
+	_, err = restarted.PressForAlarm(testGroup)
+	require.NoError(t, err)
+	require.Equal(t, acknowledged, restarted.OwnAlarms(), "PressForAlarm raises no further alarm")
 	restarted.Close()
 	require.Equal(t, acknowledged, connectHandset(t.Context(), t, cluster, "alice", client.Config{}).OwnAlarms())
 }

@@ -128,7 +128,7 @@ func (h *Handset) Press(group string, priority Priority) (request RequestID, err
 	return h.startPress(group, func() (RequestID, error) { return h.inline.Press(group, priority) })
 }
 
-// PressForAlarm is Press with PriorityEmergency after RaiseAlarm. It raises an alarm only if none is open.
+// PressForAlarm is Press with PriorityEmergency after RaiseAlarm. It raises an alarm only if the handset has none, open or acknowledged.
 func (h *Handset) PressForAlarm(group string) (RequestID, error) {
 	defer h.finishAlarmChange()
 	return h.startPress(group, func() (RequestID, error) {

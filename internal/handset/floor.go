@@ -13,9 +13,9 @@ func (h *Handset) Press(group string, priority Priority) (RequestID, error) {
 	return h.requestFloor(group, priority)
 }
 
-// PressForAlarm is Press with PriorityEmergency, but raises an alarm only if none is open.
+// PressForAlarm is Press with PriorityEmergency, but raises an alarm only if the handset has none, open or acknowledged.
 func (h *Handset) PressForAlarm(group string) (RequestID, error) {
-	if !h.alarms.HasOpenAlarm() {
+	if !h.alarms.HasAlarm() {
 		h.raiseAlarmForPress(group, PriorityEmergency)
 	}
 	return h.requestFloor(group, PriorityEmergency)

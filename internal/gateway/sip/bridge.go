@@ -24,12 +24,14 @@ type bridge struct {
 	account        *sharedHandset
 
 	mutex sync.Mutex
-	// isRunning is false before setHandset and after the call ended. The caller's input
+	// isRunning is false before setHandset and after stop. The caller's input
 	// can only raise an alarm then, because another call may be using the handset's group.
 	isRunning bool
-	downlink  *media.Downlink
-	keys      media.KeyDetector
-	proxy     *floorproxy.Proxy
+	// hasEnded means that the caller hears nothing, although the bridge may still run for its queued speech.
+	hasEnded bool
+	downlink *media.Downlink
+	keys     media.KeyDetector
+	proxy    *floorproxy.Proxy
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
@@ -70,18 +72,20 @@ func (b *bridge) run(ctx context.Context) {
 		lastTick = now
 	}
 	time.Sleep(time.Until(backlogDeadline)) // After a stall, a BYE can be handled before the audio that preceded it.
-	for b.prepareEnd() {
-		<-ticker.C
+}
+
+// stop waits until the caller's queued speech has its hold, or else returns that speech when ctx ends.
+func (b *bridge) stop(ctx context.Context) (queuedSpeech [][]byte) {
+	for ticks := time.Tick(media.FrameDuration); b.prepareEnd() && ctx.Err() == nil; {
+		<-ticks
 		b.updateState(b.proxy.Tick)
 	}
-	b.updateState(func() {
-		b.proxy.FlushAudio()
-		b.isRunning = false
-	})
+	b.updateState(func() { queuedSpeech, b.isRunning = b.proxy.FlushAudio(), false })
+	return queuedSpeech
 }
 
 func (b *bridge) prepareEnd() (needsTick bool) {
-	b.updateState(func() { needsTick = b.proxy.PrepareEnd() })
+	b.updateState(func() { needsTick, b.hasEnded = b.proxy.PrepareEnd(), true })
 	return needsTick
 }
 
@@ -140,7 +144,7 @@ func (b *bridge) handleEvent(event client.Event) {
 func (b *bridge) handleFrame(frame client.Frame) client.Reason {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.isRunning || !b.downlink.Session.CallerReceives {
+	if !b.isRunning || b.hasEnded || !b.downlink.Session.CallerReceives {
 		return client.ReasonOtherGroup
 	}
 	packet := b.downlink.ConvertFrame(time.Now(), frame.Token, frame.Sequence, frame.Payload)

@@ -44,6 +44,10 @@ type call struct {
 	// end cancels ctx with the reason for ending the call.
 	ctx context.Context
 	end context.CancelCauseFunc
+	// endListener cancels listenerContext, until whose end queued speech waits for its hold on a goroutine of background.
+	listenerContext context.Context
+	endListener     context.CancelCauseFunc
+	background      *sync.WaitGroup
 	// acknowledgedSequence is the CSeq of the latest ACK.
 	acknowledgedSequence atomic.Uint32
 
@@ -82,7 +86,7 @@ func (c *call) run(invite sip.ServerTransaction) error {
 	var signalling sync.WaitGroup
 	signalling.Go(func() { c.runDialog(invite, response) })
 	c.bridge.run(c.ctx)
-	c.account.detachListener(listener)
+	c.leaveGroup(listener)
 	signalling.Wait()
 	c.logger.Info("SIP call ended", "reason", context.Cause(c.ctx))
 	return nil
@@ -107,27 +111,34 @@ func (c *call) createBridge() (err error) {
 func (c *call) joinGroup() (*groupListener, error) {
 	joined := make(chan struct{})
 	signalJoined := sync.OnceFunc(func() { close(joined) })
-	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame, isEmergency: c.isEmergency}
+	c.listenerContext, c.endListener = context.WithCancelCause(c.listenerContext)
+	listener := &groupListener{group: c.group, onFrame: c.bridge.handleFrame, isEmergency: c.isEmergency}
+	listener.cancel = func(cause error) {
+		c.end(cause)
+		c.endListener(cause)
+	}
 	listener.onEvent = func(event client.Event) {
 		if event.Type == client.EventJoined {
 			signalJoined()
 		} else if err := findPermanentRefusal(event); err != nil && !c.outlastsRefusal(event) {
-			c.end(err)
+			listener.cancel(err)
 		}
 		c.bridge.handleEvent(event)
 	}
 	handset, err := c.account.attachListener(listener)
 	if err != nil {
+		c.endListener(err)
 		return nil, err
 	}
 	c.bridge.setHandset(callHandset{handset, c.account, getAlarmGroup(c.group)})
 	c.announceAlarm(handset)
+	err = handset.Join(c.group)
+	c.bridge.updateState(func() { c.bridge.proxy.ResumeQueuedSpeech(listener.queuedSpeech) })
 	if c.isEmergency {
 		// The call is answered without waiting for a server, and hears the group once it is admitted.
-		_ = handset.Join(c.group) // The group may be empty or invalid.
-		return listener, nil
+		return listener, nil // The group may be empty or invalid.
 	}
-	if err := handset.Join(c.group); err != nil {
+	if err != nil {
 		c.end(statusError{sip.StatusNotFound, err})
 	}
 	select {
@@ -137,8 +148,26 @@ func (c *call) joinGroup() (*groupListener, error) {
 		c.end(errJoinTimeout)
 	case <-c.ctx.Done():
 	}
-	c.account.detachListener(listener)
+	c.leaveGroup(listener)
 	return nil, context.Cause(c.ctx)
+}
+
+// leaveGroup detaches listener. While speech waits for an emergency hold, it does so in the background.
+func (c *call) leaveGroup(listener *groupListener) {
+	detach := func() {
+		defer c.endListener(nil)
+		listener.queuedSpeech = c.bridge.stop(c.listenerContext)
+		if cause := context.Cause(c.listenerContext); len(listener.queuedSpeech) > 0 && !errors.Is(cause, errReplaced) {
+			c.logger.Warn("speech after an emergency request is not stored", "frame_count", len(listener.queuedSpeech), "reason", cause)
+			listener.queuedSpeech = nil
+		}
+		c.account.detachListener(listener)
+	}
+	if c.bridge.prepareEnd() {
+		c.background.Go(detach)
+	} else {
+		detach()
+	}
 }
 
 // findPermanentRefusal returns an error if event means that the account may not hear the group.

@@ -21,6 +21,9 @@ import (
 	"ringtalk/client"
 )
 
+// shutdownGrantTimeout is how long a shutdown waits for the emergency holds for which speech is queued.
+const shutdownGrantTimeout = 10 * time.Second
+
 var errShutdown = errors.New("the gateway is shutting down")
 
 // By default sipgo refuses to send more than 1,300 bytes over UDP. The gateway has no other
@@ -47,6 +50,9 @@ type Gateway struct {
 	callContext context.Context
 	endCalls    context.CancelCauseFunc
 	activeCalls sync.WaitGroup
+	// listenerContext is the parent of every call's listenerContext.
+	listenerContext context.Context
+	endListeners    context.CancelCauseFunc
 
 	mutex sync.Mutex
 	// calls is keyed by dialog ID.
@@ -73,6 +79,7 @@ func Listen(config Config, logger *slog.Logger) (g *Gateway, err error) {
 		return nil, errors.Join(err, g.socket.Close())
 	}
 	g.callContext, g.endCalls = context.WithCancelCause(context.Background())
+	g.listenerContext, g.endListeners = context.WithCancelCause(context.Background())
 	return g, nil
 }
 
@@ -103,6 +110,7 @@ func (g *Gateway) Run(ctx context.Context) (err error) {
 	g.mutex.Lock()
 	g.endCalls(errShutdown)
 	g.mutex.Unlock()
+	defer time.AfterFunc(shutdownGrantTimeout, func() { g.endListeners(errShutdown) }).Stop()
 	g.activeCalls.Wait()
 	// The socket closes first, so that no emergency call is answered after its account has stopped.
 	err = errors.Join(err, g.socket.Close(), g.server.UserAgent.Close())
@@ -225,6 +233,8 @@ func (g *Gateway) addCall(request *sip.Request, transaction sip.ServerTransactio
 		socket:  g.socket,
 		account: g.handsets[username],
 
+		listenerContext: g.listenerContext,
+		background:      &g.activeCalls,
 		isEmergency:     isEmergency,
 		requests:        make(chan *sip.Request, maxQueuedRequests),
 		nextKeySequence: request.CSeq().SeqNo + 1,

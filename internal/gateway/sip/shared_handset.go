@@ -31,6 +31,8 @@ type groupListener struct {
 	cancel context.CancelCauseFunc
 	// isEmergency means that an earlier refusal of the certificate, which may be outdated, does not apply.
 	isEmergency bool
+	// queuedSpeech has the frames that wait for an emergency hold. detachListener passes them to the group's next listener.
+	queuedSpeech [][]byte
 
 	connection *handsetConnection
 	detached   chan struct{}
@@ -40,6 +42,8 @@ type groupListener struct {
 type handsetConnection struct {
 	handset   *client.Handset
 	listeners map[string]*groupListener
+	// queuedSpeech has each group's groupListener.queuedSpeech between two of its listeners.
+	queuedSpeech map[string][][]byte
 	// refusal is why the servers refuse the handset's certificate, or nil.
 	refusal error
 }
@@ -92,6 +96,8 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 	}
 	listener.connection, listener.detached = s.connection, make(chan struct{})
 	s.connection.listeners[listener.group] = listener
+	listener.queuedSpeech = s.connection.queuedSpeech[listener.group]
+	delete(s.connection.queuedSpeech, listener.group)
 	return s.connection.handset, nil
 }
 
@@ -103,6 +109,9 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	connection := listener.connection
 	connection.handset.Leave(listener.group)
 	delete(connection.listeners, listener.group)
+	if len(listener.queuedSpeech) > 0 {
+		connection.queuedSpeech[listener.group] = listener.queuedSpeech
+	}
 	s.closeIfUnused()
 }
 
@@ -177,7 +186,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 	if s.connection != nil {
 		return nil
 	}
-	connection := &handsetConnection{listeners: make(map[string]*groupListener)}
+	connection := &handsetConnection{listeners: make(map[string]*groupListener), queuedSpeech: map[string][][]byte{}}
 	config := client.Config{
 		Credentials: s.credentials,
 		Servers:     s.config.Servers,
@@ -267,7 +276,7 @@ func (s *sharedHandset) closeIfUnused() {
 	}
 	handset := s.connection.handset
 	// Close waits for the stores, which must not delay the next alarm.
-	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() ||
+	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() || len(s.connection.queuedSpeech) > 0 ||
 		slices.ContainsFunc(handset.OwnAlarms(), needsRepetition)
 	if s.isStopped || !isNeeded {
 		s.rememberAlarms(handset)

@@ -254,8 +254,8 @@ func (s *Sender) ListAlarms() (alarms []alarm.Info) {
 	return alarms
 }
 
-// HasOpenAlarm reports whether any alarm is unacknowledged.
-func (s *Sender) HasOpenAlarm() bool { return s.countOpenAlarms() > 0 }
+// HasAlarm reports whether the sender follows any alarm, which may be acknowledged.
+func (s *Sender) HasAlarm() bool { return len(s.alarms) > 0 }
 
 // HasResumedAlarm reports whether a gateway's user raises its alarms by itself.
 func (s *Sender) HasResumedAlarm() bool {

@@ -36,6 +36,9 @@ type alarmAnnouncer struct {
 // isEmergencyUnanswered reports whether an emergency Floor Request is a retransmission: the previous one has had
 // no answer, and its alarm is still in effect.
 func (p *Proxy) isEmergencyUnanswered() bool {
+	if p.isPressOnlyForQueuedSpeech() || p.nextUplink != nil && !p.isQueueingSpeech() {
+		return false // The press may belong to an earlier request.
+	}
 	isWaiting := p.nextPriority == client.PriorityEmergency ||
 		p.state == stateRequested && p.queuePosition == 0 && p.priority == client.PriorityEmergency
 	return isWaiting && p.alarm.latest.State != client.AlarmAcknowledged && !p.alarm.latest.IsWithdrawn

@@ -23,6 +23,7 @@ var (
 
 // ownBurst is a burst of this call that is not confirmed as stored.
 type ownBurst struct {
+	// token is zero for queued speech whose hold has not ended.
 	token      uint64
 	deadline   time.Duration
 	isReported bool
@@ -70,7 +71,12 @@ func (p *Proxy) trackBurst(end client.Event) {
 		// The caller has released, so no revocation tells it that speech is missing.
 		p.reportFinalFailure()
 	case end.FrameCount > 0:
-		p.bursts.unconfirmed = append(p.bursts.unconfirmed, ownBurst{token: end.Token, deadline: p.now + confirmationTimeout})
+		a := &p.bursts
+		if index := slices.IndexFunc(a.unconfirmed, func(burst ownBurst) bool { return burst.token == 0 }); index >= 0 {
+			a.unconfirmed[index].token = end.Token
+		} else {
+			a.unconfirmed = append(a.unconfirmed, ownBurst{token: end.Token, deadline: p.now + confirmationTimeout})
+		}
 	}
 }
 

@@ -20,8 +20,6 @@ const (
 	mediaTimeout = 4 * time.Second
 	// releaseDelay is how long audio that was sent before a release, but arrives after it, is accepted.
 	releaseDelay = 60 * time.Millisecond
-	// nextHoldTimeout is how long audio waits for the emergency hold that replaces its own.
-	nextHoldTimeout = 10 * time.Second
 	// BacklogReadTime is how long the packets that a stall has left in the socket are read before their burst ends.
 	BacklogReadTime = 200 * time.Millisecond
 
@@ -99,7 +97,7 @@ type Proxy struct {
 	uplink        *media.Uplink
 	// nextUplink, unless it is nil, queues the audio between a hold and the emergency hold that replaces it.
 	nextUplink *media.Uplink
-	// nextUplink is discarded at nextDeadline. nextInputEnd is zero until the caller releases.
+	// nextUplink takes audio until nextDeadline, which is zero afterwards. nextInputEnd is zero until the caller releases.
 	nextDeadline, nextInputEnd time.Duration
 	// sentFrameCount counts the frames of the hold that the handset has accepted, and refusedFrameCount the others.
 	sentFrameCount, refusedFrameCount int
@@ -136,7 +134,8 @@ func (p *Proxy) SetSession(session media.Session) {
 // AnnounceFloor tells a caller that does not hold the floor who does.
 func (p *Proxy) AnnounceFloor() {
 	// An idle floor is not announced to a requester, whose client would take it as the answer.
-	if p.state == stateIdle || (p.state == stateRequested && p.queuePosition > 0 && p.burst.Token != 0) {
+	isQueuedBehindTalker := p.queuePosition > 0 && p.burst.Token != 0
+	if p.state == stateIdle || p.state == stateRequested && (isQueuedBehindTalker || p.isPressOnlyForQueuedSpeech()) {
 		p.notifier.notifyFloor(p.burst)
 	}
 }
@@ -149,17 +148,9 @@ func (p *Proxy) HandleAudio(packet *rtp.Packet) {
 	}
 	if p.state == stateHolding || (p.hasOpenBurst() && p.now < p.deadline) {
 		p.uplink.PushPacket(packet)
-	} else if p.nextUplink != nil && (p.nextInputEnd == 0 || p.now < p.nextInputEnd) {
+	} else if p.isQueueingSpeech() {
 		p.nextUplink.PushPacket(packet)
 	}
-}
-
-// discardNextUplink tells the caller that its speech after an emergency request is not stored.
-func (p *Proxy) discardNextUplink() {
-	if p.nextUplink != nil && !p.nextUplink.IsEmpty() {
-		p.reportFinalFailure()
-	}
-	p.nextUplink = nil
 }
 
 func (p *Proxy) hasOpenBurst() bool {
@@ -172,10 +163,8 @@ func (p *Proxy) Tick() {
 	p.messages.tick()
 	p.announceAlarm()
 	p.announceBursts()
-	if p.nextUplink != nil && p.now >= p.nextDeadline {
-		if p.discardNextUplink(); p.nextInputEnd != 0 {
-			p.releaseFloor()
-		}
+	if p.nextUplink != nil && p.nextDeadline != 0 && p.now >= p.nextDeadline {
+		p.stopQueueingSpeech()
 	}
 	if p.state == stateRecording && p.now >= p.deadline {
 		p.finishRecording()
@@ -210,24 +199,21 @@ func (p *Proxy) Tick() {
 	}
 }
 
-// PrepareEnd reports whether an ended call needs further ticks, because its audio waits for an emergency hold.
-func (p *Proxy) PrepareEnd() (needsTick bool) {
+// FlushAudio passes all queued audio to the handset, at the end of the call. It returns the frames that
+// still wait for an emergency hold. No other method may follow it.
+func (p *Proxy) FlushAudio() (queuedSpeech [][]byte) {
 	if p.nextUplink != nil {
-		p.releaseFloor()
+		queuedSpeech = p.nextUplink.ConvertAllPackets()
 	}
-	return p.nextUplink != nil
-}
-
-// FlushAudio passes all queued audio to the handset, at the end of the call. No other method may follow it.
-func (p *Proxy) FlushAudio() {
 	if !p.hasOpenBurst() {
-		return
+		return queuedSpeech
 	}
 	frames := p.uplink.ConvertBacklog()
 	for len(frames) > 0 && p.sendFrame(frames[0]) {
 		frames = frames[1:]
 	}
 	p.declareBacklog(frames)
+	return queuedSpeech
 }
 
 // sendFrame reports whether the handset accepts frame. It refuses it after the hold, and above its frame rate.
@@ -272,6 +258,9 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		p.deadline, p.maxBurstEnd = p.now+mediaTimeout, p.now+event.MaxBurst
 		p.permittedPriority = event.Priority
 		p.declareBacklog(nil) // A stall can precede the first backlog.
+		if !p.uplink.IsEmpty() {
+			p.declareBacklog(p.uplink.ConvertBacklog())
+		}
 		if p.nextInputEnd != 0 {
 			p.state, p.deadline = stateDraining, p.nextInputEnd
 		} else {
@@ -316,7 +305,7 @@ func (p *Proxy) requestFloor(priority client.Priority) {
 		p.startPress(priority, false)
 	case p.state == stateHolding && p.priority < priority && p.limitPriority(priority) == client.PriorityEmergency:
 		p.releaseFloor()
-		p.nextPriority, p.nextUplink, p.nextDeadline = priority, media.NewUplink(p.session), p.now+nextHoldTimeout
+		p.nextPriority, p.nextUplink, p.nextDeadline = priority, media.NewUplink(p.session), p.now+maxQueueingTime
 	case p.state == stateHolding:
 		p.notifier.notifyGranted(p.permittedPriority, p.maxBurstEnd-p.now)
 	case p.state == stateRequested && p.limitPriority(priority) <= p.priority:
@@ -341,7 +330,7 @@ func (p *Proxy) limitPriority(priority client.Priority) client.Priority {
 }
 
 func (p *Proxy) releaseFloor() {
-	if p.nextUplink != nil && !p.nextUplink.IsEmpty() {
+	if p.hasQueuedSpeech() {
 		p.nextInputEnd = cmp.Or(p.nextInputEnd, p.now+releaseDelay)
 		return
 	}
@@ -379,11 +368,7 @@ func (p *Proxy) releasePress() {
 func (p *Proxy) finishPress(reason client.Reason) {
 	switch p.state {
 	case stateRequested:
-		if p.nextUplink != nil && reason == client.ReasonNoQuorum {
-			p.nextPriority = p.priority
-		} else {
-			p.notifier.notifyRefused(reason)
-		}
+		p.handleRefusal(reason)
 	case stateHolding, stateDraining: // After a stall, a release can be handled before the audio that preceded it.
 		if p.state == stateHolding || reason != client.ReasonReleased {
 			p.notifier.notifyRevoked(reason)
@@ -406,7 +391,7 @@ func (p *Proxy) supportsQueueing() bool {
 }
 
 func (p *Proxy) notifyQueuePosition() {
-	if p.queuePosition > 0 && p.supportsQueueing() {
+	if p.queuePosition > 0 && p.supportsQueueing() && !p.isPressOnlyForQueuedSpeech() {
 		p.notifier.notifyQueued(p.queuePosition, p.permittedPriority)
 	}
 }
@@ -415,8 +400,9 @@ func (p *Proxy) notifyQueuePosition() {
 // behind a talker. The short wait after a burst, or for a pre-emption, is not a reason to refuse.
 func (p *Proxy) refuseUnsupportedQueueing() {
 	isPreempting := p.permittedPriority == client.PriorityEmergency && p.burst.Priority != client.PriorityEmergency
-	if p.queuePosition > 0 && p.burst.Token != 0 && !p.supportsQueueing() && !isPreempting {
+	if p.queuePosition > 0 && p.burst.Token != 0 && !p.supportsQueueing() && !isPreempting && !p.isPressOnlyForQueuedSpeech() {
 		p.notifier.notifyRefused(reasonFloorTaken)
-		p.releasePress()
+		p.releaseFloor()
+		p.AnnounceFloor()
 	}
 }

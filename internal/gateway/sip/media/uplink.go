@@ -47,6 +47,8 @@ type Uplink struct {
 	hasOverflowed bool
 	// frames holds what ConvertBacklog has taken from packets, and precedes them.
 	frames [][]byte
+	// initialFrameCount is how many of frames are those of NewUplink, which do not count toward maxQueuedPackets.
+	initialFrameCount int
 	// samples holds decoded audio that has not been encoded yet.
 	samples []int16
 	// packetSamples is the length of the latest audio packet, or zero.
@@ -62,10 +64,13 @@ type Uplink struct {
 	isSuppressing bool
 }
 
-// NewUplink returns an empty uplink for the session's codec.
-func NewUplink(session Session) *Uplink {
+// NewUplink returns an uplink for the session's codec, in which only initialFrames are queued.
+func NewUplink(session Session, initialFrames ...[]byte) *Uplink {
 	payloadType := cmp.Or(session.UplinkPayloadType, session.PayloadType)
-	return &Uplink{codec: session.Codec, payloadType: payloadType, transcoder: newTranscoder(session.Codec.bandwidth)}
+	return &Uplink{
+		codec: session.Codec, payloadType: payloadType, transcoder: newTranscoder(session.Codec.bandwidth),
+		frames: initialFrames, initialFrameCount: len(initialFrames),
+	}
 }
 
 // ChangeSession returns an uplink for the session's codec that continues with the queued audio of u, which may be nil.
@@ -73,6 +78,7 @@ func (u *Uplink) ChangeSession(session Session) *Uplink {
 	changed := NewUplink(session)
 	if u != nil {
 		changed.frames, changed.extraFrameCounts, changed.hasOverflowed = u.ConvertBacklog(), u.extraFrameCounts, u.hasOverflowed
+		changed.initialFrameCount = u.initialFrameCount
 	}
 	return changed
 }
@@ -81,10 +87,7 @@ func (u *Uplink) ChangeSession(session Session) *Uplink {
 // only occupies its sequence number.
 func (u *Uplink) PushPacket(packet *rtp.Packet) {
 	if !u.hasSource || packet.SSRC != u.source || int16(packet.SequenceNumber-u.nextSequence) < -maxMisorder {
-		for len(u.packets) > 0 { // No missing packet of the previous stream is awaited.
-			u.nextSequence = u.packets[0].sequence
-			u.ConvertBacklog()
-		}
+		u.ConvertAllPackets()
 		u.hasSource, u.source, u.nextSequence = true, packet.SSRC, packet.SequenceNumber
 	}
 	compareSequence := func(queued queuedPacket, sequence uint16) int { return int(int16(queued.sequence - sequence)) }
@@ -97,6 +100,7 @@ func (u *Uplink) PushPacket(packet *rtp.Packet) {
 		queued.payload = bytes.Clone(packet.Payload)
 	}
 	maxPacketCount := max(maxQueuedPackets, maxQueuedPackets*u.transcoder.countFrameSamples()/u.getPacketSamples())
+	maxPacketCount += u.initialFrameCount
 	if u.hasOverflowed = u.hasOverflowed || len(u.frames)+len(u.packets) >= maxPacketCount; !u.hasOverflowed {
 		u.packets = slices.Insert(u.packets, index, queued)
 	}
@@ -134,6 +138,15 @@ func (u *Uplink) ConvertBacklog() [][]byte {
 		u.frames = append(u.frames, frame)
 	}
 	u.gapTicks = min(u.gapTicks, gapTicks)
+	return u.frames
+}
+
+// ConvertAllPackets is ConvertBacklog, but awaits no missing packet.
+func (u *Uplink) ConvertAllPackets() [][]byte {
+	for len(u.packets) > 0 {
+		u.nextSequence = u.packets[0].sequence
+		u.ConvertBacklog()
+	}
 	return u.frames
 }
 
@@ -187,7 +200,7 @@ func (u *Uplink) popFrame() (frame []byte) {
 	if len(u.frames) == 0 {
 		return u.convertFrame()
 	}
-	frame, u.frames = u.frames[0], u.frames[1:]
+	frame, u.frames, u.initialFrameCount = u.frames[0], u.frames[1:], max(u.initialFrameCount-1, 0)
 	return frame
 }
 

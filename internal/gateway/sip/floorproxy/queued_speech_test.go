@@ -1,0 +1,89 @@
+package floorproxy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+// queueSpeech returns a former holder whose packetCount packets wait for the grant of its emergency.
+func queueSpeech(session media.Session, packetCount int) *fixture {
+	session.CallerReceives = true
+	f := newFixture(session)
+	f.acquireFloor()
+	f.HandleKey('9')
+	f.advanceTime(releaseDelay)
+	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+	f.receiveAudio(packetCount)
+	f.sent, f.tones = nil, nil
+	return f
+}
+
+func TestSpeechAfterAHoldersEmergencyOutlastsALateGrant(t *testing.T) {
+	const packetCount = 20
+	for _, grantDelay := range []time.Duration{9 * time.Second, 11 * time.Second, time.Hour} {
+		f := queueSpeech(phoneSession, packetCount)
+		f.advanceTime(grantDelay)
+		f.reportPress(client.EventGranted, "")
+		require.Equal(t, packetCount, f.backlogLength, "the hold can end before the next tick")
+		f.advanceTime(time.Second)
+		require.GreaterOrEqual(t, f.frameCount, packetCount, grantDelay)
+	}
+}
+
+func TestLateEmergencyHoldContinuesAfterAFullQueue(t *testing.T) {
+	f := queueSpeech(phoneSession, 600)
+	f.advanceTime(maxQueueingTime)
+	f.reportPress(client.EventGranted, "")
+	f.receiveAudio(10)
+	f.HandleKey('#')
+	f.advanceTime(maxQueueingTime)
+	require.Equal(t, 500+10, f.frameCount)
+}
+
+func TestCallerLearnsOfAnOutageAndOfTheStorageOfItsQueuedSpeech(t *testing.T) {
+	f := queueSpeech(phoneSession, 20)
+	f.advanceTime(maxQueueingTime + 2*time.Second)
+	f.reportPress(client.EventRefused, client.ReasonNoQuorum)
+	f.receiveAudio(5)
+	f.reportPress(client.EventQueued, "")
+	f.reportPress(client.EventRefused, client.ReasonLeaseExpired)
+	f.HandleEvent(client.Event{Type: client.EventGranted, Request: 4, Token: 7})
+	f.advanceTime(time.Second)
+	require.Equal(t, 20, f.frameCount)
+	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 4, Token: 7, Reason: client.ReasonReleased, FrameCount: 20})
+	f.HandleEvent(client.Event{Type: client.EventBurstStored, Token: 7})
+	f.advanceTime(2 * confirmationTimeout)
+	require.Equal(t, []media.Tone{notStoredTone, media.ToneRefused, storedTone}, f.tones)
+}
+
+func TestQueuedSpeechOfAConsoleWithoutQueueingWaitsForAnotherEmergency(t *testing.T) {
+	session, otherEmergency := consoleSession, otherBurst
+	session.SupportsQueueing, otherEmergency.Priority = false, client.PriorityEmergency
+	f := queueSpeech(session, 20)
+	f.HandleEvent(otherEmergency)
+	f.reportPress(client.EventQueued, "")
+	f.reportPress(client.EventQueued, "")
+	f.requireSent(t, mcptt.FloorDeny, mcptt.FloorTaken)
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	require.Equal(t, 20, f.frameCount)
+}
+
+func TestEmergencyRaisesAnAlarmWhileEarlierSpeechIsQueued(t *testing.T) {
+	f := queueSpeech(consoleSession, 20)
+	f.receiveMessage(mcptt.FloorRelease)
+	f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
+	require.Equal(t, 2, f.alarmCount)
+
+	next := newFixture(consoleSession)
+	next.ResumeQueuedSpeech(f.FlushAudio())
+	next.receiveMessage(mcptt.FloorRequest)
+	next.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
+	require.Equal(t, 1, next.alarmCount)
+}
