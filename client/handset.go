@@ -46,7 +46,8 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 	if err := config.Credentials.validate(); err != nil {
 		return nil, errors.Join(err, share.Close(nil))
 	}
-	if config.applyDefaultRenewal(); config.Renewal != nil {
+	awaitRenewed := config.applyDefaultRenewal()
+	if config.Renewal != nil {
 		if err := config.Renewal.validate(); err != nil {
 			return nil, errors.Join(err, share.Close(nil))
 		}
@@ -81,6 +82,9 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 	}
 	if config.Renewal != nil {
 		go h.renewAutomatically(config)
+	}
+	if awaitRenewed != nil {
+		go h.applyRenewed(awaitRenewed)
 	}
 	return h, nil
 }

@@ -1,11 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -33,25 +33,41 @@ type RenewalConfig struct {
 	Save func(*Credentials) error
 }
 
-// applyDefaultRenewal sets c.Renewal, and continues from the latest certificate of an earlier run.
-func (c *Config) applyDefaultRenewal() {
-	if c.Renewal == nil && !c.Credentials.IsDelegated {
-		path := c.Credentials.Path
-		c.Renewal = &RenewalConfig{Save: func(renewed *Credentials) error { return saveRenewed(renewed, path) }}
-		c.Credentials = c.selectRenewed()
+// applyDefaultRenewal sets c.Renewal, and continues from the latest certificate of an earlier run. If that read times
+// out and c.Credentials are unexpired, it returns a function that waits for the result.
+func (c *Config) applyDefaultRenewal() (awaitRenewed func() *Credentials) {
+	configured := c.Credentials
+	if c.Renewal != nil || configured.IsDelegated {
+		return nil
 	}
+	c.Renewal = &RenewalConfig{Save: func(renewed *Credentials) error { return saveRenewed(renewed, configured.Path) }}
+	awaitRenewed = sync.OnceValue(func() *Credentials { return loadRenewed(configured) })
+	if renewed := c.selectRenewed(awaitRenewed); renewed != nil {
+		c.Credentials, awaitRenewed = renewed, nil
+	}
+	return awaitRenewed
 }
 
-// selectRenewed returns the result of loadRenewed, or c.Credentials if that read times out and they are unexpired.
-func (c *Config) selectRenewed() *Credentials {
+// selectRenewed returns the result of load, or nil if that read times out and c.Credentials are unexpired.
+func (c *Config) selectRenewed(load func() *Credentials) *Credentials {
 	ctx, cancel := c.createReadContext()
 	defer cancel()
-	configured := c.Credentials
-	if configured.CheckExpiry(time.Now()) != nil {
-		return loadRenewed(configured)
+	if c.Credentials.CheckExpiry(time.Now()) != nil {
+		return load()
 	}
-	renewed, _ := clock.RunUntilDone(ctx, func() (*Credentials, error) { return loadRenewed(configured), nil })
-	return cmp.Or(renewed, configured)
+	renewed, _ := clock.RunUntilDone(ctx, func() (*Credentials, error) { return load(), nil })
+	return renewed
+}
+
+// applyRenewed uses the result of a read that timed out. After a CA key rotation, no server accepts an earlier certificate.
+func (h *Handset) applyRenewed(awaitRenewed func() *Credentials) {
+	renewed := awaitRenewed()
+	h.runOnLoop(func() {
+		if renewed.IssuedAt.After(h.inline.core.Credentials().IssuedAt) {
+			h.replaceCredentials(renewed)
+			h.inline.NotifyNetworkChange()
+		}
+	})
 }
 
 func (c *RenewalConfig) validate() (err error) {
