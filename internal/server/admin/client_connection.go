@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/wsconn"
 )
 
@@ -21,12 +23,12 @@ type connectionKey struct{}
 // clientConnection serves one request at a time.
 type clientConnection struct {
 	net.Conn
-	idleSince time.Time
+	idleSince clock.Time
 }
 
 // WithConnection is the http.Server.ConnContext of a Handler.
 func WithConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, &clientConnection{connection, time.Now()})
+	return context.WithValue(ctx, connectionKey{}, &clientConnection{connection, eventloop.Now()})
 }
 
 // findConnection returns nil for an in-process request.
@@ -40,14 +42,14 @@ func (r *request) findConnection() *clientConnection {
 
 func (r *request) markConnectionIdle() {
 	if connection := r.findConnection(); connection != nil {
-		connection.idleSince = time.Now()
+		connection.idleSince = eventloop.Now()
 	}
 }
 
 // confirmClient fails if the client of a change that may have been delayed has disconnected.
 func (r *request) confirmClient() error {
 	connection := r.findConnection()
-	if connection == nil || r.Method == http.MethodGet || time.Since(connection.idleSince) < maxUnconfirmedDelay {
+	if connection == nil || r.Method == http.MethodGet || eventloop.Now().Sub(connection.idleSince) < maxUnconfirmedDelay {
 		return nil
 	}
 	if err := wsconn.ConfirmPeer(r.Context(), connection.Conn); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
 )
@@ -126,7 +127,7 @@ func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 		timeout := httpapi.RequestTimeout + httpapi.GetTimeoutExtension(httpRequest.ContentLength)
 		ctx, cancel := context.WithTimeout(httpRequest.Context(), timeout)
 		defer cancel()
-		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer, arrivedAt: time.Now()}
+		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer, arrivedAt: eventloop.Now()}
 		response, err := serve(r)
 		r.markConnectionIdle()
 		status := http.StatusOK

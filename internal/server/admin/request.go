@@ -11,8 +11,10 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
 )
@@ -29,7 +31,7 @@ type request struct {
 	isSignedByKey bool
 	// viewErr says why other servers may know a different answer.
 	viewErr   error
-	arrivedAt time.Time
+	arrivedAt clock.Time
 	// directory is nil before the first getDirectory.
 	directory *directory.Service
 }
@@ -129,7 +131,7 @@ func (r *request) getDirectory() *directory.Service {
 	r.directory = r.handler.config.Directory.WithOrigin(directory.Origin{
 		OperationID: r.Header.Get(httpapi.OperationIDHeader),
 		IsAbandoned: r.isAbandoned,
-		GetAge:      func() time.Duration { return time.Since(r.arrivedAt) },
+		GetAge:      func() time.Duration { return eventloop.Now().Sub(r.arrivedAt) },
 	})
 	return r.directory
 }
