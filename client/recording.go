@@ -20,6 +20,9 @@ const (
 	// EventBurstMissed says that only PlayedFrameCount frames of Recording were played, for Reason. If
 	// Recording is not complete, the event is repeated when it is.
 	EventBurstMissed = EventType(handset.EventBurstMissed)
+	// EventBurstUnjoined says that Recording came shortly before a join or around a leave. It requires
+	// Config.ReportsPlayout. Call ReportUnheard with ReasonNotJoined unless another gateway has delivered it.
+	EventBurstUnjoined = EventType(handset.EventBurstUnjoined)
 	// EventBurstStoreFailed says that Config.BurstStore has failed with Err.
 	EventBurstStoreFailed = EventType(handset.EventBurstStoreFailed)
 	// EventReplayEnded says that Handset.Replay has delivered the last frame.
@@ -36,6 +39,9 @@ const (
 	ReasonUploadRefused = Reason(recordingclient.ReasonUploadRefused) // The hold is unknown, or the frames exceed it.
 	ReasonStorageFailed = Reason(recordingclient.ReasonStorageFailed) // No two sites have a working disk.
 )
+
+// ReasonNotJoined answers EventBurstUnjoined. No EventBurstMissed follows.
+const ReasonNotJoined = Reason(recordingclient.ReasonNotJoined)
 
 // ReasonUnsupported is never reported, because every supported server records.
 //

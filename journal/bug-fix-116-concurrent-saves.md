@@ -5,3 +5,4 @@
 - **Fix.** Both run under a non-blocking `flock` of `FILE.lock`. An instance that finds it locked writes the next spare, so a paused instance delays no alarm.
 - **Test.** `TestInstancesThatSaveConcurrentlyKeepEachOthersAlarms`, which failed before.
 - **Cost.** A second read and a temporary empty file per save. A system without `flock` writes as before.
+- **Refuted: Windows.** `GOOS=windows go build ./client` fails, as it does at `f440436`. Both supported systems have `flock`; only a file system can lack it.

@@ -13,6 +13,7 @@ const (
 	EventBurstStored    EventType = "burst_stored"     // The burst of FrameCount frames is durable in two sites.
 	EventBurstNotStored EventType = "burst_not_stored" // It is not confirmed as stored in this run, for Reason.
 	EventBurstMissed    EventType = "burst_missed"     // PlayedFrameCount frames of Recording played, for Reason.
+	EventBurstUnjoined  EventType = "burst_unjoined"   // Recording came shortly before a join or around a leave.
 )
 
 // EventBurstStoreFailed says that the bursts which an earlier run saved are lost, with Err.
@@ -34,6 +35,9 @@ func (h *Handset) startRecordingClient() {
 				event.Type = EventBurstNotStored
 			}
 			h.emitEvent(event)
+		},
+		OnUnjoined: func(info *wire.BurstInfo) {
+			h.emitEvent(Event{Type: EventBurstUnjoined, Group: info.Group, Token: info.Token, Recording: info})
 		},
 		OnMissed: func(info *wire.BurstInfo, playedFrameCount int, reason recordingclient.Reason) {
 			h.emitEvent(Event{

@@ -13,6 +13,39 @@ async function acknowledgeAlarm(dispatcher: User, handset: string) {
     .click();
 }
 
+test("a console removes an alarm whose acknowledgement is too old for the gateways' lists", async () => {
+  const [dispatcher, sender] = await Promise.all([
+    fixture.signIn("Offline dispatcher", { role: "dispatcher" }),
+    fixture.signIn("Early sender"),
+  ]);
+  await sender.raiseAlarm();
+  await dispatcher.waitForText(".alarms", "Early sender");
+  await dispatcher.setCoverage(false);
+  await dispatcher.waitForText(".connection", "Offline");
+  const alarms = await cluster.runCommand<{ handset: string; id: string; sequence: number }[]>(
+    "alarm",
+    "list",
+  );
+  for (const { handset, id, sequence } of alarms)
+    await cluster.runCommand("alarm", "acknowledge", handset, id, String(sequence));
+  // The first list of each connection becomes empty, as it does an hour after the acknowledgement.
+  await dispatcher.page.evaluate(() => {
+    window.WebSocket = class extends WebSocket {
+      private hasListed = false;
+
+      override dispatchEvent(event: MessageEvent<unknown>): boolean {
+        if (this.hasListed || !String(event.data).includes('"type":"alarms"'))
+          return super.dispatchEvent(event);
+        this.hasListed = true;
+        const data = JSON.stringify({ type: "alarms", alarms: [], isCurrent: true });
+        return super.dispatchEvent(new MessageEvent("message", { data }));
+      }
+    };
+  });
+  await dispatcher.setCoverage(true);
+  await dispatcher.page.locator(".alarms", { hasText: "Early sender" }).waitFor({ state: "detached" });
+});
+
 test("a tap or a slide raises no alarm; a hold does, with its location, and the sender sees each state", async () => {
   await cluster.runCommand("group", "create", "Tree crews");
   await cluster.runCommand("member", "add", "Tree crews", "Chipper 1", "--max-priority=1");

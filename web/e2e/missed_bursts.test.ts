@@ -82,3 +82,17 @@ test("a page is told of the bursts of an incident that opened and closed during 
   await listener.setCoverage(true);
   await listener.waitForText(".notice", "You missed 1 burst.");
 });
+
+test("a page reports that it did not hear a burst shortly before it selected the group", async () => {
+  const [talker, listener] = await fixture.signInPair("Lake", "Truck 7", "Truck 8");
+  await cluster.runCommand("group", "create", "River", "Truck 8");
+  await listener.page.locator(".card-select", { hasText: "River" }).click();
+  await listener.waitForText(".display", "RiverFloor is free");
+  await talker.talkAndStore(15);
+  await talker.pressTalkKey(); // Its grant shows that the first burst's frames have expired.
+  await listener.page.locator(".card-select", { hasText: "Lake" }).click();
+  await talker.releaseTalkKey();
+  const fetchAnswer = async () =>
+    JSON.stringify(await cluster.runCommand("recording", "heard", "Lake", "1", "Truck 8"));
+  await expect.poll(fetchAnswer, { timeout: 40_000, interval: 500 }).toContain('"outcome":"other_group"');
+});

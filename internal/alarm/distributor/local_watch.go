@@ -1,6 +1,7 @@
 package distributor
 
 import (
+	"cmp"
 	"slices"
 
 	"ringtalk/internal/alarm"
@@ -40,6 +41,11 @@ func (s *Service) ListChanges(afterIndex uint64, maxCount int) (alarms []alarm.I
 		}
 	}
 	return alarms, s.table.lastIndex
+}
+
+// FindRecord returns the record or the tombstone of an alarm, or nil. The caller must not modify it.
+func (s *Service) FindRecord(key alarm.Key) *wire.AlarmRecord {
+	return cmp.Or(s.table.entries[key].getRecord(), s.table.tombstones[key])
 }
 
 // HasPress reports whether the alarm's press with sequence has reached this server.

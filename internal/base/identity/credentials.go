@@ -110,6 +110,16 @@ func (c *Credentials) TrustsIssuer(peer Identity) bool {
 	return slices.ContainsFunc(c.AuthorityKeys, peer.namesIssuer)
 }
 
+// PrecedesInRotation reports whether other belongs to a later step of a CA key rotation than c, and trusts c's newest key.
+func (c *Credentials) PrecedesInRotation(other *Credentials) bool {
+	newestKey := c.AuthorityKeys[len(c.AuthorityKeys)-1]
+	index := slices.IndexFunc(other.AuthorityKeys, func(key ed25519.PublicKey) bool { return key.Equal(newestKey) })
+	if index < len(other.AuthorityKeys)-1 {
+		return index >= 0
+	}
+	return len(other.AuthorityKeys) < len(c.AuthorityKeys) || other.namesIssuer(newestKey) && !c.namesIssuer(newestKey)
+}
+
 // Sign returns the node's Ed25519 signature of message.
 func (c *Credentials) Sign(message []byte) []byte {
 	return ed25519.Sign(deriveSigningKey(c.PrivateKey), message)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"ringtalk/client"
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
@@ -48,6 +50,8 @@ type console struct {
 	previewIndex          uint64
 	// unreachableServers are those that the page was last told to watch itself.
 	unreachableServers []Server
+	// queriedAlarms has the acknowledged alarms that the page has asked for in this round.
+	queriedAlarms []alarm.Info
 }
 
 func (c *console) getStartIndex() uint64 {
@@ -62,6 +66,8 @@ type alarmAction struct {
 	sequence uint64
 	// acknowledger is nil if the action only marks the alarm as shown.
 	acknowledger *session
+	// querier is set if the action only asks whether the alarm is acknowledged, which a page does with sequence zero.
+	querier *console
 }
 
 type actionOrigin struct {
@@ -114,6 +120,8 @@ func (b *alarmBoard) addAction(s *session, message pageMessage) {
 		action := alarmAction{key: alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}, sequence: message.Alarm.Sequence}
 		if message.Type == "acknowledge_alarm" {
 			action.acknowledger = s
+		} else if action.sequence == 0 {
+			action.querier = watcher
 		}
 		age := time.Duration(max(message.Age, 0)) * time.Millisecond
 		b.queueAction(action, actionOrigin{*dispatcher, time.Now().Add(-age)})
@@ -188,6 +196,7 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]actio
 		}
 	})
 	for _, watcher := range consoles {
+		watcher.sendQueriedAlarms()
 		watcher.sendUnreachableServers(unreachableServers)
 		switch update, isAuthorized := updates[watcher.getStartIndex()], watcher.dispatcher.Load() != nil; {
 		case watcher.isReading:
@@ -213,7 +222,12 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]actio
 func (b *alarmBoard) applyAction(action alarmAction, origin actionOrigin) {
 	config, dispatcher := b.config, origin.dispatcher
 	switch {
-	case !config.Node.IsDispatcher(dispatcher) || !config.Alarms.HasPress(action.key, action.sequence):
+	case !config.Node.IsDispatcher(dispatcher):
+	case action.querier != nil:
+		if record := config.Alarms.FindRecord(action.key); record != nil && !alarm.IsOpen(record) {
+			action.querier.queriedAlarms = append(action.querier.queriedAlarms, alarm.Describe(record))
+		}
+	case !config.Alarms.HasPress(action.key, action.sequence):
 	case action.acknowledger == nil:
 		config.Alarms.MarkShown(action.key, action.sequence)
 	case config.Alarms.IsReadmittedSince(dispatcher, time.Since(origin.madeAt)):
@@ -243,6 +257,16 @@ func (c *console) sendUnreachableServers(servers []Server) {
 		c.unreachableServers = servers
 		c.session.page.sendMessage(gatewayMessage{"type": "unreachable_servers", "servers": servers})
 	}
+}
+
+func (c *console) sendQueriedAlarms() {
+	if len(c.queriedAlarms) == 0 {
+		return
+	}
+	if encoded, err := encodeAlarms(c.queriedAlarms, c.isCurrent && (c.wasCurrent || !c.isReading)); err == nil {
+		c.session.page.socket.Send(websocket.MessageText, c.session.page.selectEncoding(encoded))
+	}
+	c.queriedAlarms = nil
 }
 
 func (u *alarmUpdate) isLast() bool { return len(u.alarms) < maxAlarmsPerRound }

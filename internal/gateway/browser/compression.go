@@ -37,3 +37,10 @@ func encodeCompressibleMessage(message gatewayMessage) (*compressibleMessage, er
 	compressed, err := json.Marshal(gatewayMessage{"type": "compressed", "content": content.Bytes()})
 	return &compressibleMessage{plain, compressed}, err
 }
+
+func (p *page) selectEncoding(message *compressibleMessage) []byte {
+	if p.readsCompressed {
+		return message.compressed
+	}
+	return message.plain
+}

@@ -114,10 +114,7 @@ func (s *session) hasUnreadAlarmUpdate() bool {
 
 // sendAlarmUpdate does not modify update. The caller sends no further large update while this one is unread.
 func (s *session) sendAlarmUpdate(update *compressibleMessage) {
-	content := update.plain
-	if s.page.readsCompressed {
-		content = update.compressed
-	}
+	content := s.page.selectEncoding(update)
 	isLarge := s.page.readsFragments && len(update.plain) > maxWholeUpdateBytes
 	if isLarge && len(content) <= maxWholeUpdateBytes {
 		// The page reads a message without effect instead, so that a surge still sends one update per round trip.

@@ -138,6 +138,7 @@ func (g *Gateway) Drain(ctx context.Context) {
 func (g *Gateway) startTasks() {
 	g.refreshServers()
 	go g.repeatTask(serverListInterval, g.refreshServers)
+	go g.repeatTask(rotationCheckInterval, g.sendRenewalNotices)
 	go g.repeatTask(loadSampleInterval, g.sampleLoad)
 	go g.repeatTask(floorTickInterval, g.floors.pollFloors)
 	context.AfterFunc(g.lifetime, func() {

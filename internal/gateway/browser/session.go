@@ -31,6 +31,8 @@ type session struct {
 	// reception and partialMessage belong to the goroutine that reads.
 	reception      client.Reception
 	partialMessage []byte
+	// renewalNotice is the latest one. It belongs to Gateway.sendRenewalNotices.
+	renewalNotice renewalNotice
 	// downloadID is that of the latest prepared download.
 	downloadID string
 	floors     floorSubscription
@@ -157,6 +159,8 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		s.closePress(message.Group, s.handset.Abandon)
 	case "delegation":
 		return s.replaceCredentials(message.Delegation)
+	case "renewed":
+		return s.page.requestDelegation()
 	case "watch_alarms":
 		s.verifyIdentity()
 		s.page.gateway.alarms.addConsole(s)

@@ -51,6 +51,9 @@ const (
 	ReasonFramesLost Reason = "frames_lost"
 )
 
+// ReasonNotJoined is the argument of ReportUnheard that answers Config.OnUnjoined.
+const ReasonNotJoined Reason = "not_joined"
+
 // Sessions gives access to the handset's sessions to servers.
 type Sessions interface {
 	GetSession(server wire.ID) *transport.Session
@@ -72,6 +75,8 @@ type Config struct {
 	OnUploadEnded func(UploadOutcome)
 	// OnMissed reports a burst that was not played whole; again if info was not complete at first.
 	OnMissed func(info *wire.BurstInfo, playedFrameCount int, reason Reason)
+	// OnUnjoined reports a burst around a join or a leave that this handset did not receive, with ReportsPlayout.
+	OnUnjoined func(info *wire.BurstInfo)
 	// OnOutcome, if not nil, is called once for each burst that the user should have heard live in this run.
 	OnOutcome func(isMissed bool)
 }

@@ -145,7 +145,13 @@ func (c *Client) SetOutputQueue(isPending func(queuedBy clock.Time) bool) {
 // Config.ReportsPlayout it only gives the reason.
 func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
 	state := c.groups[wire.GroupID(group)]
-	if state == nil || token == 0 || token > state.latestToken || c.isStandby {
+	switch {
+	case state == nil || token == 0 || c.isStandby:
+		return
+	case reason == ReasonNotJoined:
+		state.addUnjoinedReceipt(token)
+		return
+	case token > state.latestToken:
 		return
 	}
 	unheard := state.reopenToken(token)

@@ -45,8 +45,7 @@ func (r *recentTokens) containsToken(token uint64) bool {
 
 func (g *groupState) scheduleUnjoinedQuery() {
 	c := g.client
-	// The user of a gateway's handset may have played the bursts through another.
-	if c.isClosing || c.config.ReportsPlayout {
+	if c.isClosing {
 		return
 	}
 	if g.unjoined == nil {
@@ -98,8 +97,11 @@ func (q *unjoinedQuery) handleReply(reply *wire.ListReply) {
 		case info.StartedAtMs == 0 || info.Talker == g.client.name || g.isTrackedToken(info.Token):
 		case !info.HasEnded: // A further join can still play it.
 			isUnsettled, q.lastToken = true, reply.Bursts[0].Token
+		case g.client.config.ReportsPlayout: // The user of a gateway's handset may have played it through another.
+			info.Group = g.name
+			g.client.config.OnUnjoined(info)
 		default:
-			g.addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP, Token: info.Token})
+			g.addUnjoinedReceipt(info.Token)
 		}
 	}
 	switch {
@@ -112,6 +114,10 @@ func (q *unjoinedQuery) handleReply(reply *wire.ListReply) {
 	default:
 		q.notBefore = 0
 	}
+}
+
+func (g *groupState) addUnjoinedReceipt(token uint64) {
+	g.addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP, Token: token})
 }
 
 // isTrackedToken reports whether the burst has a receipt, or gets one through a tokenRange.

@@ -3,6 +3,7 @@ import { AlarmBoard } from "./alarm_board";
 import { AlarmLocator } from "./alarm_location";
 import { getAlarmKey, getArrivalTime, OwnAlarms, selectLatestReport } from "./alarms";
 import { readClock } from "./clock";
+import type { Connection } from "./connection";
 import type { ConnectionPool } from "./connection_pool";
 import type { Alarm, PageMessage } from "./protocol";
 
@@ -13,6 +14,7 @@ export class AlarmCenter {
   readonly own: OwnAlarms;
   readonly board: AlarmBoard;
   private readonly locator = new AlarmLocator((location) => this.own.setLocation(location));
+  private readonly queriedConnections = new WeakSet<Connection>();
   private nextToneAt = 0;
 
   constructor(
@@ -66,6 +68,7 @@ export class AlarmCenter {
   handleTick(isButtonDown: boolean, isDispatcher: boolean, hasLostAccess: boolean): void {
     const connections = this.pool.alarmConnections;
     if (isDispatcher) connections.forEach((connection) => connection.watchAlarms());
+    connections.forEach((connection) => this.queryUnlistedAlarms(connection));
     if (this.isBoardCurrent)
       this.board.removeUnlistedAlarms((key) => connections.some(({ alarms }) => alarms.has(key)));
     this.locator.followAlarm(this.own.activeAlarms.length > 0, isButtonDown);
@@ -77,6 +80,19 @@ export class AlarmCenter {
     if (openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
     this.nextToneAt = readClock() + ALARM_TONE_INTERVAL_MS;
     this.listener.playTone("emergency");
+  }
+
+  /** A gateway's first list omits the alarms that were acknowledged over an hour ago. */
+  private queryUnlistedAlarms(connection: Connection): void {
+    if (!connection.isAlarmWatchCurrent || this.queriedConnections.has(connection)) return;
+    this.queriedConnections.add(connection);
+    for (const alarm of this.board.listOpenAlarms()) {
+      if (!connection.alarms.has(getAlarmKey(alarm)))
+        connection.send({
+          type: "alarm_shown",
+          alarm: { handset: alarm.handset, id: alarm.id, sequence: 0 },
+        });
+    }
   }
 }
 

@@ -88,16 +88,20 @@ export async function signDelegation(account: Account, request: string): Promise
   };
 }
 
-/** Replaces key and certificate after half of their lifetime, or if the account's role has changed, which it returns. */
+/**
+ * Replaces key and certificate after half of their lifetime, if their issue time is in outdatedIssueTimes, or if the
+ * account's role has changed, which it returns.
+ */
 export async function renewIdentityIfDue(
   account: Account,
+  outdatedIssueTimes: number[],
   renew: (token: string, body: string) => Promise<CertificateResponse>,
 ): Promise<{ hasRoleChanged: boolean }> {
   const identity = await loadIdentity(account);
   const { role, issuedAt, expiresAt } = parseCertificate(identity.certificate);
   const isCurrent =
     Date.now() < (issuedAt + expiresAt) / 2 && role === account.role && !identity.isKeyExposed;
-  if (isCurrent) return { hasRoleChanged: false };
+  if (isCurrent && !outdatedIssueTimes.includes(issuedAt)) return { hasRoleChanged: false };
   const key = await generateSigningKey();
   const body = JSON.stringify({ public_key: encodePublicKey(key) });
   const claims = {

@@ -17,6 +17,8 @@ interface Report {
   burst: Burst | undefined;
   /** If set, the report is about this instead of the live audio. */
   replay?: Replay;
+  /** If set, the burst came while the gateway had not joined its group, and does not count as missed. */
+  isUnjoined?: boolean;
   dueAt: number;
   sentThrough?: ReportConnection;
 }
@@ -59,6 +61,12 @@ export class PlayoutReports {
     if (!this.reports.has(getBurstKey(name))) this.scheduleReport(name.group, name.token);
   }
 
+  /** Reports that the page has played nothing of a burst, if that is still true when the report is due. */
+  scheduleUnjoinedReport({ group, token }: Pick<Report, "group" | "token">): void {
+    const report = { group, token, burst: undefined, isUnjoined: true, dueAt: readClock() + SETTLE_DELAY_MS };
+    this.reports.set(`unjoined ${getBurstKey(report)}`, report);
+  }
+
   /** A "burst_missed" event follows the report of a burst that was not played whole. */
   sendDueReports(primary: ReportConnection | undefined): void {
     const now = readClock();
@@ -84,8 +92,13 @@ export class PlayoutReports {
     saveAccount(this.account);
   }
 
-  private sendReport({ group, token, burst }: Report, connection: ReportConnection): void {
+  private sendReport({ group, token, burst, isUnjoined }: Report, connection: ReportConnection): void {
     const name = { group, token };
+    if (isUnjoined) {
+      if (this.catchUp.getPlayedCount(name) === 0)
+        connection.send({ type: "unheard", ...name, reason: "not_joined" });
+      return;
+    }
     if (burst && this.catchUp.isHeard(name, burst.frameCount)) {
       // One gateway may have reported a miss of frames that the other one delivered.
       this.catchUp.removeHeardBursts();

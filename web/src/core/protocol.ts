@@ -126,6 +126,7 @@ export interface HandsetEvent {
     | "burst_stored"
     | "burst_not_stored"
     | "burst_missed"
+    | "burst_unjoined"
     | "alarm_changed";
   group: string;
   token: string;
@@ -183,6 +184,8 @@ export type GatewayMessage =
   | { type: "large_message"; id: number }
   /** The gateway joins a new incident when the page has answered with "selection". */
   | { type: "selection_request" }
+  /** The certificate of issuedAt precedes the server's step of a CA key rotation. The page answers with "renewed". */
+  | { type: "renewal_due"; issuedAt: number }
   | { type: "draining" }
   | { type: "rejected"; rejection?: Rejection };
 
@@ -243,6 +246,8 @@ export type PageMessage =
       confirmsIncidents: boolean;
     } & Hello)
   | { type: "delegation"; delegation: Delegation }
+  /** Causes a "delegation_request". */
+  | { type: "renewed" }
   | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean }
   | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens">)
   | { type: "selection"; selection: Selection; revision: number }
@@ -253,6 +258,8 @@ export type PageMessage =
   | { type: "watch_alarms" }
   | { type: "watch"; groups: string[] }
   | { type: "alarm" | "alarm_shown"; alarm: Alarm }
+  /** Only asks for the alarm, which the gateway sends if it is acknowledged. */
+  | { type: "alarm_shown"; alarm: Pick<Alarm, "handset" | "id"> & { sequence: 0 } }
   /** age is the time since the dispatcher's click. */
   | { type: "acknowledge_alarm"; alarm: Alarm; age: number }
   | { type: "unheard"; group: string; token: string; reason: string }

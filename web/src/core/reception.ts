@@ -78,6 +78,10 @@ export class Reception {
           Object.assign(receiver.burst, { hasEnded: true, frameCount: event.frameCount });
         receiver.endBurst(BigInt(event.token));
         break;
+      case "burst_unjoined":
+        if (event.recording && this.catchUp.isPlayedCountKnown(event.recording))
+          this.reports.scheduleUnjoinedReport(event.recording);
+        break;
       case "burst_missed":
         if (event.recording) this.handleMissedBurst(event.recording, event.reason ?? "");
     }

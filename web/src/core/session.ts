@@ -5,12 +5,13 @@ import { getBurstOwnerId, saveAccount, type Account } from "./account";
 import { AlarmCenter } from "./alarm_center";
 import { BurstOutcomes } from "./burst_outcomes";
 import { BurstStore } from "./burst_store";
+import { CertificateRenewal } from "./certificate_renewal";
 import { readClock } from "./clock";
 import type { Connection, ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
 import { DisplayNames } from "./display_names";
 import { FloorWatch } from "./floor_watch";
-import { MissingKeyError, renewIdentityIfDue, signDelegation, type CertificateResponse } from "./identity";
+import { MissingKeyError, signDelegation } from "./identity";
 import { Membership, type MembershipListener } from "./membership";
 import type { Press } from "./press";
 import {
@@ -30,7 +31,6 @@ const OFFLINE_DELAY_MS = 1000;
 const STARTUP_TIMEOUT_MS = 4000;
 /** Parts of the state change with time alone, so the views are rendered at least this often. */
 const REFRESH_INTERVAL_MS = 250;
-const RENEWAL_CHECK_INTERVAL_MS = 30_000;
 
 /** The state of a signed-in page. src/view derives what is shown from it, after each onChange call. */
 export class Session implements ConnectionListener, MembershipListener {
@@ -50,12 +50,12 @@ export class Session implements ConnectionListener, MembershipListener {
   /** Identifies this page load to the floor controllers, through whichever gateway. */
   private readonly instance = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
   private readonly floors: FloorWatch;
+  private readonly renewal: CertificateRenewal;
   private readonly ticker = new Worker("/assets/ticker.js");
   private readonly lifetime = new AbortController();
   private readonly startedAt = readClock();
   private lastOnlineAt = this.startedAt;
   private nextRefreshAt = 0;
-  private renewalCheck = { nextAt: 0, role: "" };
 
   constructor(
     readonly account: Account,
@@ -68,6 +68,7 @@ export class Session implements ConnectionListener, MembershipListener {
       account.servers,
       this,
     );
+    this.renewal = new CertificateRenewal(account, this.pool);
     this.names = new DisplayNames(this.pool);
     this.membership = new Membership(account, this);
     this.floors = new FloorWatch(this.pool, this.membership);
@@ -204,6 +205,9 @@ export class Session implements ConnectionListener, MembershipListener {
         this.account.servers = this.pool.addServers(message.servers);
         saveAccount(this.account);
         break;
+      case "renewal_due":
+        this.renewal.handleNotice(connection, message.issuedAt);
+        break;
       case "rejected":
         // Any other cause concerns only this connection, such as a hello that timed out.
         if (message.rejection === "version") this.rejection = message.rejection;
@@ -287,24 +291,11 @@ export class Session implements ConnectionListener, MembershipListener {
     if (this.pool.primary) monitoredTokens.applyFloors(this.pool.primary);
     this.floors.updateWatches(monitoredTokens.listDepartedGroups());
     void this.names.fetchRequestedNames();
-    this.renewCertificate().catch((error: unknown) =>
-      console.warn("Renewing the certificate failed:", error),
-    );
+    if (this.membership.isConfirmed && this.pool.primary && !isButtonDown)
+      this.renewal
+        .renewIfDue()
+        .catch((error: unknown) => console.warn("Renewing the certificate failed:", error));
     this.notifyChange();
-  }
-
-  /** Not every server issues certificates, so each connection is tried. A failure is retried at the next check. */
-  private async renewCertificate(): Promise<void> {
-    const canRenew =
-      this.membership.isConfirmed && this.pool.primary !== undefined && !this.transmitter.isButtonDown;
-    const isDue = readClock() >= this.renewalCheck.nextAt || this.renewalCheck.role !== this.account.role;
-    if (!canRenew || !isDue) return;
-    this.renewalCheck = { nextAt: readClock() + RENEWAL_CHECK_INTERVAL_MS, role: this.account.role };
-    const { hasRoleChanged } = await renewIdentityIfDue(this.account, (bearerToken, content) => {
-      const call = { type: "renew", bearerToken, content } as const;
-      return this.pool.sendCall<CertificateResponse>(call).catch(() => this.pool.sendCall(call, true));
-    });
-    if (hasRoleChanged) this.pool.close(); // The next tick dials again, with the new certificate.
   }
 
   private updateStatus(): void {
