@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 
 	"ringtalk/internal/base/clock"
 )
@@ -36,6 +37,8 @@ type stateSlot struct {
 	// digest and isEmpty describe the content that was last loaded or saved.
 	digest  [sha256.Size]byte
 	isEmpty bool
+	// failedDigests has those of the saves that have failed since. A save can fail after it has replaced the file.
+	failedDigests [][sha256.Size]byte
 }
 
 // stateSlots writes a state without replacing one that the handset has not read. Its calls must not overlap.
@@ -61,9 +64,17 @@ func (s *stateSlot) load() ([]byte, error) { return s.observeContent(s.store.Loa
 
 func (s *stateSlot) observeContent(state []byte, err error) ([]byte, error) {
 	if err == nil {
-		s.digest, s.isEmpty = sha256.Sum256(state), state == nil
+		s.digest, s.isEmpty, s.failedDigests = sha256.Sum256(state), state == nil, nil
 	}
 	return state, err
+}
+
+func (s *stateSlot) save(state []byte) error {
+	_, err := s.observeContent(state, s.store.Save(state))
+	if err != nil {
+		s.isEmpty, s.failedDigests = false, slices.Compact(append(s.failedDigests, sha256.Sum256(state)))
+	}
+	return err
 }
 
 // checkReplaceable returns nil if the slot is empty, or has the content that this instance has restored or written.
@@ -73,6 +84,9 @@ func (s *stateSlot) checkReplaceable(isRestored bool) error {
 		return nil
 	}
 	state, err := s.store.Load()
+	if len(s.failedDigests) > 0 && slices.Contains(s.failedDigests, sha256.Sum256(state)) {
+		state, err = s.observeContent(state, err)
+	}
 	if err == nil && state == nil || isRestored && (err != nil || sha256.Sum256(state) == s.digest) {
 		return nil //nolint:nilerr // A failed comparison must not prevent the write of a restored file.
 	}
@@ -107,7 +121,7 @@ func (s stateSlots) saveState(state *handsetState) (firstErr error) {
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
-		_, err = slot.observeContent(state.encoded, slot.store.Save(state.encoded))
+		err = slot.save(state.encoded)
 		if unlock(); err != nil {
 			return err
 		}
