@@ -26,6 +26,7 @@ func (h *Handset) registerHandlers() {
 			c := h.findCall(wire.ParseID(reply.Group))
 			if c != nil && c.subscription.HandleReply(session.Peer().ID, reply) {
 				c.relayLink.handleSubscribeReply(session, reply)
+				h.observeAddress(session.Peer().ID, reply.ObservedAddress)
 			}
 		})
 	transport.HandleProto(h.endpoint, wire.KindRouteChanged, transport.FromServers,

@@ -41,6 +41,8 @@ type Handset struct {
 	exchanges    *exchange.Table
 	registration *registration.Registration
 	alarms       *alarmclient.Sender
+	// observedAddresses has this handset's address as each server has reported it since the latest change.
+	observedAddresses map[wire.ID]string
 	// console is nil until WatchAlarms.
 	console    *alarmclient.Console
 	profile    registration.Profile
@@ -143,12 +145,24 @@ func (h *Handset) NotifyNetworkChange() {
 	if h.isClosed {
 		return
 	}
+	h.observedAddresses = nil
 	h.registration.Refresh()
 	h.alarms.Refresh()
 	for _, moved := range h.calls {
 		moved.subscription.Refresh()
 		moved.relayLink.sendProbe()
 	}
+}
+
+// observeAddress detects that a NAT has changed the handset's address. Every other server still sends to the old one.
+func (h *Handset) observeAddress(server wire.ID, address string) {
+	if previous := h.observedAddresses[server]; previous != "" && address != "" && previous != address {
+		h.NotifyNetworkChange()
+	}
+	if h.observedAddresses == nil {
+		h.observedAddresses = map[wire.ID]string{}
+	}
+	h.observedAddresses[server] = address
 }
 
 // Close leaves every group in an orderly way and closes the sessions. It calls done within a second.

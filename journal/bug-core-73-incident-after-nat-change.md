@@ -1,0 +1,8 @@
+# core-73: after a NAT changed its address, a handset joined an incident up to 18 s late
+
+- **Found by** an independent tester (a model), in the core.
+- **Cause.** A subscription that noticed the new address refreshed only its own parents. The registrar kept the old one until the next registration.
+- **Fix.** The handset compares the addresses that its servers report, and treats a change like `NotifyNetworkChange`.
+- **Test.** `TestIncidentReachesItsMembersAfterAnUnannouncedAddressChange`, which failed before.
+- **Cost.** One address per server in memory, and one refresh of every subscription per change.
+- **Limit.** A handset that has joined no group notices nothing before its next registration.
