@@ -190,6 +190,12 @@ func (h *Handset) ReportUnheard(group string, token uint64, reason Reason) {
 	h.runOnLoop(func() { h.inline.ReportUnheard(group, token, reason) })
 }
 
+// SetHasOtherInstances says whether the user also listens through another handset with the same name. This one then
+// does not report the groups that it has not joined, from which dispatchers would learn that the user heard nothing.
+func (h *Handset) SetHasOtherInstances(hasOtherInstances bool) {
+	h.runOnLoop(func() { h.inline.core.Recordings().SetHasOtherInstances(hasOtherInstances) })
+}
+
 // ReportMissedAfter makes each burst of group after token that this handset does not play yield
 // EventBurstMissed. An application passes the last token that it heard before a restart. Otherwise
 // only the bursts since the join count.

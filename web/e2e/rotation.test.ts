@@ -28,17 +28,26 @@ function countKeyReloads(server: string): number {
   return log.split("credentials updated").length - 1;
 }
 
-test("a page follows the three steps of a rotation of the CA key", { timeout: 300_000 }, async () => {
-  await cluster.runCommand("group", "create", "North", "Truck 1");
-  const user = await fixture.signIn("Truck 1");
-  for (const step of [1, 2, 3]) {
-    const previousKeys = await user.page.evaluate(readAuthorityKeys);
-    execFileSync(cluster.binary, ["authority", "rotate"], { cwd: cluster.directory });
-    await expect.poll(() => cluster.listServers().map(countKeyReloads)).toEqual([step, step, step]);
-    await expect.poll(() => user.page.evaluate(readAuthorityKeys), RENEWAL_POLLING).not.toBe(previousKeys);
-  }
-  await user.page.reload();
-  await user.waitUntilReady();
-  await user.raiseAlarm();
-  await expect.poll(() => cluster.runCommand("alarm", "list")).toHaveLength(1);
-});
+test(
+  "a page with a slow clock follows the three steps of a rotation of the CA key",
+  { timeout: 300_000 },
+  async () => {
+    await cluster.runCommand("group", "create", "North", "Truck 1");
+    const user = await fixture.signIn("Truck 1");
+    await user.page.context().addInitScript(() => {
+      const readTime = Date.now;
+      Date.now = () => readTime() - 2 * 3_600_000;
+    });
+    await user.page.reload();
+    for (const step of [1, 2, 3]) {
+      const previousKeys = await user.page.evaluate(readAuthorityKeys);
+      execFileSync(cluster.binary, ["authority", "rotate"], { cwd: cluster.directory });
+      await expect.poll(() => cluster.listServers().map(countKeyReloads)).toEqual([step, step, step]);
+      await expect.poll(() => user.page.evaluate(readAuthorityKeys), RENEWAL_POLLING).not.toBe(previousKeys);
+    }
+    await user.page.reload();
+    await user.waitUntilReady();
+    await user.raiseAlarm();
+    await expect.poll(() => cluster.runCommand("alarm", "list")).toHaveLength(1);
+  },
+);

@@ -80,6 +80,7 @@ func New(
 	groups.OnRevocationChange(s.applyRevocations)
 	transport.HandleProto(endpoint, wire.KindAlarmReport, transport.FromHandsets, s.handleReport)
 	endpoint.Handle(wire.KindAlarmQuery, transport.FromHandsets, s.handleQuery)
+	transport.HandleProto(endpoint, wire.KindAlarmCheck, transport.FromHandsets, s.handleCheck)
 	transport.HandleProto(endpoint, wire.KindAlarmReceipt, transport.FromAnyone, s.handleReceipt)
 	return s, nil
 }

@@ -15,4 +15,5 @@ const (
 	KindAlarmQuery                                // The ID of the sender's own alarm; an unknown one is not created
 	KindAlarmStoreRequest                         // AlarmUpdate, with records that the sender could not store
 	KindAlarmStoreResult                          // AlarmReceipt, without a run_id if the records are not stored
+	KindAlarmCheck                                // AlarmRecord: a console's or a sender's copy, which the answer corrects
 )

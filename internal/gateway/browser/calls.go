@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ringtalk/client"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -15,6 +16,8 @@ const (
 	maxConcurrentCalls = 64
 	callTimeout        = 30 * time.Second
 	downloadPath       = "/browser/download/"
+	// maxPongDelay is below the 3 s after which a page abandons its connection.
+	maxPongDelay = 2 * time.Second
 )
 
 // startCall returns at once, and sends the page exactly one reply with the result of call.
@@ -50,11 +53,21 @@ func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error
 	}
 	// After an outage, TCP delivers a change that the page has abandoned, and the page's close frame only later.
 	if call.Method != http.MethodGet {
-		if err := s.page.socket.Ping(ctx); err != nil {
+		if err := s.page.confirmPresence(ctx); err != nil {
 			return nil, fmt.Errorf("%s %s was not executed, because the page did not answer a ping: %w", call.Method, call.Path, err)
 		}
 	}
 	return s.admin.callAPI(ctx, call.Method, call.Path, "", call.Body)
+}
+
+// confirmPresence pings until a pong is timely. TCP may have delayed any other one ahead of the close frame.
+func (p *page) confirmPresence(ctx context.Context) error {
+	for {
+		sentAt := client.Now()
+		if err := p.socket.Ping(ctx); err != nil || client.Now().Sub(sentAt) <= maxPongDelay {
+			return err
+		}
+	}
 }
 
 func (p *page) sendReply(id int, body any, err error) {

@@ -1,11 +1,14 @@
 package browser_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/identity"
 )
 
 func TestChangeThatThePageHasAbandonedIsNotExecuted(t *testing.T) {
@@ -28,4 +31,26 @@ func TestChangeThatThePageHasAbandonedIsNotExecuted(t *testing.T) {
 	require.NotContains(t, console.readUntil(`"reply"`), `"error"`)
 	console.sendText(read)
 	require.Contains(t, console.readUntil(`"reply"`), `"status":404`)
+}
+
+func TestDelayedPongDoesNotConfirmAChange(t *testing.T) {
+	const abandonmentTimeout = 3 * time.Second
+	cluster, _, _ := startCall(t)
+	url := cluster.ListURLs()[0]
+	pings := make(chan struct{}, 2)
+	isFirstPing := true
+	abandoning := dialGatewayWithOptions(t, url, &websocket.DialOptions{OnPingReceived: func(context.Context, []byte) bool {
+		pings <- struct{}{}
+		sendsPong := isFirstPing
+		if isFirstPing = false; sendsPong {
+			time.Sleep(abandonmentTimeout)
+		}
+		return sendsPong
+	}})
+	abandoning.sendHello(2, "delegation", abandoning.signDelegation(issueHandset(t, cluster, "console", identity.RoleDispatcher)))
+	abandoning.sendText(`{"type":"call","method":"DELETE","path":"/v1/groups/north"}`)
+	for len(pings) < 2 {
+		abandoning.sendText(`{"type":"ping"}`)
+		require.NotContains(t, abandoning.readUntil(""), `"reply"`)
+	}
 }

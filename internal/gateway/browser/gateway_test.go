@@ -31,10 +31,12 @@ type testPage struct {
 	socket *websocket.Conn
 }
 
-func dialGateway(t testing.TB, url string) testPage {
+func dialGateway(t testing.TB, url string) testPage { return dialGatewayWithOptions(t, url, nil) }
+
+func dialGatewayWithOptions(t testing.TB, url string, options *websocket.DialOptions) testPage {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	socket, _, err := websocket.Dial(ctx, url+"/browser/socket", nil) //nolint:bodyclose // Dial closes the body.
+	socket, _, err := websocket.Dial(ctx, url+"/browser/socket", options) //nolint:bodyclose // Dial closes the body.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
 	socket.SetReadLimit(-1)

@@ -53,6 +53,8 @@ type pageMessage struct {
 	Mode       string `json:"mode"`
 	// OpenRanges belongs to "mode". Each is a group, the token before the range, and its last token.
 	OpenRanges [][3]string `json:"openRanges"`
+	// HasOtherTabs belongs to "hello" and "mode". If it is nil, the previous value applies.
+	HasOtherTabs *bool `json:"hasOtherTabs"`
 	// LinkDelay belongs to "ping". It is half of the least round trip.
 	LinkDelay float64 `json:"linkDelay"`
 	// IsLate marks the "ping" with which the page says that audio has become overdue.

@@ -100,6 +100,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		gateway.loops.releaseLoop(loop)
 		return nil, err
 	}
+	s.applyOtherTabs(hello)
 	if page.confirmsIncidents {
 		s.handset.DeferIncidents()
 	}
@@ -146,6 +147,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 			return s.page.requestDelegation()
 		}
 	case "mode":
+		s.applyOtherTabs(message)
 		return s.setMode(message.Mode, message.LastTokens, message.OpenRanges)
 	case "selection":
 		return s.setSelection(message.selectionFields)
@@ -212,6 +214,12 @@ func (s *session) setMode(mode string, lastTokens [][2]string, openRanges [][3]s
 		return nil
 	}
 	return errors.Join(s.reportMissedBursts(lastTokens), s.reportOpenRanges(openRanges))
+}
+
+func (s *session) applyOtherTabs(message pageMessage) {
+	if message.HasOtherTabs != nil {
+		s.handset.SetHasOtherInstances(*message.HasOtherTabs)
+	}
 }
 
 func (s *session) countStandby(change int64) {

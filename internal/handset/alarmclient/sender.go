@@ -293,13 +293,16 @@ func (s *Sender) findAlarm(id string) *ownAlarm {
 	return nil
 }
 
-func (s *Sender) handleStatus(_ *transport.Session, status *wire.AlarmStatus) {
+func (s *Sender) handleStatus(session *transport.Session, status *wire.AlarmStatus) {
 	own := s.findAlarm(status.Record.GetId())
 	if own == nil || status.Record.Press == nil {
 		return
 	}
 	previous := own.info
 	own.handleStatus(status)
+	if alarm.IsOpen(status.Record) && !alarm.IsOpen(own.record) {
+		sendCheck(session, own.record)
+	}
 	isClosureChanged := (previous.State == alarm.StateAcknowledged) != (own.info.State == alarm.StateAcknowledged)
 	if own.origin != originResumed && (isClosureChanged || previous.IsWithdrawalStored != own.info.IsWithdrawalStored) {
 		s.SaveAlarms()

@@ -75,7 +75,7 @@ func (c *Console) refreshSubscriptions() {
 	}
 	c.searchUnlessAnswered()
 	c.updateStatus()
-	c.sendDueQueries()
+	c.sendDueChecks()
 	if c.status == WatchConnecting || c.searchCount > 0 {
 		c.timer.ResetAfter(c.env.ComputeBackoff(connectInterval, refreshInterval, c.searchCount-1))
 	} else {

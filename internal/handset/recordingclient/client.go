@@ -106,7 +106,7 @@ type Client struct {
 	partialDownloads             map[burstID]int
 	savedVersions                []savedVersion
 	saveTimer                    *clock.Timer
-	isStandby                    bool
+	isStandby, hasOtherInstances bool
 	isClosing                    bool
 	lastLiveAudio                clock.Time
 	uploadWindow, downloadWindow window

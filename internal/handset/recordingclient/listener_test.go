@@ -239,3 +239,15 @@ func TestLastFrameOfABurstWhoseEndAnEarlierJoinSawIsCounted(t *testing.T) {
 	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1, FirstSequence: 29, Frames: frames})
 	assert.NotNil(t, f.group.findTokenRange(1))
 }
+
+func TestLeaveIsReportedOnlyWithoutOtherInstances(t *testing.T) {
+	f := newFixture(t, Config{ReportsPlayout: true})
+	getLatestState := func() wire.ReceiptType { return f.group.receipts[len(f.group.receipts)-1].Type }
+	f.SetProfileGroups([]string{"north"})
+	f.SetHasOtherInstances(true)
+	f.Leave(f.group.id)
+	f.advanceTime(2 * stateRepeatInterval)
+	require.Equal(t, wire.ReceiptType_RECEIPT_TYPE_JOINED, getLatestState())
+	f.SetHasOtherInstances(false)
+	require.Equal(t, wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED, getLatestState())
+}

@@ -91,6 +91,14 @@ func (g *groupState) sendReceiptsTo(server wire.ID) {
 	}
 }
 
+// SetHasOtherInstances suspends the states that say that the handset is not listening. The servers keep them per name.
+func (c *Client) SetHasOtherInstances(hasOtherInstances bool) {
+	wasSuspended := c.hasOtherInstances
+	if c.hasOtherInstances = hasOtherInstances; wasSuspended {
+		c.repeatStates()
+	}
+}
+
 func (c *Client) repeatStates() {
 	for _, name := range c.profileGroups {
 		if state := c.getOrCreateGroup(name); state.joinedAt == 0 {
@@ -112,6 +120,9 @@ func (g *groupState) reportJoinNow() {
 func (g *groupState) reportState(state wire.ReceiptType) {
 	// The user of a gateway's handset may continue on another.
 	if c := g.client; c.isStandby || c.isClosing && c.config.ReportsPlayout {
+		return
+	}
+	if g.client.hasOtherInstances && state != wire.ReceiptType_RECEIPT_TYPE_JOINED {
 		return
 	}
 	g.isJoinUnreported = state == wire.ReceiptType_RECEIPT_TYPE_JOINED

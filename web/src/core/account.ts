@@ -45,12 +45,16 @@ export interface Account {
   lastTokens?: [group: string, token: string][];
   /** The groups of lastTokens that the user has left, until a floor says at which token. */
   departedGroups?: string[];
+  /** The joins whose first bursts have not been listed yet. The times are Date.now() values. */
+  pendingJoins?: { group: string; selectedAt: number; leftAt?: number; isUnseen?: boolean }[];
   /** Oldest first. */
   openRanges?: OpenRange[];
   /** How many frames have been played of the bursts that have not been accounted for, by getBurstKey. */
   playedCounts?: [burstKey: string, frameCount: number][];
   /** The Date.now() up to which playedCounts is complete. */
   playedCountsSavedAt?: number;
+  /** Equals playedCountsSavedAt if that save was the last action of a page load. */
+  closedAt?: number;
   missedBursts?: MissedEntry[];
   burstOutcomes?: BurstOutcome[];
   /** The finished replays that no gateway has had the time to pass on. */
@@ -58,7 +62,13 @@ export interface Account {
 }
 
 /** The fields that together say what the page has heard and missed. */
-export const CATCH_UP_FIELDS = ["lastTokens", "openRanges", "playedCounts", "missedBursts"] as const;
+export const CATCH_UP_FIELDS = [
+  "lastTokens",
+  "openRanges",
+  "pendingJoins",
+  "playedCounts",
+  "missedBursts",
+] as const;
 
 /** A copy of each account as this tab last loaded or saved it. */
 const savedCopies = new WeakMap<Account, Account>();

@@ -39,6 +39,10 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   openRanges: checkList(checkTuple(isString, isToken, isToken)),
   playedCounts: checkList(checkTuple((key) => /^\d+ /.test(String(key)), isNumber)),
   playedCountsSavedAt: isNumber,
+  closedAt: isNumber,
+  pendingJoins: checkList(
+    checkObject({ group: isString, selectedAt: isNumber, leftAt: allowAbsence(isNumber) }),
+  ),
   missedBursts: checkList(checkObject({ ...BURST_FIELDS, talker: isString, frameCount: isNumber })),
   burstOutcomes: checkList(checkObject({ ...BURST_FIELDS, storage: isString })),
   unreportedReplays: checkList(checkObject({ group: isString, token: isToken, frameCount: isNumber })),

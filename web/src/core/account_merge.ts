@@ -20,12 +20,17 @@ export function mergeChanges(stored: Account, previous: Account, current: Accoun
       BURST_FIELDS.map((field) => [field, mergeBursts(stored[field], previous[field], current[field])]),
     ),
     departedGroups: mergeMaps(indexDepartures(stored), indexDepartures(previous), indexDepartures(current)),
+    pendingJoins: mergeMaps(indexJoins(stored), indexJoins(previous), indexJoins(current)),
     ...mergeTokenStates(stored, previous, current),
   };
 }
 
 function indexDepartures({ departedGroups = [] }: Account) {
   return new Map(departedGroups.map((group) => [group, group]));
+}
+
+function indexJoins({ pendingJoins = [] }: Account) {
+  return new Map(pendingJoins.map((join) => [join.group, join]));
 }
 
 function mergeMaps<Value>(

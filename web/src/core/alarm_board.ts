@@ -91,16 +91,6 @@ export class AlarmBoard {
     return false;
   }
 
-  /**
-   * Removes the acknowledged alarms that the servers no longer list, because another dispatcher acknowledged them
-   * while this console was offline for long.
-   */
-  removeUnlistedAlarms(isListed: (key: string) => boolean): void {
-    for (const [key, { sequence }] of this.acknowledgements) {
-      if (!isListed(key) && this.alarms.get(key)?.sequence === sequence) this.removeAlarm(key);
-    }
-  }
-
   dismissWithdrawal(alarm: Alarm): void {
     this.lateWithdrawals = this.lateWithdrawals.filter((other) => getAlarmKey(other) !== getAlarmKey(alarm));
   }

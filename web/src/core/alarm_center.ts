@@ -1,7 +1,7 @@
 import type { Tone } from "../audio/tones";
 import { AlarmBoard } from "./alarm_board";
 import { AlarmLocator } from "./alarm_location";
-import { getAlarmKey, getArrivalTime, OwnAlarms, selectLatestReport } from "./alarms";
+import { getAlarmKey, getArrivalTime, isOpen, OwnAlarms, selectLatestReport } from "./alarms";
 import { readClock } from "./clock";
 import type { Connection } from "./connection";
 import type { ConnectionPool } from "./connection_pool";
@@ -15,6 +15,8 @@ export class AlarmCenter {
   readonly board: AlarmBoard;
   private readonly locator = new AlarmLocator((location) => this.own.setLocation(location));
   private readonly queriedConnections = new WeakSet<Connection>();
+  /** The connections with alarms since a gateway was last usable. */
+  private knownConnections = new Set<Connection>();
   private nextToneAt = 0;
 
   constructor(
@@ -69,8 +71,15 @@ export class AlarmCenter {
     const connections = this.pool.alarmConnections;
     if (isDispatcher) connections.forEach((connection) => connection.watchAlarms());
     connections.forEach((connection) => this.queryUnlistedAlarms(connection));
-    if (this.isBoardCurrent)
-      this.board.removeUnlistedAlarms((key) => connections.some(({ alarms }) => alarms.has(key)));
+    for (const connection of connections)
+      if (connection.alarms.size > 0) this.knownConnections.add(connection);
+    if (this.pool.connections.some((gateway) => gateway.isUsable)) {
+      this.withdrawReports(
+        [...this.knownConnections].filter((known) => !connections.includes(known)),
+        isDispatcher,
+      );
+      this.knownConnections = new Set(connections);
+    }
     this.locator.followAlarm(this.own.activeAlarms.length > 0, isButtonDown);
     // A page that has lost its role or access can neither acknowledge an alarm nor learn that another has.
     const hasAccess = isDispatcher && !hasLostAccess;
@@ -80,6 +89,20 @@ export class AlarmCenter {
     if (openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
     this.nextToneAt = readClock() + ALARM_TONE_INTERVAL_MS;
     this.listener.playTone("emergency");
+  }
+
+  /** An acknowledgement that only lostConnections have reported may be void, which no other server then learns. */
+  private withdrawReports(lostConnections: Connection[], isWatched: boolean): void {
+    const isOpenAtGateway = (alarm: Alarm) =>
+      this.pool.connections.some((gateway) => {
+        const report = gateway.alarms.get(getAlarmKey(alarm));
+        return report !== undefined && isOpen(report);
+      });
+    const reports = lostConnections.flatMap(({ alarms }) => [...alarms.values()]);
+    this.applyReports(
+      reports.filter((report) => !isOpen(report) && isOpenAtGateway(report)),
+      isWatched,
+    );
   }
 
   /** A gateway's first list omits the alarms that were acknowledged over an hour ago. */

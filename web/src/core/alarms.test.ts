@@ -66,7 +66,6 @@ test("a console acknowledges only the displayed press, and repeats that for a ne
   expect(board.applyReport(ALARM)).toBe(false);
   expect(board.applyReport({ ...ALARM, sequence: 2 })).toBe(true);
   board.applyReport({ ...ALARM, state: "acknowledged" });
-  board.removeUnlistedAlarms(() => false);
   expect(board.listOpenAlarms()).toMatchObject([{ sequence: 2 }]);
   expect(messages).toEqual(
     Array(2).fill({ type: "acknowledge_alarm", alarm: ALARM, age: expect.any(Number) as number }),

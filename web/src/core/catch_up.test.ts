@@ -56,3 +56,15 @@ test("a group that has ended continues at its last token when its name is used a
   expect([2n, 3n].map((token) => catchUp.tokens.isOpen("storm", token))).toEqual([false, true]);
   expect(account.openRanges).toEqual([]);
 });
+
+test.each([true, false])(
+  "nothing was played between two page loads only if the first closed: %s",
+  (isClosing) => {
+    vi.useFakeTimers({ now: Date.parse("2020-01-01"), toFake: ["Date"] });
+    catchUp.saveState(isClosing);
+    vi.useRealTimers();
+    expect(new CatchUp(account).isPlayedCountKnown(describeBurst(1, { startedAt: "2020-01-02" }))).toBe(
+      isClosing,
+    );
+  },
+);

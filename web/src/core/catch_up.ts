@@ -34,11 +34,13 @@ export class CatchUp {
   private saved: Partial<Account> = {};
   private nextSaveAt = 0;
   private readonly previousSaveTime: number;
+  private readonly wasClosedAtSave: boolean;
 
   constructor(private readonly account: Account) {
     this.tokens = new OpenTokens(account);
     this.playedCounts = new Map(account.playedCounts);
     this.previousSaveTime = account.playedCountsSavedAt ?? 0;
+    this.wasClosedAtSave = account.closedAt === this.previousSaveTime;
     this.openKeys = new Set(this.playedCounts.keys());
     this.setMissedBursts(this.missedBursts); // Those of several tabs are in no order.
   }
@@ -56,7 +58,7 @@ export class CatchUp {
     this.saveState();
   }
 
-  saveState(): void {
+  saveState(isClosing = false): void {
     const isOpen = (key: string) => {
       const index = key.indexOf(" ");
       return this.tokens.isOpen(key.slice(index + 1), BigInt(key.slice(0, index)));
@@ -66,6 +68,7 @@ export class CatchUp {
     }
     this.account.playedCounts = [...this.openKeys].map((key) => [key, this.playedCounts.get(key) ?? 0]);
     this.account.playedCountsSavedAt = Date.now();
+    if (isClosing) this.account.closedAt = this.account.playedCountsSavedAt;
     [this.saved, this.hasNewCounts] = [{ ...this.account }, false];
     saveAccount(this.account);
   }
@@ -87,7 +90,8 @@ export class CatchUp {
   isPlayedCountKnown({ startedAt, frameCount }: RecordingInfo): boolean {
     const startTime = Date.parse(startedAt);
     const endTime = startTime + frameCount * FRAME_DURATION_MS + MAX_PLAYOUT_DELAY_MS;
-    return startTime > performance.timeOrigin || endTime < this.previousSaveTime;
+    const followsClose = this.wasClosedAtSave && startTime > this.previousSaveTime;
+    return startTime > performance.timeOrigin || followsClose || endTime < this.previousSaveTime;
   }
 
   getPlayedCount(burst: BurstName): number {

@@ -18,6 +18,8 @@ const SIGNATURE_SIZE = 64;
 const DELEGATION_PREFIX = "ringtalk delegation v1\0\x02";
 const DELEGATION_SIZE = 96;
 const MAX_DELEGATION_MS = 24 * 3600_000;
+/** Equals identity.DelegationLifetime of the servers. */
+const DELEGATION_LIFETIME_MS = 30 * 60_000;
 const RENEWAL_TOKEN_SECONDS = 3600;
 
 /** The response to an enrollment or a renewal, in base64. */
@@ -36,6 +38,9 @@ export class MissingKeyError extends Error {}
 
 /** Has one Identity for each Account.id, and the key of each enrollment in progress. */
 const store = createStore("ringtalk-keys-v1", "keys");
+
+/** The servers' wall clock minus that of this device, by the latest request for a delegation. */
+let serverClockOffset = 0;
 
 export function parseCertificate(certificate: string) {
   const bytes = decodeBase64(certificate);
@@ -80,6 +85,7 @@ export async function signDelegation(account: Account, request: string): Promise
   const expiresAt = Number(new DataView(message.buffer).getBigInt64(DELEGATION_PREFIX.length));
   if (expiresAt > Date.now() + MAX_DELEGATION_MS)
     throw new RangeError(`the delegation expires too late, at ${expiresAt}`);
+  serverClockOffset = expiresAt - DELEGATION_LIFETIME_MS - Date.now();
   const { key, certificate, authority_keys } = await loadIdentity(account);
   return {
     certificate,
@@ -99,14 +105,15 @@ export async function renewIdentityIfDue(
 ): Promise<{ hasRoleChanged: boolean }> {
   const identity = await loadIdentity(account);
   const { role, issuedAt, expiresAt } = parseCertificate(identity.certificate);
+  const serverTime = Date.now() + serverClockOffset;
   const isCurrent =
-    Date.now() < (issuedAt + expiresAt) / 2 && role === account.role && !identity.isKeyExposed;
+    serverTime < (issuedAt + expiresAt) / 2 && role === account.role && !identity.isKeyExposed;
   if (isCurrent && !outdatedIssueTimes.includes(issuedAt)) return { hasRoleChanged: false };
   const key = await generateSigningKey();
   const body = JSON.stringify({ public_key: encodePublicKey(key) });
   const claims = {
     certificate: identity.certificate,
-    expires_at: Math.floor(Date.now() / 1000) + RENEWAL_TOKEN_SECONDS,
+    expires_at: Math.floor(serverTime / 1000) + RENEWAL_TOKEN_SECONDS,
     request_digest: encodeBase64(await computeSha256(encodeText(`POST /v1/renewal\n${body}`))),
   };
   const payload = encodeBase64Url(encodeText(JSON.stringify(claims)));

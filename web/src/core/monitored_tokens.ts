@@ -36,6 +36,17 @@ export class MonitoredTokens {
   ) {
     const belongsToOtherTab = (group: string) => !account.departedGroups?.includes(group);
     ignoreLastTokens(account, this.listDepartedGroups().filter(belongsToOtherTab));
+    const offset = readClock() - Date.now();
+    for (const { group, selectedAt, leftAt, isUnseen } of account.pendingJoins ?? []) {
+      // Any other belongs to another tab's selection.
+      if (leftAt !== undefined || membership.isMonitored(group))
+        this.pendingJoins.set(group, {
+          selectedAt: selectedAt + offset,
+          leftAt: leftAt && leftAt + offset,
+          retryAt: 0,
+          isUnseen,
+        });
+    }
   }
 
   /** The groups that are no longer monitored, and whose floor must still say up to which token they were. */
@@ -53,8 +64,10 @@ export class MonitoredTokens {
       if (isNew && !this.pendingJoins.has(group))
         this.pendingJoins.set(group, { selectedAt: readClock(), retryAt: 0 });
     }
-    for (const [group, join] of this.pendingJoins)
+    for (const [group, join] of this.pendingJoins) {
       join.leftAt = this.membership.isMonitored(group) ? undefined : (join.leftAt ?? readClock());
+      this.setJoin(group, join);
+    }
   }
 
   /** Treats a membership that began and ended between two profiles as a join that lasted from one to the other. */
@@ -63,14 +76,14 @@ export class MonitoredTokens {
     if (previous && version <= previous.version) return;
     const endedAt = Math.max(previous?.endedAt ?? 0, ...endedGroups.map(([, time]) => time));
     this.account.latestProfile = { version, groups, endedAt, receivedAt: Date.now() };
-    saveAccount(this.account);
-    if (!previous) return;
     const leftAt = readClock();
-    const selectedAt = leftAt - (Date.now() - previous.receivedAt);
     for (const [group, time] of endedGroups) {
-      if (time > previous.endedAt && !previous.groups.includes(group) && !groups.includes(group))
-        this.pendingJoins.set(group, { selectedAt, leftAt, retryAt: 0, isUnseen: true });
+      if (!previous || time <= previous.endedAt || previous.groups.includes(group) || groups.includes(group))
+        continue;
+      const selectedAt = leftAt - (Date.now() - previous.receivedAt);
+      this.setJoin(group, { selectedAt, leftAt, retryAt: 0, isUnseen: true });
     }
+    saveAccount(this.account);
   }
 
   applyFloors(primary: Connection): void {
@@ -89,7 +102,7 @@ export class MonitoredTokens {
         if (!floor?.isAvailable) continue;
         this.handleFloor(floor);
       }
-      if ((join.leftAt ?? readClock()) - join.selectedAt <= SLOW_JOIN_MS) this.pendingJoins.delete(group);
+      if ((join.leftAt ?? readClock()) - join.selectedAt <= SLOW_JOIN_MS) this.setJoin(group, undefined);
       else if (!this.isListing && readClock() >= join.retryAt) void this.openSlowJoin(primary, group, join);
     }
   }
@@ -101,6 +114,21 @@ export class MonitoredTokens {
 
   startGroup(group: string, lastToken: bigint): void {
     if (this.membership.isMonitored(group)) this.tokens.startGroup(group, lastToken);
+  }
+
+  /** Also changes the account, which is saved together with its open tokens. */
+  private setJoin(group: string, join: PendingJoin | undefined): void {
+    this.account.pendingJoins = this.account.pendingJoins?.filter((other) => other.group !== group) ?? [];
+    if (!join) return void this.pendingJoins.delete(group);
+    this.pendingJoins.set(group, join);
+    const { selectedAt, leftAt, isUnseen } = join;
+    const offset = Date.now() - readClock();
+    this.account.pendingJoins.push({
+      group,
+      selectedAt: selectedAt + offset,
+      leftAt: leftAt && leftAt + offset,
+      isUnseen,
+    });
   }
 
   private endGroup(primary: Connection, group: string, lastToken: bigint): void {
@@ -133,10 +161,9 @@ export class MonitoredTokens {
           ? await listTokensDuring(primary, group, join)
           : [];
       this.openRange(primary, group, (found.at(-1) ?? 1n) - 1n, found[0] ?? 0n);
-      this.pendingJoins.delete(group);
+      this.setJoin(group, undefined);
     } catch (error) {
-      if (join.isUnseen && error instanceof CallError && error.status === 403)
-        this.pendingJoins.delete(group);
+      if (join.isUnseen && error instanceof CallError && error.status === 403) this.setJoin(group, undefined);
       join.retryAt = readClock() + RETRY_INTERVAL_MS;
     }
     this.isListing = false;

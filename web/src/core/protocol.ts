@@ -227,6 +227,8 @@ export interface Delegation {
 
 export interface Hello {
   instance: string;
+  /** If set, the gateway does not report that the handset has not joined a group. */
+  hasOtherTabs?: boolean;
   selection: Selection;
   /** The gateway reports as missed each later burst of these groups that it does not deliver. */
   lastTokens?: [group: string, token: string][];
@@ -249,7 +251,7 @@ export type PageMessage =
   /** Causes a "delegation_request". */
   | { type: "renewed" }
   | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean }
-  | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens">)
+  | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens" | "hasOtherTabs">)
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
   /** request is set if the press was made through another gateway. */

@@ -13,6 +13,7 @@ import { DisplayNames } from "./display_names";
 import { FloorWatch } from "./floor_watch";
 import { MissingKeyError, signDelegation } from "./identity";
 import { Membership, type MembershipListener } from "./membership";
+import { OtherTabs } from "./other_tabs";
 import type { Press } from "./press";
 import {
   Priority,
@@ -49,6 +50,7 @@ export class Session implements ConnectionListener, MembershipListener {
   onChange: (() => void) | undefined;
   /** Identifies this page load to the floor controllers, through whichever gateway. */
   private readonly instance = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+  private readonly otherTabs: OtherTabs;
   private readonly floors: FloorWatch;
   private readonly renewal: CertificateRenewal;
   private readonly ticker = new Worker("/assets/ticker.js");
@@ -63,6 +65,7 @@ export class Session implements ConnectionListener, MembershipListener {
     readonly microphone: Microphone,
   ) {
     const { signal } = this.lifetime;
+    this.otherTabs = new OtherTabs(account.name, signal);
     this.pool = new ConnectionPool(
       { name: location.host, site: "", url: location.origin },
       account.servers,
@@ -85,7 +88,9 @@ export class Session implements ConnectionListener, MembershipListener {
     for (const type of ["online", "offline"])
       addEventListener(type, () => this.pool.handleNetworkChange(), { signal });
     addEventListener("resize", () => this.notifyChange(), { signal });
-    addEventListener("pagehide", () => this.reception.catchUp.saveState(), { signal });
+    addEventListener("pagehide", () => this.reception.catchUp.saveState(!this.otherTabs.mayExist), {
+      signal,
+    });
     this.ticker.onmessage = () => this.handleTick();
     this.handleTick();
   }
@@ -154,6 +159,7 @@ export class Session implements ConnectionListener, MembershipListener {
   getHello() {
     return {
       instance: this.instance,
+      hasOtherTabs: this.otherTabs.mayExist,
       selection: this.membership.selection,
       lastTokens: this.account.lastTokens?.filter(([group]) => this.membership.isMonitored(group)),
     };
@@ -290,12 +296,18 @@ export class Session implements ConnectionListener, MembershipListener {
     const { monitoredTokens } = this.reception;
     if (this.pool.primary) monitoredTokens.applyFloors(this.pool.primary);
     this.floors.updateWatches(monitoredTokens.listDepartedGroups());
+    void this.otherTabs.queryLocks(() => this.reportOtherTabs());
     void this.names.fetchRequestedNames();
     if (this.membership.isConfirmed && this.pool.primary && !isButtonDown)
       this.renewal
         .renewIfDue()
         .catch((error: unknown) => console.warn("Renewing the certificate failed:", error));
     this.notifyChange();
+  }
+
+  private reportOtherTabs(): void {
+    for (const connection of this.pool.connections.filter(({ hasCurrentVersion }) => hasCurrentVersion))
+      connection.send({ type: "mode", mode: connection.mode, hasOtherTabs: this.otherTabs.mayExist });
   }
 
   private updateStatus(): void {

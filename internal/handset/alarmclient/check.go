@@ -1,0 +1,68 @@
+package alarmclient
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+// A console has its copy of an alarm checked in the two cases in which no feed corrects it. A backlog omits an
+// acknowledgement that is over an hour old, and a server that fails while it is cut off passes on no void one.
+const (
+	// An open alarm is checked checkDelay after its latest report, and then every checkInterval.
+	checkDelay    = 30 * time.Minute
+	checkInterval = 10 * time.Second
+	// maxCheckCount bounds the alarms of one refresh.
+	maxCheckCount = 32
+)
+
+func sendCheck(session *transport.Session, record *wire.AlarmRecord) {
+	if session.ProtocolVersion() >= wire.ProtocolVersion3 {
+		session.SendProto(wire.KindAlarmCheck, record)
+	}
+}
+
+// scheduleCheck follows each report of an alarm.
+func (c *Console) scheduleCheck(key alarm.Key, wasAcknowledged bool) {
+	switch now := c.env.Scheduler.Now(); {
+	case alarm.IsOpen(c.records[key]):
+		c.checkTimes[key] = now.Add(checkDelay)
+	case wasAcknowledged:
+	case len(c.unreachableServers) > 0:
+		c.checkTimes[key] = now.Add(checkInterval)
+	default:
+		delete(c.checkTimes, key)
+	}
+}
+
+// sendDueChecks asks every current server, because one may be cut off from the others.
+func (c *Console) sendDueChecks() {
+	if c.status != WatchCurrent {
+		return
+	}
+	now := c.env.Scheduler.Now()
+	var due []alarm.Key
+	for key, dueAt := range c.checkTimes {
+		if dueAt <= now {
+			due = append(due, key)
+		}
+	}
+	slices.SortFunc(due, func(a, b alarm.Key) int {
+		return cmp.Or(cmp.Compare(c.checkTimes[a], c.checkTimes[b]), a.Compare(b))
+	})
+	for _, key := range due[:min(len(due), maxCheckCount)] {
+		record := c.records[key]
+		if c.checkTimes[key] = now.Add(checkInterval); !alarm.IsOpen(record) {
+			delete(c.checkTimes, key)
+		}
+		for _, server := range c.servers {
+			if server.status.GetIsCurrent() && record != nil {
+				sendCheck(server.session, record)
+			}
+		}
+	}
+}
