@@ -6,3 +6,4 @@
 - **Test.** `TestIncidentReachesItsMembersAfterAnUnannouncedAddressChange`, which failed before.
 - **Cost.** One address per server in memory, and one refresh of every subscription per change.
 - **Limit.** A handset that has joined no group notices nothing before its next registration.
+- **Result.** In the tester's script the slowest of 80 joins took 4.4 s. With seed 1, `delay_spikes`, `busy_stalls` and the LTE trace have the same violations as before.

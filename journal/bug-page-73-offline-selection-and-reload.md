@@ -5,3 +5,4 @@
 - **Fix.** The account has those pending joins.
 - **Test.** `monitored_tokens.test.ts`, which failed before.
 - **Cost.** One optional field, which earlier pages ignore.
+- **Limit.** For a burst that ended under 3.5 s before the reload, `heard` still gives the reason `other_group`.

@@ -6,6 +6,11 @@
 - **Tests.** `web/e2e/rotation.test.ts`, which failed before, and `TestCredentialsPrecedeOnlyLaterStepsOfARotation`.
 - **Cost.** One renewal per page and step, at up to 32 per second and gateway. Two new messages; an earlier page ignores the first. A page that is closed for a whole step still misses it.
 
+## page-76: a page with a slow clock
+
+An independent tester (a model) found that a page whose clock was over an hour slow could never renew, because its token had expired. It now takes the time from
+its gateway's request for a delegation. The page of the same test is two hours slow.
+
 ## A stalled read of the renewed certificate
 
 - **Symptom.** With a real server after a rotation, and a FIFO as the renewed certificate's file, a gateway's handset had not sent its alarm 30 s after the stall.
