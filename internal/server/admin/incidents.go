@@ -53,14 +53,21 @@ func (h *Handler) changeIncident(
 		return nil, httpapi.NewError(http.StatusBadRequest, "wait is %s, expected 0s to %s", wait, maxIncidentWait)
 	}
 	spec.MayShortenRetention = r.caller.Role >= identity.RoleOperator
-	change := directory.IncidentChange{Name: spec.Name}
+	change, isRepeated := directory.IncidentChange{Name: spec.Name}, true
 	err = r.runOnce(func() (isComplete bool, err error) {
+		isRepeated = false
 		change, err = await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
 		if err == nil && change.IsRetentionChanged {
 			err = h.extendRetention(r, change.Name)
 		}
-		return change.Warning == "", err
+		return change.Warning == "" || r.recordWarning(), err
 	})
+	if isRepeated {
+		var hadWarning bool
+		if hadWarning, err = r.fetchOutcome(outcomeWarning); hadWarning {
+			change.Warning = "an earlier attempt of this request may have omitted members; add them again"
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -101,38 +101,47 @@ func TestSecondAttemptOfAnIncidentOrABatchUndoesNothing(t *testing.T) {
 	assert.ErrorContains(t, f.DrainServer(ctx, server, nil), "was cancelled")
 }
 
+func (f *directoryFixture) putAndLocateGroup(group string, members ...string) (rangeID int, voters []string) {
+	var tree struct {
+		Range struct {
+			ID     int      `json:"id"`
+			Voters []string `json:"voters"`
+		} `json:"range"`
+	}
+	require.NoError(f.t, f.cluster.PutGroup(f.t.Context(), group, members...))
+	require.NoError(f.t, f.Call(f.t.Context(), http.MethodGet, "/v1/groups/"+group+"/tree", nil, &tree))
+	return tree.Range.ID, tree.Range.Voters
+}
+
+func (f *directoryFixture) killTwoServers(names []string) (survivor *admin.Client) {
+	require.Len(f.t, names, 2)
+	for _, server := range f.cluster.Servers() {
+		if slices.Contains(names, server.Name) {
+			server.Kill()
+		} else {
+			survivor = server.Admin
+		}
+	}
+	return survivor
+}
+
 func TestDeletionEndsMembershipsAlthoughRangeZeroDoesNotAnswer(t *testing.T) {
 	f := startDirectoryFixture(t, localcluster.Config{ServerCount: 6, RangeCount: 8})
 	var killed []string
 	votersByGroup := map[string][]string{}
 	for index := range 40 {
-		var tree struct {
-			Range struct {
-				ID     int      `json:"id"`
-				Voters []string `json:"voters"`
-			} `json:"range"`
-		}
 		group := fmt.Sprint("lines-", index)
-		require.NoError(t, f.cluster.PutGroup(t.Context(), group, "stolen"))
-		require.NoError(t, f.Call(t.Context(), http.MethodGet, "/v1/groups/"+group+"/tree", nil, &tree))
-		if votersByGroup[group] = tree.Range.Voters; tree.Range.ID == 0 {
-			killed = tree.Range.Voters[:2]
+		rangeID, voters := f.putAndLocateGroup(group, "stolen")
+		if votersByGroup[group] = voters; rangeID == 0 {
+			killed = voters[:2]
 		}
 	}
 	isKilled := func(name string) bool { return slices.Contains(killed, name) }
 	maps.DeleteFunc(votersByGroup, func(_ string, voters []string) bool {
 		return len(slices.DeleteFunc(slices.Clone(voters), isKilled)) < 2
 	})
-	require.Len(t, killed, 2)
 	require.NotEmpty(t, votersByGroup)
-	var survivor *admin.Client
-	for _, server := range f.cluster.Servers() {
-		if isKilled(server.Name) {
-			server.Kill()
-		} else {
-			survivor = server.Admin
-		}
-	}
+	survivor := f.killTwoServers(killed)
 	// A replica that has rebooted is alive, but does not vote while another is down.
 	rebooted := f.cluster.GetServer(killed[1])
 	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(rebooted.ConfigPath), "run")))
@@ -143,4 +152,41 @@ func TestDeletionEndsMembershipsAlthoughRangeZeroDoesNotAnswer(t *testing.T) {
 		group, err := survivor.GetGroup(t.Context(), name)
 		return err == nil && len(group.Members) == 0
 	}))
+}
+
+// repeatIncidentDuringOutage opens an incident while a range has no majority, closes it, and repeats the first
+// request. isRangeZeroDown selects the range. It returns the second response.
+func repeatIncidentDuringOutage(t *testing.T, isRangeZeroDown bool) directory.IncidentInfo {
+	f := startDirectoryFixture(t, localcluster.Config{ServerCount: 6, RangeCount: 8})
+	votersByRange := map[int][]string{}
+	for index := range 40 {
+		f.changeHandset(directory.HandsetChange{Name: fmt.Sprint("truck-", index), Tags: []string{"lines"}})
+		rangeID, voters := f.putAndLocateGroup(fmt.Sprint("lines-", index))
+		votersByRange[rangeID] = voters
+	}
+	var killed []string
+	for _, rangeID := range slices.Sorted(maps.Keys(votersByRange)) {
+		pair := votersByRange[rangeID][:2]
+		if isRangeZeroDown == (slices.Contains(votersByRange[0], pair[0]) && slices.Contains(votersByRange[0], pair[1])) {
+			killed = pair
+		}
+	}
+	survivor := f.killTwoServers(killed)
+	ctx, spec := httpapi.WithOperationID(t.Context()), directory.IncidentSpec{Name: "storm", Tags: []string{"lines"}}
+	first, err := survivor.OpenIncident(ctx, spec, 0)
+	require.NoError(t, err)
+	require.NotEmpty(t, first.Warning)
+	require.NoError(t, survivor.CloseIncident(t.Context(), first.Name))
+	// The range would recognize an equal command.
+	_, err = survivor.ChangeHandset(t.Context(), directory.HandsetChange{Mode: directory.ModeUpdate, Name: first.NotReached[0], Tags: []string{"yard"}})
+	require.NoError(t, err)
+	second, err := survivor.OpenIncident(ctx, spec, 0)
+	require.NoError(t, err)
+	return second
+}
+
+func TestSecondAttemptOfAnIncidentThatOmittedMembersUndoesNothing(t *testing.T) {
+	second := repeatIncidentDuringOutage(t, false)
+	assert.True(t, second.IsClosed)
+	assert.NotEmpty(t, second.Warning)
 }
