@@ -1294,6 +1294,7 @@ type ArchiveCall struct {
 	//	*ArchiveCall_Reports_
 	//	*ArchiveCall_Extend_
 	//	*ArchiveCall_CatchUp_
+	//	*ArchiveCall_Handover
 	Method        isArchiveCall_Method `protobuf_oneof:"method"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1440,6 +1441,15 @@ func (x *ArchiveCall) GetCatchUp() *ArchiveCall_CatchUp {
 	return nil
 }
 
+func (x *ArchiveCall) GetHandover() *ArchiveCall_Copy {
+	if x != nil {
+		if x, ok := x.Method.(*ArchiveCall_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
 type isArchiveCall_Method interface {
 	isArchiveCall_Method()
 }
@@ -1482,8 +1492,13 @@ type ArchiveCall_Extend_ struct {
 }
 
 type ArchiveCall_CatchUp_ struct {
-	// This needs protocol version 3.
+	// These need protocol version 3.
 	CatchUp *ArchiveCall_CatchUp `protobuf:"bytes,12,opt,name=catch_up,json=catchUp,proto3,oneof"`
+}
+
+type ArchiveCall_Handover struct {
+	// Has only info and audio, which the callee keeps in memory like live frames.
+	Handover *ArchiveCall_Copy `protobuf:"bytes,13,opt,name=handover,proto3,oneof"`
 }
 
 func (*ArchiveCall_Lookup_) isArchiveCall_Method() {}
@@ -1505,6 +1520,8 @@ func (*ArchiveCall_Reports_) isArchiveCall_Method() {}
 func (*ArchiveCall_Extend_) isArchiveCall_Method() {}
 
 func (*ArchiveCall_CatchUp_) isArchiveCall_Method() {}
+
+func (*ArchiveCall_Handover) isArchiveCall_Method() {}
 
 type ArchiveResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2936,7 +2953,7 @@ const file_recording_proto_rawDesc = "" +
 	"\vBurstNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
-	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\xd1\f\n" +
+	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\x8b\r\n" +
 	"\vArchiveCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\x06locate\x18\v \x01(\v2\x1c.ringtalk.ArchiveCall.LookupR\x06locate\x126\n" +
@@ -2950,7 +2967,8 @@ const file_recording_proto_rawDesc = "" +
 	"\areports\x18\t \x01(\v2\x1d.ringtalk.ArchiveCall.ReportsH\x00R\areports\x126\n" +
 	"\x06extend\x18\n" +
 	" \x01(\v2\x1c.ringtalk.ArchiveCall.ExtendH\x00R\x06extend\x12:\n" +
-	"\bcatch_up\x18\f \x01(\v2\x1d.ringtalk.ArchiveCall.CatchUpH\x00R\acatchUp\x1a^\n" +
+	"\bcatch_up\x18\f \x01(\v2\x1d.ringtalk.ArchiveCall.CatchUpH\x00R\acatchUp\x128\n" +
+	"\bhandover\x18\r \x01(\v2\x1a.ringtalk.ArchiveCall.CopyH\x00R\bhandover\x1a^\n" +
 	"\x06Lookup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1f\n" +
 	"\vafter_token\x18\x02 \x01(\x04R\n" +
@@ -3159,22 +3177,23 @@ var file_recording_proto_depIdxs = []int32{
 	31, // 18: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
 	32, // 19: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
 	33, // 20: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
-	0,  // 21: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 22: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
-	11, // 23: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	34, // 24: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
-	17, // 25: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
-	18, // 26: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	20, // 27: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	2,  // 28: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	22, // 29: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 30: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	22, // 31: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 21: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
+	0,  // 22: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 23: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
+	11, // 24: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
+	34, // 25: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	17, // 26: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	18, // 27: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	20, // 28: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	2,  // 29: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	22, // 30: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 31: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	22, // 32: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -3194,6 +3213,7 @@ func file_recording_proto_init() {
 		(*ArchiveCall_Reports_)(nil),
 		(*ArchiveCall_Extend_)(nil),
 		(*ArchiveCall_CatchUp_)(nil),
+		(*ArchiveCall_Handover)(nil),
 	}
 	file_recording_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}

@@ -99,6 +99,8 @@ func (s *Service) serveCall(caller wire.ID, request *wire.ArchiveCall, send repl
 		s.serveExtend(method.Extend, reply)
 	case *wire.ArchiveCall_CatchUp_:
 		reply(s.serveCatchUp(caller, method.CatchUp))
+	case *wire.ArchiveCall_Handover:
+		reply(&wire.ArchiveResult{Refusal: s.acceptFrames(method.Handover)})
 	default:
 		reply(&wire.ArchiveResult{Refusal: unavailable})
 	}

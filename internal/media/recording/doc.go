@@ -8,6 +8,7 @@
 //	The talker and its replica keep each live frame           upload.go        life_cycle.go, frames.go
 //	The talker states the count, and uploads what is missing  upload.go        upload.go
 //	Without that the burst settles; a later upload amends it  saved.go         life_cycle.go
+//	A server that stops first passes its frames on                             frame_handover.go
 //	Two servers in different sites commit it                                   placement.go, store.go, writer.go
 //	They publish that in the index of the group's range                        package location
 //	A listener counts the frames that it plays                playout.go

@@ -42,6 +42,8 @@ const (
 	awaitedDuration = wire.SettleDelay - maxReplicaLag
 	// awaitedLifetime is how long BurstInfo.IsAwaited stays true.
 	awaitedLifetime = time.Second
+	// After each refusal, the duration of phaseSettling doubles, up to maxRetryExponent times.
+	maxRetryExponent = 3
 )
 
 type lifeCycle struct {
@@ -55,6 +57,12 @@ type lifeCycle struct {
 	// liveFrameCount is the length that the burst's last live batch stated, or zero.
 	liveFrameCount uint32
 	settleTimer    *clock.Timer
+	// mayBeOnlyCopy says that no other server is known to store the burst, even if it is complete.
+	mayBeOnlyCopy bool
+	// retryCount counts the refused attempts to store the burst without its talker.
+	retryCount int
+	// handoverThreshold is the number of present frames above which HandOverFrames sends the burst.
+	handoverThreshold uint32
 
 	// uploader waits for the outcome, with the request uploadID.
 	uploader         *transport.Session
@@ -196,7 +204,8 @@ func (b *burst) awaitUpload() {
 
 func (b *burst) startSettling() {
 	if b.phase == phaseSettled && b.needsStoring() {
-		b.phase, b.settleTimer = phaseSettling, b.service.env.Scheduler.AfterFunc(wire.SettleDelay, b.settle)
+		delay := wire.SettleDelay << min(b.retryCount, maxRetryExponent)
+		b.phase, b.settleTimer = phaseSettling, b.service.env.Scheduler.AfterFunc(delay, b.settle)
 	}
 }
 
@@ -204,7 +213,7 @@ func (b *burst) isStored() bool { return b.stored != nil && !b.info.Supersedes(b
 
 // needsStoring is false if the talker has completed the burst at another server, which then stores it.
 func (b *burst) needsStoring() bool {
-	return b.info.IsRecorded() && !b.isStored() && (b.isUploadAdmitted || !b.info.IsComplete())
+	return b.info.IsRecorded() && !b.isStored() && (b.isUploadAdmitted || b.mayBeOnlyCopy || !b.info.IsComplete())
 }
 
 // settle runs when the talker has not uploaded the burst here in time. Unless it has done so at another server,
@@ -282,6 +291,7 @@ func (b *burst) finishStoring(info *wire.BurstInfo, refusal wire.RecordingRefusa
 	if refusal != accepted {
 		s.stats.StoreFailures++
 		b.replyToUploader(&wire.UploadReply{Refusal: refusal})
+		b.retryStoring()
 		return
 	}
 	s.stats.BurstsStored++
@@ -293,5 +303,16 @@ func (b *burst) finishStoring(info *wire.BurstInfo, refusal wire.RecordingRefusa
 		b.store()
 	} else {
 		b.awaitUpload()
+	}
+}
+
+// retryStoring keeps a refused burst whose talker will not offer it again. It leaves half of the memory to other bursts.
+func (b *burst) retryStoring() {
+	s := b.service
+	hasCapacity := s.stats.MemoryBytes < maxMemoryBytes/2 && s.burstCount < maxBurstCount/2
+	if !b.isUploadAdmitted && hasCapacity && !s.hasExpired(b.info) {
+		b.mayBeOnlyCopy = true
+		b.awaitUpload()
+		b.retryCount++
 	}
 }

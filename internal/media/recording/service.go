@@ -118,6 +118,8 @@ type Service struct {
 	expiry      expiry
 	reports     reportQueue
 	buffers     bufferPool
+	// isHandingOver says that the calls of HandOverFrames are in progress.
+	isHandingOver bool
 	// payloads is reused for each live batch.
 	payloads [][]byte
 }

@@ -1,0 +1,80 @@
+package recording
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
+)
+
+const (
+	maxHandoverCalls = 8
+	// A burst is handed over again only after minRepeatedHandoverFrames further frames, so that a talker cannot delay a stop forever.
+	minRepeatedHandoverFrames = 25
+)
+
+// HandOverFrames reports whether this server can exit without losing unstored frames, whose talker may have crashed.
+// Otherwise it passes them to other replicas. The caller polls it.
+func (s *Service) HandOverFrames() (isFinished bool) {
+	if s.isHandingOver {
+		return false
+	}
+	var pending []*burst
+	for _, g := range s.groups {
+		for _, b := range g.bursts {
+			if b.phase != phaseSettled && b.info.PresentFrameCount > b.handoverThreshold && b.archived == nil && b.needsStoring() {
+				pending = append(pending, b)
+			}
+		}
+	}
+	s.isHandingOver = true
+	rpc.VisitWithLimit(maxHandoverCalls, sortByLastUse(pending), (*burst).handOverFrames, func() { s.isHandingOver = false })
+	return !s.isHandingOver
+}
+
+func (b *burst) handOverFrames(finish func()) {
+	s := b.service
+	replicas := slices.DeleteFunc(s.listReplicas(b.group.id), func(server wire.ID) bool { return !s.isAvailable(server) })
+	b.handoverThreshold = b.info.PresentFrameCount + minRepeatedHandoverFrames
+	if b.phase == phaseSettled {
+		finish()
+		return
+	}
+	s.sendFrames(&wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Audio: b.frames.acquireAudio()}, replicas, finish)
+}
+
+// sendFrames tries one of replicas after the other, and then the local store, whose repair makes the second copy.
+func (s *Service) sendFrames(frames *wire.ArchiveCall_Copy, replicas []wire.ID, finish func()) {
+	if len(replicas) == 0 {
+		frames.Info.HasEnded, frames.IsUrgent = true, true
+		s.sendCopy(s.layers.Overlay.SelfID(), frames, func(wire.RecordingRefusal) { finish() })
+		return
+	}
+	s.call(replicas[0], &wire.ArchiveCall{Method: &wire.ArchiveCall_Handover{Handover: frames}}, func(result *wire.ArchiveResult) {
+		if result.Refusal == accepted {
+			finish()
+		} else {
+			s.sendFrames(frames, replicas[1:], finish)
+		}
+	})
+}
+
+// acceptFrames takes over the duty to store frames, unless their talker completes the burst.
+func (s *Service) acceptFrames(frames *wire.ArchiveCall_Copy) wire.RecordingRefusal {
+	if !frames.Info.IsRecorded() || !s.isAvailable(s.layers.Overlay.SelfID()) || s.isMemoryExhausted() {
+		return unavailable
+	}
+	id := wire.GroupID(frames.Info.Group)
+	b := s.useBurst(id, frames.Info.Token)
+	if state := s.layers.Controller.GetFloor(id); b.grantedAt == 0 && state.GetHeld() && state.GetToken() == b.token {
+		s.startHold(state, 0)
+	}
+	if b.mergeAudio(frames.Info, frames.Audio) != nil {
+		return unavailable
+	}
+	b.mayBeOnlyCopy = b.mayBeOnlyCopy || frames.Info.IsComplete()
+	b.awaitUpload()
+	return accepted
+}

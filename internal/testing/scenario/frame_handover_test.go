@@ -1,0 +1,64 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// crashTalker returns a burst of 4 s whose frames are only in the memory of its replicas.
+func (f *recordingFixture) crashTalker() *sim.Press {
+	press := f.startTalking(f.members[0])
+	f.RunFor(4 * time.Second)
+	f.InjectHandsetFault(workload.ActionKill, f.members[0])
+	require.Nil(f.t, f.members[0].SavedBursts)
+	return press
+}
+
+func (f *recordingFixture) requireFramesOfCrashedTalker(press *sim.Press) {
+	f.RunFor(time.Minute)
+	f.flushCaches()
+	fetched, err := f.fetch(f.Servers[0], press.Token)
+	require.NoError(f.t, err)
+	require.Greater(f.t, len(fetched.Frames), 190)
+	for sequence, frame := range fetched.Frames {
+		require.NotEmpty(f.t, frame, "frame %d", sequence)
+	}
+	require.GreaterOrEqual(f.t, len(f.ListStorageServers(f.group.Name, press.Token, uint32(len(fetched.Frames)))), 2)
+}
+
+func (f *recordingFixture) restartAfterHandover(servers ...*sim.Server) {
+	restart := f.InjectServerFault(sim.ActionRestart, servers...)
+	for _, server := range servers {
+		f.WaitUntil(func() bool { return !server.IsRunning() }, 9*time.Second/time.Duration(len(servers)))
+	}
+	restart.End()
+}
+
+func TestGracefulStopKeepsTheFramesOfACrashedTalker(t *testing.T) {
+	for _, delay := range []time.Duration{0, 3500 * time.Millisecond} {
+		for _, stopped := range [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 3}} {
+			t.Run(fmt.Sprint("servers ", stopped, " after ", delay), func(t *testing.T) {
+				f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+				press := f.crashTalker()
+				f.RunFor(delay)
+				f.restartAfterHandover(f.Servers[stopped[0]:stopped[1]]...)
+				f.requireFramesOfCrashedTalker(press)
+			})
+		}
+	}
+}
+
+func TestFramesOfACrashedTalkerAreStoredOnceTheDisksHaveSpace(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press := f.crashTalker()
+	f.setStoresReadOnly(true)
+	f.RunFor(time.Minute)
+	f.setStoresReadOnly(false)
+	f.requireFramesOfCrashedTalker(press)
+}
