@@ -118,6 +118,11 @@ func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done fun
 	})
 }
 
+// MayHaveLostGroup reports whether the range of group was recovered or imported, or this overlay replaces another.
+func (s *Service) MayHaveLostGroup(group wire.ID) bool {
+	return s.overlay.LocateRange(s.findRange(group)).Generation > 0 || !s.serversValidFrom.IsZero()
+}
+
 // FetchMembersAt reads the sorted names of those that were members of a group at groupVersion.
 func (s *Service) FetchMembersAt(group wire.ID, groupVersion uint64, done func(names []string, err error)) {
 	query := &wire.RecordingAccessQuery{Group: group.Bytes(), MembersAtVersion: groupVersion}

@@ -111,8 +111,16 @@ func VerifyTicket(state *wire.FloorState, ticket []byte) *wire.BurstInfo {
 	isIssuer := func(key []byte) bool {
 		return hmac.Equal(ticket[tagOffset:], computeTicketTag(key, ticket[:tagOffset]))
 	}
+	if !slices.ContainsFunc(state.GetTicketKeys(), isIssuer) {
+		return nil
+	}
+	return ParseTicket(ticket)
+}
+
+// ParseTicket returns the unauthenticated definition in ticket, or nil if it is malformed.
+func ParseTicket(ticket []byte) *wire.BurstInfo {
 	info := &wire.BurstInfo{}
-	if !slices.ContainsFunc(state.GetTicketKeys(), isIssuer) || proto.Unmarshal(ticket[:tagOffset], info) != nil {
+	if proto.Unmarshal(ticket[:max(len(ticket)-ticketTagSize, 0)], info) != nil {
 		return nil
 	}
 	return info

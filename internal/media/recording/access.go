@@ -34,6 +34,8 @@ type groupAccess struct {
 	isFetchingAccess bool
 	reportTerms      directory.ReportTerms
 	termsReadAt      clock.Time
+	// isUnknownGroup is from the read at termsReadAt.
+	isUnknownGroup bool
 	// formerMembers may report, but not fetch.
 	formerMembers map[wire.ID]bool
 }
@@ -82,7 +84,7 @@ func (s *Service) fetchAccess(g *group) {
 	s.layers.Directory.FetchAccessHistory(g.id, handsets, func(history directory.RecordingAccess, err error) {
 		g.isFetchingAccess, s.accessWaiterCount = false, s.accessWaiterCount-count
 		if err == nil {
-			g.reportTerms, g.termsReadAt = history.ReportTerms, s.getTime()
+			g.reportTerms, g.termsReadAt, g.isUnknownGroup = history.ReportTerms, s.getTime(), history.IsUnknownGroup
 		}
 		if g.authorizations == nil {
 			g.authorizations, g.formerMembers = map[wire.ID]authorization{}, map[wire.ID]bool{}

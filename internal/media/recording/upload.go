@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -88,8 +89,30 @@ func (s *Service) authorizeUpload(
 					if refusal == notEntitled && s.useGroup(id).formerMembers[handset] {
 						refusal = accepted // checkUpload requires that it was the talker.
 					}
-					done(nil, refusal)
+					s.recheckTicket(request, refusal, done)
 				})
+			}
+		})
+	}
+}
+
+// recheckTicket follows the read of the group, whose outcome is refusal. A restore may still return the group together
+// with the secret of the ticket, or may have done so since the ticket's rejection.
+func (s *Service) recheckTicket(
+	request *wire.UploadRequest, refusal wire.RecordingRefusal, done func(*wire.BurstInfo, wire.RecordingRefusal),
+) {
+	id, unverified := wire.ParseID(request.Group), controller.ParseTicket(request.Ticket)
+	switch {
+	case !unverified.IsRecorded() || s.hasExpired(unverified) || !s.layers.Directory.MayHaveLostGroup(id):
+		done(nil, refusal)
+	case s.useGroup(id).isUnknownGroup:
+		done(nil, unavailable)
+	default:
+		s.verifyTicket(id, request.Ticket, func(definition *wire.BurstInfo, ticketRefusal wire.RecordingRefusal) {
+			if definition.GetToken() == request.Token {
+				done(definition, accepted)
+			} else {
+				done(nil, cmp.Or(ticketRefusal, refusal))
 			}
 		})
 	}

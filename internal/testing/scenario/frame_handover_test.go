@@ -29,7 +29,7 @@ func (f *recordingFixture) requireFramesOfCrashedTalker(press *sim.Press) {
 	for sequence, frame := range fetched.Frames {
 		require.NotEmpty(f.t, frame, "frame %d", sequence)
 	}
-	require.GreaterOrEqual(f.t, len(f.ListStorageServers(f.group.Name, press.Token, uint32(len(fetched.Frames)))), 2)
+	require.GreaterOrEqual(f.t, len(f.ListStorageServers(f.group.Name, press.Token, len(fetched.Frames))), 2)
 }
 
 func (f *recordingFixture) restartAfterHandover(servers ...*sim.Server) {
