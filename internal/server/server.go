@@ -49,7 +49,7 @@ type server struct {
 	gateway      atomic.Pointer[browser.Gateway]
 	adminHandler atomic.Pointer[admin.Handler]
 
-	auditMarker, recordingMarker storage.Marker
+	auditMarker, recordingMarker, confirmationsMarker storage.Marker
 }
 
 // Run serves until ctx ends, and then hands over its controllers and subscribers before it returns.

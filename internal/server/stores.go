@@ -48,6 +48,9 @@ func (s *server) prepareMarkers(disk *storage.PebbleDisk) (err error) {
 	if s.auditMarker, err = disk.PrepareDependentMarker(path + ".audit"); err != nil {
 		return err
 	}
+	if s.confirmationsMarker, err = disk.PrepareDependentMarker(path + ".confirmations"); err != nil {
+		return err
+	}
 	s.recordingMarker, err = disk.PrepareDependentMarker(path + ".recordings")
 	return err
 }
@@ -92,7 +95,8 @@ func (s *server) openArchive() (closeArchive func()) {
 func (s *server) newRecordingVolume() *archive.DiskVolume {
 	return archive.NewDiskVolume(archive.DiskConfig{
 		Directory:    cmp.Or(s.config.RecordingDirectory, filepath.Join(s.config.DataDirectory, "recordings")),
-		MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger, Marker: s.recordingMarker,
+		MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger,
+		Marker: s.recordingMarker, ConfirmationsPath: s.confirmationsMarker.Path,
 		Post: func(call func()) { _ = s.port.Post(call) }, // It fails only at shutdown.
 	})
 }

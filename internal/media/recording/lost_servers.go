@@ -57,7 +57,10 @@ func (s *Service) updateUnindexed(member overlay.Member) {
 }
 
 // pollReplacedCopies follows each failed attempt to open the store, which cannot repair a later loss itself.
-func (s *Service) pollReplacedCopies() {
+func (s *Service) pollReplacedCopies(confirmedPeers []wire.ID) {
+	for _, peer := range confirmedPeers {
+		s.lost.requests.getOrAddRequest(peer).isConfirmed = true
+	}
 	peers := slices.DeleteFunc(s.layers.Overlay.ListPeers(), func(peer wire.ID) bool {
 		return s.lost.requests.isConfirmed(peer) || s.isEarlierRelease(peer)
 	})

@@ -60,3 +60,7 @@ func (r replacementRequests) getOrAddRequest(peer wire.ID) *replacementRequest {
 func (r replacementRequests) isConfirmed(peer wire.ID) bool {
 	return r[peer] != nil && r[peer].isConfirmed
 }
+
+func (r replacementRequests) listConfirmed() []wire.ID {
+	return slices.DeleteFunc(wire.SortedIDs(r), func(peer wire.ID) bool { return !r.isConfirmed(peer) })
+}

@@ -76,6 +76,8 @@ type commitResult struct {
 	openErr, writeErr error
 	isMigrated        bool
 	freeBytes         int64
+	// confirmedPeers is set after openErr.
+	confirmedPeers []wire.ID
 	// These are set by the commit that opened the archive.
 	clockCorrections []byte
 	lineage          uint64
@@ -133,12 +135,13 @@ func (s *Service) commit() {
 	w.committing, w.pending, w.isCommitting, w.commitStartedAt = w.pending, writeBatch{}, true, s.getTime()
 	w.stallTimer.ResetAfter(min(max(2*w.commitDuration, minStallTimeout), maxStallTimeout))
 	writes, wasOpen, now := w.committing.writes, w.isOpen, s.getWallMillis()
-	result := commitResult{isMigrated: w.isMigrated}
+	result, confirmedPeers := commitResult{isMigrated: w.isMigrated}, s.lost.requests.listConfirmed()
 	s.volume.RunWrite(func() {
 		if result.openErr = s.volume.Open(); result.openErr == nil && !wasOpen {
 			result.lineage, result.openErr = s.volume.Lineage(), result.readOpenedArchive(s.archive)
 		}
 		if result.openErr != nil {
+			result.confirmedPeers = s.volume.MergeConfirmedPeers(confirmedPeers)
 			return
 		}
 		if result.writeErr = s.archive.Apply(writes); result.writeErr == nil && !result.isMigrated {
@@ -165,7 +168,7 @@ func (s *Service) finishCommit(result commitResult) {
 	if w.isOpen {
 		clear(s.lost.requests)
 	} else {
-		s.pollReplacedCopies()
+		s.pollReplacedCopies(result.confirmedPeers)
 	}
 	err := cmp.Or(result.openErr, result.writeErr)
 	isRefusedAsFull := func(write *archive.Write) bool { return errors.Is(write.Err, archive.ErrFull) }

@@ -172,6 +172,9 @@ func repeatIncidentDuringOutage(t *testing.T, isRangeZeroDown bool) directory.In
 		}
 	}
 	survivor := f.killTwoServers(killed)
+	require.Eventually(t, func() bool {
+		return isRangeZeroDown || survivor.SetDefaultRetention(t.Context(), admin.RetentionSetting{Retention: 3600}) == nil
+	}, time.Minute, 50*time.Millisecond, "range 0 has no leader")
 	ctx, spec := httpapi.WithOperationID(t.Context()), directory.IncidentSpec{Name: "storm", Tags: []string{"lines"}}
 	first, err := survivor.OpenIncident(ctx, spec, 0)
 	require.NoError(t, err)

@@ -13,18 +13,6 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
-func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
-	f, _, partner, failed := startWithStoredBurst(t)
-	f.restartWithLoss(failed, failStore)
-	f.RunFor(time.Minute)
-	outage := f.InjectServerFault(workload.ActionKill, failed)
-	f.restartWithLoss(partner, copyLosses["empty store"])
-	outage.End()
-	f.RunFor(30 * time.Second)
-	isDrained := f.WaitUntil(f.DrainServer(failed).IsEnded, time.Minute)
-	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
-}
-
 func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
 	f, _, store, partner := startWithStoredBurst(t)
 	f.InjectServerFault(sim.ActionPowerLoss, partner)
@@ -49,4 +37,9 @@ func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPart
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 6)
 	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, stores[0].Name()) })
+}
+
+func TestFailedStoreDrainsAfterItRebootedTogetherWithAWipedOne(t *testing.T) {
+	isDrained := drainFailedStoreBesideAWipedOne(t, sim.ActionPowerLoss)
+	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
 }

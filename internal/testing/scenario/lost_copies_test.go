@@ -310,3 +310,18 @@ func (f *recordingFixture) storeBurstsAndCloneVolumes(burstCount int) map[*sim.S
 	}
 	return snapshots
 }
+
+func drainFailedStoreBesideAWipedOne(t *testing.T, action workload.Action) (isDrained bool) {
+	f, _, partner, failed := startWithStoredBurst(t)
+	f.restartWithLoss(failed, failStore)
+	f.RunFor(time.Minute)
+	outage := f.InjectServerFault(action, failed)
+	f.restartWithLoss(partner, copyLosses["empty store"])
+	outage.End()
+	f.RunFor(30 * time.Second)
+	return f.WaitUntil(f.DrainServer(failed).IsEnded, time.Minute)
+}
+
+func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
+	require.True(t, drainFailedStoreBesideAWipedOne(t, workload.ActionKill))
+}

@@ -19,11 +19,22 @@ type AwaitedPeers struct {
 	FailedVersions map[wire.ID]uint64
 }
 
-func (t *transaction) setAwaitedPeers(peers AwaitedPeers) {
-	awaited, failed := Change{Key: []byte{awaitedPrefix}}, Change{Key: []byte{failedPrefix}}
-	for _, peer := range peers.IDs {
-		awaited.Value = append(awaited.Value, peer[:]...)
+func encodeIDs(ids []wire.ID) (encoded []byte) {
+	for _, id := range ids {
+		encoded = append(encoded, id[:]...)
 	}
+	return encoded
+}
+
+func decodeIDs(encoded []byte) (ids []wire.ID) {
+	for id := range slices.Chunk(encoded, wire.IDSize) {
+		ids = append(ids, wire.ParseID(id))
+	}
+	return ids
+}
+
+func (t *transaction) setAwaitedPeers(peers AwaitedPeers) {
+	awaited, failed := Change{[]byte{awaitedPrefix}, encodeIDs(peers.IDs)}, Change{Key: []byte{failedPrefix}}
 	for _, peer := range wire.SortedIDs(peers.FailedVersions) {
 		failed.Value = binary.BigEndian.AppendUint64(append(failed.Value, peer[:]...), peers.FailedVersions[peer])
 	}
@@ -36,9 +47,7 @@ func (a *Archive) ListAwaitedPeers() (AwaitedPeers, error) {
 	lineage, lineageErr := a.volume.Get([]byte{lineagePrefix})
 	_, _ = binary.Decode(lineage, binary.BigEndian, &peers.Lineage) // An absent value is zero.
 	awaited, awaitedErr := a.volume.Get([]byte{awaitedPrefix})
-	for encoded := range slices.Chunk(awaited, wire.IDSize) {
-		peers.IDs = append(peers.IDs, wire.ParseID(encoded))
-	}
+	peers.IDs = decodeIDs(awaited)
 	const entrySize = wire.IDSize + numberSize
 	failed, failedErr := a.volume.Get([]byte{failedPrefix})
 	for ; len(failed) >= entrySize; failed = failed[entrySize:] {

@@ -50,6 +50,8 @@ type DiskConfig struct {
 	// MinFreeBytes is the space of the file system that recordings never take. Zero selects the default.
 	MinFreeBytes uint64
 	Marker       storage.Marker
+	// ConfirmationsPath is the file of MergeConfirmedPeers, or empty. A new lineage of the server must truncate it.
+	ConfirmationsPath string
 	// Post runs its argument on the machine's goroutine.
 	Post   func(func())
 	Logger *slog.Logger
@@ -71,7 +73,8 @@ type DiskVolume struct {
 	// linkedSegments has the segments whose directory entries this process has synced.
 	linkedSegments map[string]bool
 	// lineage is nil until the index has opened.
-	lineage *storage.LineageTracker
+	lineage                 *storage.LineageTracker
+	areConfirmationsCleared bool
 	// The writer reuses these for each commit.
 	segmentWriter *bufio.Writer
 	batch         pebble.Batch
@@ -96,6 +99,13 @@ func NewDiskVolume(config DiskConfig) *DiskVolume {
 
 // Open implements Volume. It creates the directory if necessary. A full volume is read-only until a later call finds space.
 func (v *DiskVolume) Open() error {
+	if err := v.ensureIndex(); err != nil {
+		return err
+	}
+	return v.clearConfirmedPeers()
+}
+
+func (v *DiskVolume) ensureIndex() error {
 	if v.index.Load() != nil {
 		_, err := v.getIndex()
 		if err = cmp.Or(err, v.checkIndexExists()); err != nil || !v.isReadOnly.Load() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/storage"
 )
 
@@ -24,4 +25,14 @@ func TestOldCopyOfAVolumeHasANewLineage(t *testing.T) {
 	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
 	require.Equal(t, lineage, openAndWrite(directory, 2))
 	require.NotEqual(t, lineage, openAndWrite(oldCopy, 3))
+}
+
+func TestConfirmedPeersOutlastARestartUntilTheVolumeOpens(t *testing.T) {
+	config := DiskConfig{Directory: t.TempDir(), ConfirmationsPath: filepath.Join(t.TempDir(), "confirmations")}
+	for _, added := range [][]wire.ID{{partner}, nil} {
+		volume := NewDiskVolume(config)
+		require.Equal(t, []wire.ID{partner}, volume.MergeConfirmedPeers(added))
+		require.NoError(t, volume.Close())
+	}
+	require.Empty(t, openVolume(t, config).MergeConfirmedPeers(nil))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/storage"
 )
 
@@ -32,10 +33,11 @@ type MemoryVolume struct {
 	isReadOnly  bool
 	failure     error
 	// unsynced is the commit of the write in progress. Its segment data is already durable.
-	unsynced   []Change
-	finishSync func()
-	syncTimer  *clock.Timer
-	lineage    uint64
+	unsynced       []Change
+	finishSync     func()
+	syncTimer      *clock.Timer
+	lineage        uint64
+	confirmedPeers []wire.ID
 	// lastLineage is shared by a volume and its clones.
 	lastLineage *uint64
 }
@@ -73,7 +75,7 @@ func (v *MemoryVolume) Clone() *MemoryVolume {
 // ResetLineage models a reboot between two runs of a server.
 func (v *MemoryVolume) ResetLineage() {
 	*v.lastLineage++
-	v.lineage = *v.lastLineage
+	v.lineage, v.confirmedPeers = *v.lastLineage, nil
 }
 
 // SetUpgradeLineage models the first start after an upgrade from a release that stores no lineage.
@@ -96,7 +98,12 @@ func (v *MemoryVolume) SetStalled(isStalled bool) {
 func (v *MemoryVolume) SetFailure(err error) { v.failure = err }
 
 // Open implements Volume.
-func (v *MemoryVolume) Open() error { return v.failure }
+func (v *MemoryVolume) Open() error {
+	if v.failure == nil {
+		v.confirmedPeers = nil
+	}
+	return v.failure
+}
 
 // SetFull sets whether the volume has no free space.
 func (v *MemoryVolume) SetFull(isFull bool) { v.isFull = isFull }

@@ -3,6 +3,8 @@
 // DiskVolume is the production implementation; MemoryVolume serves the simulator.
 package archive
 
+import "ringtalk/internal/base/wire"
+
 // Volume is the storage under an Archive. RunWrite and RunRead belong to the machine's goroutine. The
 // other methods may block, and are called from the work that those two run.
 type Volume interface {
@@ -18,6 +20,9 @@ type Volume interface {
 	Open() error
 	// Lineage is storage.Disk.Lineage for the index. It runs on the writer, after Open has succeeded.
 	Lineage() uint64
+	// MergeConfirmedPeers adds peers to the servers that have replaced the copies of a volume which does not open, and
+	// returns all of them. The set outlasts a restart, but neither a new lineage nor a successful Open. It runs on the writer.
+	MergeConfirmedPeers(peers []wire.ID) []wire.ID
 	// Get returns a copy of the value of key, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
 	// Scan visits the pairs with lower <= key < upper until visit returns false. The slices are valid
