@@ -14,5 +14,12 @@ An independent tester (a model) found both in the fix of fix-71.
 - **Cause.** It cannot know what it shared with a failed store, so it awaited that store, and blocked its drain.
 - **Fix.** A failed store already collects each peer's confirmation that their copies are replaced. It now returns that to the peer's later runs, as `are_copies_replaced`.
 - **Test.** `TestLossAfterTheReplacementOfAFailedStoresCopiesDoesNotBlockItsDrain`.
-- **Still open.** The confirmations are in memory. If the failed store's server restarts before the wiped one has asked, it must be repaired or removed instead of drained.
-  `TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne` is expected to fail.
+
+## A restart of the failed store's server
+
+- **Cause.** The confirmations were in memory, and the wiped peer could not repeat its own.
+- **Fix.** They are also in a file of the runtime directory. A new lineage empties it, and the store removes it when it opens, before any write.
+- **Tests.** `TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne`, which was expected to fail, and `TestConfirmedPeersOutlastARestartUntilTheVolumeOpens`.
+- **Cost.** A failed store reads that file every 5 s.
+- **Still open** after a reboot. In the data directory the file could be an old copy, from before the store worked again and shared further bursts with the wiped one.
+  The drain would then declare their last copy safe to discard. `TestFailedStoreDrainsAfterItRebootedTogetherWithAWipedOne` is expected to fail.

@@ -10,6 +10,8 @@ Found by an independent tester (a model) of the fix of [operator-66](bug-operato
 
 - **Tests,** which failed before: `TestDeletionEndsMembershipsAlthoughRangeZeroDoesNotAnswer`, `TestSecondAttemptOfAnIncidentOrABatchUndoesNothing`.
 - **Cost.** With an operation ID, an incident's change and a drain read and write range 0 once more, and wait up to 1.5 s each time.
-- **Limit.** Without range 0, after an incident that omitted members, or until every server is upgraded, a second attempt can apply again.
+- **Limit.** Without range 0, or until every server is upgraded, a second attempt can apply again; see [operator-66](bug-operator-66-attempts-that-differ.md).
+- **An incident that omitted members** recorded no completion either, and its second attempt reopened it. It now records its warning first, so that the repeated response warns too.
+  That costs one more read and write of range 0. `TestSecondAttemptOfAnIncidentThatOmittedMembersUndoesNothing` failed before.
 - **Wrong turn.** A warning in the repeated response made the CLI exit with 2 after a successful failover.
 - **The same mistake elsewhere.** The first test then failed now and then: the check of the caller asked four ranges with live voters, which could all lack a majority. It now prefers ranges without a failed voter.

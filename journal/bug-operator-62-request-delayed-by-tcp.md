@@ -7,7 +7,8 @@
   acknowledgement. A closed socket answers with a reset. This needs no clock and no help from the client, and covers every method but GET.
 - **Test.** `TestChangeOnAnIdleConnectionNeedsAnOpenSocket` fails without it. Both original scripts, with the API and the CLI, pass.
 - **Cost.** A round trip, and perhaps TCP's delayed acknowledgement, for such a request.
-- **Limit.** Behind a proxy, only the proxy's connection is checked. A server on another system than Linux checks nothing.
+- **Still open.** Behind a proxy, only the proxy's connection is checked. A server on another system than Linux checks nothing.
+  A request that a proxy has delayed has the same bytes as a new one. `TestRequestThatAProxyForwardsAfterItsClientHasLeftUndoesNothing` is expected to fail.
 
 | Rejected | Reason |
 |---|---|

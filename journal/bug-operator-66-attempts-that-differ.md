@@ -8,4 +8,5 @@
 - **Rejected.** Deriving the code from the ID: a client chooses the ID, so it is no secret.
 - **Test.** `TestSecondAttemptOfAnOperationUndoesNothing` failed before.
 - **Cost.** One read and one write of range 0 for those three requests.
-- **Limits.** An attempt that has not recorded its completion counts as unfinished, so the next one searches again.
+- **Still open.** An attempt that has not recorded its completion counts as unfinished, so the next one searches again. Refusing to run without range 0 was tried, and caused fix-120.
+  `TestSecondAttemptWithoutACompletionRecordUndoesNothing` is expected to fail.

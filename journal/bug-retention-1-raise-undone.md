@@ -5,5 +5,11 @@
 - **Fix.** It keeps each refused raise with its time. Reads and passes apply it to the records up to that time, until it is written.
 - **Test.** `TestShorteningKeepsARaiseThatFullDisksRefused`.
 - **Cost.** One entry in memory per group and refused raise.
-- **Still open.** A store that restarts first, or is down during both changes, reads only the present retention. The directory would need the history of each
-  retention, which changes the replicated state; that was not tried. `TestShorteningKeepsARaiseThatNoStoreWroteBeforeItsRestart` is expected to fail.
+
+## A store that restarts first, or misses both changes
+
+- **Cause.** It read only the present retention.
+- **Fix.** A group and the overlay's setting keep their former retentions, each with its end. A burst gets the longest one since its grant. A restore keeps a group's history.
+- **Tests.** `retention_history_test.go`; its first scenario was expected to fail.
+- **Cost.** Up to 16 entries per group; the overlay's are in each command of the directory. After 16 successive shortenings, some earlier bursts are kept longer than their retention.
+- **Limit.** A group's history starts once every server has protocol version 3.

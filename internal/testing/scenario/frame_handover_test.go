@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -29,7 +31,15 @@ func (f *recordingFixture) requireFramesOfCrashedTalker(press *sim.Press) {
 	for sequence, frame := range fetched.Frames {
 		require.NotEmpty(f.t, frame, "frame %d", sequence)
 	}
-	require.GreaterOrEqual(f.t, len(f.ListStorageServers(f.group.Name, press.Token, len(fetched.Frames))), 2)
+	copyCount := 0
+	for _, server := range f.Servers {
+		_, audio, err := archive.New(server.Recordings).Read(wire.GroupID(f.group.Name), press.Token, 0)
+		require.NoError(f.t, err)
+		if frames, _ := wire.ParseAudio(audio); len(frames) == len(fetched.Frames) {
+			copyCount++
+		}
+	}
+	require.GreaterOrEqual(f.t, copyCount, 2)
 }
 
 func (f *recordingFixture) restartAfterHandover(servers ...*sim.Server) {

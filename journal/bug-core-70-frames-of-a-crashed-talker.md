@@ -1,0 +1,12 @@
+# core-70: a stop or a full disk discarded the burst of a crashed talker
+
+- **Found by** an independent tester (a model) of the core.
+- **Symptom.** A listener played 493 frames live, and the recording got 404.
+- **Cause.** The frames were only in one replica's memory for 6 s after the crash. A graceful stop ignored them, and a refused store was never repeated.
+- **Fix.** A server that stops or drains passes its unstored frames to another replica's memory. If none takes them, it writes them to its own store.
+  A refused burst without an upload is stored again after 3 s, and then at intervals of up to 24 s.
+- **Rejected.** Always storing at a stop: each talker that merely moves would leave a partial recording.
+- **Tests.** `frame_handover_test.go`.
+- **Cost.** A stop sends each burst in progress once. Refused bursts can take up to 256 MB, beyond which they are dropped. Protocol version 3 has the call `handover`;
+  beside replicas of `f440436`, the partial burst goes to the local store.
+- **Limit.** A crash of the replica within those 6 s still loses the frames, as does its stop while no replica or store can take them.
