@@ -78,7 +78,7 @@ func (x GroupChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Mode.Descriptor instead.
 func (GroupChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10, 0}
+	return file_directory_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type HandsetChange_Mode int32
@@ -136,7 +136,7 @@ func (x HandsetChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandsetChange_Mode.Descriptor instead.
 func (HandsetChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11, 0}
+	return file_directory_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type MemberRecord struct {
@@ -415,12 +415,13 @@ type GroupRecord struct {
 	MemberCount     uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`             // Also set when a query omits the members.
 	ExcludedMembers []string               `protobuf:"bytes,10,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"` // Were removed from an incident by name. Sorted.
 	// The next four are only in snapshots. A change may have sources, and restrictions that tighten the stored ones.
-	RemovalVersion    uint64           `protobuf:"varint,11,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"` // Of the creation or the latest removal of a member. 0 means version.
-	FormerMembers     []*FormerMember  `protobuf:"bytes,12,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
-	LongestRetentionS int64            `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
-	Sources           *MemberSelection `protobuf:"bytes,14,opt,name=sources,proto3" json:"sources,omitempty"`                                // The union of an incident's selections, with the version of the first.
-	Restrictions      []*MemberRecord  `protobuf:"bytes,15,rep,name=restrictions,proto3" json:"restrictions,omitempty"`                      // Set by name in an incident, also on former members. Sorted.
-	RetentionS        *int64           `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"` // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
+	RemovalVersion    uint64             `protobuf:"varint,11,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"` // Of the creation or the latest removal of a member. 0 means version.
+	FormerMembers     []*FormerMember    `protobuf:"bytes,12,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
+	LongestRetentionS int64              `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
+	Sources           *MemberSelection   `protobuf:"bytes,14,opt,name=sources,proto3" json:"sources,omitempty"`                                           // The union of an incident's selections, with the version of the first.
+	Restrictions      []*MemberRecord    `protobuf:"bytes,15,rep,name=restrictions,proto3" json:"restrictions,omitempty"`                                 // Set by name in an incident, also on former members. Sorted.
+	FormerRetentions  []*FormerRetention `protobuf:"bytes,24,rep,name=former_retentions,json=formerRetentions,proto3" json:"former_retentions,omitempty"` // Only in snapshots.
+	RetentionS        *int64             `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"`            // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -556,6 +557,13 @@ func (x *GroupRecord) GetSources() *MemberSelection {
 func (x *GroupRecord) GetRestrictions() []*MemberRecord {
 	if x != nil {
 		return x.Restrictions
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetFormerRetentions() []*FormerRetention {
+	if x != nil {
+		return x.FormerRetentions
 	}
 	return nil
 }
@@ -947,6 +955,7 @@ type DefaultRetention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CurrentS      int64                  `protobuf:"varint,1,opt,name=current_s,json=currentS,proto3" json:"current_s,omitempty"`
 	LongestS      int64                  `protobuf:"varint,2,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"` // Of all earlier values.
+	Former        []*FormerRetention     `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1004,66 @@ func (x *DefaultRetention) GetLongestS() int64 {
 	return 0
 }
 
+func (x *DefaultRetention) GetFormer() []*FormerRetention {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+// A replaced retention. It still applies to the bursts that started before its end. A list is ordered by that end.
+type FormerRetention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RetentionS    int64                  `protobuf:"varint,1,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"` // 0 is off.
+	EndedAtMs     int64                  `protobuf:"varint,2,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerRetention) Reset() {
+	*x = FormerRetention{}
+	mi := &file_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerRetention) ProtoMessage() {}
+
+func (x *FormerRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerRetention.ProtoReflect.Descriptor instead.
+func (*FormerRetention) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FormerRetention) GetRetentionS() int64 {
+	if x != nil {
+		return x.RetentionS
+	}
+	return 0
+}
+
+func (x *FormerRetention) GetEndedAtMs() int64 {
+	if x != nil {
+		return x.EndedAtMs
+	}
+	return 0
+}
+
 // Overrides what a handset's certificates say. The highest version wins.
 type Revocation struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1014,7 +1083,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1095,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1108,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{8}
+	return file_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revocation) GetHandset() string {
@@ -1128,7 +1197,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1209,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1222,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9}
+	return file_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rollback) GetGeneration() uint64 {
@@ -1219,7 +1288,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1300,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1313,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10}
+	return file_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupChange) GetMode() GroupChange_Mode {
@@ -1306,7 +1375,7 @@ type HandsetChange struct {
 
 func (x *HandsetChange) Reset() {
 	*x = HandsetChange{}
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1387,7 @@ func (x *HandsetChange) String() string {
 func (*HandsetChange) ProtoMessage() {}
 
 func (x *HandsetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1400,7 @@ func (x *HandsetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetChange.ProtoReflect.Descriptor instead.
 func (*HandsetChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11}
+	return file_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HandsetChange) GetMode() HandsetChange_Mode {
@@ -1407,7 +1476,7 @@ type AssignmentChange struct {
 
 func (x *AssignmentChange) Reset() {
 	*x = AssignmentChange{}
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1488,7 @@ func (x *AssignmentChange) String() string {
 func (*AssignmentChange) ProtoMessage() {}
 
 func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1501,7 @@ func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentChange.ProtoReflect.Descriptor instead.
 func (*AssignmentChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12}
+	return file_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignmentChange) GetHandset() string {
@@ -1468,7 +1537,7 @@ type SelectionLapse struct {
 
 func (x *SelectionLapse) Reset() {
 	*x = SelectionLapse{}
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1549,7 @@ func (x *SelectionLapse) String() string {
 func (*SelectionLapse) ProtoMessage() {}
 
 func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1562,7 @@ func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectionLapse.ProtoReflect.Descriptor instead.
 func (*SelectionLapse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13}
+	return file_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SelectionLapse) GetIncident() string {
@@ -1572,7 +1641,7 @@ type SourceCheck struct {
 
 func (x *SourceCheck) Reset() {
 	*x = SourceCheck{}
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1653,7 @@ func (x *SourceCheck) String() string {
 func (*SourceCheck) ProtoMessage() {}
 
 func (x *SourceCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1666,7 @@ func (x *SourceCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCheck.ProtoReflect.Descriptor instead.
 func (*SourceCheck) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14}
+	return file_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceCheck) GetIncident() string {
@@ -1638,7 +1707,7 @@ type CodeRedemption struct {
 
 func (x *CodeRedemption) Reset() {
 	*x = CodeRedemption{}
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1719,7 @@ func (x *CodeRedemption) String() string {
 func (*CodeRedemption) ProtoMessage() {}
 
 func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1732,7 @@ func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeRedemption.ProtoReflect.Descriptor instead.
 func (*CodeRedemption) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{15}
+	return file_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CodeRedemption) GetCodeHash() []byte {
@@ -1692,7 +1761,7 @@ type CertificateRenewal struct {
 
 func (x *CertificateRenewal) Reset() {
 	*x = CertificateRenewal{}
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1773,7 @@ func (x *CertificateRenewal) String() string {
 func (*CertificateRenewal) ProtoMessage() {}
 
 func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1786,7 @@ func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRenewal.ProtoReflect.Descriptor instead.
 func (*CertificateRenewal) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{16}
+	return file_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CertificateRenewal) GetHandset() string {
@@ -1766,7 +1835,7 @@ type DirectoryChange struct {
 
 func (x *DirectoryChange) Reset() {
 	*x = DirectoryChange{}
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1847,7 @@ func (x *DirectoryChange) String() string {
 func (*DirectoryChange) ProtoMessage() {}
 
 func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1860,7 @@ func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChange.ProtoReflect.Descriptor instead.
 func (*DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17}
+	return file_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DirectoryChange) GetChange() isDirectoryChange_Change {
@@ -1921,7 +1990,7 @@ type OutboxReceipt struct {
 
 func (x *OutboxReceipt) Reset() {
 	*x = OutboxReceipt{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2002,7 @@ func (x *OutboxReceipt) String() string {
 func (*OutboxReceipt) ProtoMessage() {}
 
 func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2015,7 @@ func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxReceipt.ProtoReflect.Descriptor instead.
 func (*OutboxReceipt) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutboxReceipt) GetDestination() uint32 {
@@ -1987,7 +2056,7 @@ type DirectoryCommand struct {
 
 func (x *DirectoryCommand) Reset() {
 	*x = DirectoryCommand{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2068,7 @@ func (x *DirectoryCommand) String() string {
 func (*DirectoryCommand) ProtoMessage() {}
 
 func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2081,7 @@ func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCommand.ProtoReflect.Descriptor instead.
 func (*DirectoryCommand) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DirectoryCommand) GetFormatVersion() uint32 {
@@ -2124,7 +2193,7 @@ type DirectoryWrite struct {
 
 func (x *DirectoryWrite) Reset() {
 	*x = DirectoryWrite{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2205,7 @@ func (x *DirectoryWrite) String() string {
 func (*DirectoryWrite) ProtoMessage() {}
 
 func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2218,7 @@ func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryWrite.ProtoReflect.Descriptor instead.
 func (*DirectoryWrite) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DirectoryWrite) GetVersion() uint64 {
@@ -2185,7 +2254,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2266,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2279,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -2253,7 +2322,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2334,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2347,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -2320,7 +2389,7 @@ type DirectoryResult struct {
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2401,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2414,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -2426,7 +2495,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2507,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2520,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -2514,7 +2583,7 @@ type MemberChanges struct {
 
 func (x *MemberChanges) Reset() {
 	*x = MemberChanges{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2595,7 @@ func (x *MemberChanges) String() string {
 func (*MemberChanges) ProtoMessage() {}
 
 func (x *MemberChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2608,7 @@ func (x *MemberChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
 func (*MemberChanges) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MemberChanges) GetAdded() []*MemberRecord {
@@ -2583,7 +2652,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2664,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2677,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -2776,7 +2845,7 @@ type DirectoryAnswer struct {
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2857,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2870,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -2890,7 +2959,7 @@ type RollbackQuery struct {
 
 func (x *RollbackQuery) Reset() {
 	*x = RollbackQuery{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2971,7 @@ func (x *RollbackQuery) String() string {
 func (*RollbackQuery) ProtoMessage() {}
 
 func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2984,7 @@ func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackQuery.ProtoReflect.Descriptor instead.
 func (*RollbackQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RollbackQuery) GetRanges() []uint32 {
@@ -2936,7 +3005,7 @@ type RollbackAnswer struct {
 
 func (x *RollbackAnswer) Reset() {
 	*x = RollbackAnswer{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3017,7 @@ func (x *RollbackAnswer) String() string {
 func (*RollbackAnswer) ProtoMessage() {}
 
 func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3030,7 @@ func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackAnswer.ProtoReflect.Descriptor instead.
 func (*RollbackAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RollbackAnswer) GetRollback() *Rollback {
@@ -2996,7 +3065,7 @@ type RecordingAccessQuery struct {
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3077,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3090,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -3057,17 +3126,18 @@ type RecordingAccessAnswer struct {
 	CreatedAtMs        int64                    `protobuf:"varint,7,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	StandingRetentionS int64                    `protobuf:"varint,8,opt,name=standing_retention_s,json=standingRetentionS,proto3" json:"standing_retention_s,omitempty"` // Of the latest incarnation that is no incident.
 	// Only of the latest incarnation, and not in protocol version 2:
-	WasMember         []bool `protobuf:"varint,9,rep,packed,name=was_member,json=wasMember,proto3" json:"was_member,omitempty"`                     // Per handset: it is a member, or was one while a burst that may be stored was granted.
-	LongestRetentionS int64  `protobuf:"varint,10,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"` // Of all incarnations.
-	Version           uint64 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
-	IsIncident        bool   `protobuf:"varint,12,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
+	WasMember         []bool             `protobuf:"varint,9,rep,packed,name=was_member,json=wasMember,proto3" json:"was_member,omitempty"`                     // Per handset: it is a member, or was one while a burst that may be stored was granted.
+	LongestRetentionS int64              `protobuf:"varint,10,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"` // Of all incarnations.
+	Version           uint64             `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
+	IsIncident        bool               `protobuf:"varint,12,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
+	FormerRetentions  []*FormerRetention `protobuf:"bytes,13,rep,name=former_retentions,json=formerRetentions,proto3" json:"former_retentions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3149,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3162,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -3179,6 +3249,13 @@ func (x *RecordingAccessAnswer) GetIsIncident() bool {
 	return false
 }
 
+func (x *RecordingAccessAnswer) GetFormerRetentions() []*FormerRetention {
+	if x != nil {
+		return x.FormerRetentions
+	}
+	return nil
+}
+
 type DirectorySnapshot struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion         uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -3204,7 +3281,7 @@ type DirectorySnapshot struct {
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3293,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3306,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -3362,7 +3439,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3451,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3464,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -3416,7 +3493,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3505,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3518,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -3477,7 +3554,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3566,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3579,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -3538,7 +3615,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3627,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3640,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -3599,7 +3676,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3688,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3701,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{37}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -3658,7 +3735,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3747,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3760,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{38}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -3714,7 +3791,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3803,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3816,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -3790,7 +3867,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3879,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3892,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{40}
+	return file_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -3860,7 +3937,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3949,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3962,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{41}
+	return file_directory_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -3933,7 +4010,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4022,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4035,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{42}
+	return file_directory_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -3985,7 +4062,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4074,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4087,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{43}
+	return file_directory_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -4038,7 +4115,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4127,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4140,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{44}
+	return file_directory_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -4097,7 +4174,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4186,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4230,7 @@ type Rollback_Correction struct {
 
 func (x *Rollback_Correction) Reset() {
 	*x = Rollback_Correction{}
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4242,7 @@ func (x *Rollback_Correction) String() string {
 func (*Rollback_Correction) ProtoMessage() {}
 
 func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4255,7 @@ func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Correction.ProtoReflect.Descriptor instead.
 func (*Rollback_Correction) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9, 0}
+	return file_directory_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Rollback_Correction) GetGroup() string {
@@ -4235,7 +4312,7 @@ type Rollback_Enrollment struct {
 
 func (x *Rollback_Enrollment) Reset() {
 	*x = Rollback_Enrollment{}
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4324,7 @@ func (x *Rollback_Enrollment) String() string {
 func (*Rollback_Enrollment) ProtoMessage() {}
 
 func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4337,7 @@ func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Enrollment.ProtoReflect.Descriptor instead.
 func (*Rollback_Enrollment) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9, 1}
+	return file_directory_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Rollback_Enrollment) GetHandset() string {
@@ -4304,7 +4381,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4393,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4406,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26, 0}
+	return file_directory_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -4378,7 +4455,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4467,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4480,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26, 1}
+	return file_directory_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -4436,7 +4513,7 @@ type DirectoryQuery_Outbox struct {
 
 func (x *DirectoryQuery_Outbox) Reset() {
 	*x = DirectoryQuery_Outbox{}
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +4525,7 @@ func (x *DirectoryQuery_Outbox) String() string {
 func (*DirectoryQuery_Outbox) ProtoMessage() {}
 
 func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4461,7 +4538,7 @@ func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Outbox.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Outbox) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26, 2}
+	return file_directory_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *DirectoryQuery_Outbox) GetDestinations() []uint32 {
@@ -4503,7 +4580,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fFormerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\radded_version\x18\x02 \x01(\x04R\faddedVersion\x12'\n" +
-	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xa1\x05\n" +
+	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xe9\x05\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -4524,7 +4601,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x0eformer_members\x18\f \x03(\v2\x16.ringtalk.FormerMemberR\rformerMembers\x12.\n" +
 	"\x13longest_retention_s\x18\r \x01(\x03R\x11longestRetentionS\x123\n" +
 	"\asources\x18\x0e \x01(\v2\x19.ringtalk.MemberSelectionR\asources\x12:\n" +
-	"\frestrictions\x18\x0f \x03(\v2\x16.ringtalk.MemberRecordR\frestrictions\x12$\n" +
+	"\frestrictions\x18\x0f \x03(\v2\x16.ringtalk.MemberRecordR\frestrictions\x12F\n" +
+	"\x11former_retentions\x18\x18 \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
 	"retentionS\x88\x01\x01B\x0e\n" +
 	"\f_retention_s\"\xd3\x02\n" +
@@ -4569,10 +4647,15 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"FormerName\x12!\n" +
 	"\fdisplay_name\x18\x01 \x01(\tR\vdisplayName\x12$\n" +
-	"\x0ereplaced_at_ms\x18\x02 \x01(\x03R\freplacedAtMs\"L\n" +
+	"\x0ereplaced_at_ms\x18\x02 \x01(\x03R\freplacedAtMs\"\x7f\n" +
 	"\x10DefaultRetention\x12\x1b\n" +
 	"\tcurrent_s\x18\x01 \x01(\x03R\bcurrentS\x12\x1b\n" +
-	"\tlongest_s\x18\x02 \x01(\x03R\blongestS\"\x90\x03\n" +
+	"\tlongest_s\x18\x02 \x01(\x03R\blongestS\x121\n" +
+	"\x06former\x18\x03 \x03(\v2\x19.ringtalk.FormerRetentionR\x06former\"R\n" +
+	"\x0fFormerRetention\x12\x1f\n" +
+	"\vretention_s\x18\x01 \x01(\x03R\n" +
+	"retentionS\x12\x1e\n" +
+	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\"\x90\x03\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
@@ -4805,7 +4888,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
 	"\bhandsets\x18\x02 \x03(\fR\bhandsets\x12,\n" +
-	"\x12members_at_version\x18\x03 \x01(\x04R\x10membersAtVersion\"\xe3\x03\n" +
+	"\x12members_at_version\x18\x03 \x01(\x04R\x10membersAtVersion\"\xab\x04\n" +
 	"\x15RecordingAccessAnswer\x12'\n" +
 	"\x0fmember_versions\x18\x01 \x03(\x04R\x0ememberVersions\x12\x1f\n" +
 	"\vretention_s\x18\x02 \x01(\x03R\n" +
@@ -4822,7 +4905,8 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\x03R\x11longestRetentionS\x12\x18\n" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_incident\x18\f \x01(\bR\n" +
-	"isIncident\"\xb3\x06\n" +
+	"isIncident\x12F\n" +
+	"\x11former_retentions\x18\r \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\"\xb3\x06\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -4916,7 +5000,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -4928,147 +5012,151 @@ var file_directory_proto_goTypes = []any{
 	(*HandsetRecord)(nil),           // 7: ringtalk.HandsetRecord
 	(*FormerName)(nil),              // 8: ringtalk.FormerName
 	(*DefaultRetention)(nil),        // 9: ringtalk.DefaultRetention
-	(*Revocation)(nil),              // 10: ringtalk.Revocation
-	(*Rollback)(nil),                // 11: ringtalk.Rollback
-	(*GroupChange)(nil),             // 12: ringtalk.GroupChange
-	(*HandsetChange)(nil),           // 13: ringtalk.HandsetChange
-	(*AssignmentChange)(nil),        // 14: ringtalk.AssignmentChange
-	(*SelectionLapse)(nil),          // 15: ringtalk.SelectionLapse
-	(*SourceCheck)(nil),             // 16: ringtalk.SourceCheck
-	(*CodeRedemption)(nil),          // 17: ringtalk.CodeRedemption
-	(*CertificateRenewal)(nil),      // 18: ringtalk.CertificateRenewal
-	(*DirectoryChange)(nil),         // 19: ringtalk.DirectoryChange
-	(*OutboxReceipt)(nil),           // 20: ringtalk.OutboxReceipt
-	(*DirectoryCommand)(nil),        // 21: ringtalk.DirectoryCommand
-	(*DirectoryWrite)(nil),          // 22: ringtalk.DirectoryWrite
-	(*ChangeFailure)(nil),           // 23: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 24: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 25: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 26: ringtalk.AuditRecord
-	(*MemberChanges)(nil),           // 27: ringtalk.MemberChanges
-	(*DirectoryQuery)(nil),          // 28: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 29: ringtalk.DirectoryAnswer
-	(*RollbackQuery)(nil),           // 30: ringtalk.RollbackQuery
-	(*RollbackAnswer)(nil),          // 31: ringtalk.RollbackAnswer
-	(*RecordingAccessQuery)(nil),    // 32: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 33: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 34: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 35: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 36: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 37: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 38: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 39: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 40: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 41: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 42: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 43: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 44: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 45: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 46: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 47: ringtalk.MemberSelection.Group
-	(*Rollback_Correction)(nil),     // 48: ringtalk.Rollback.Correction
-	(*Rollback_Enrollment)(nil),     // 49: ringtalk.Rollback.Enrollment
-	nil,                             // 50: ringtalk.Rollback.Correction.RejoinedEntry
-	nil,                             // 51: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 52: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 53: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Outbox)(nil),   // 54: ringtalk.DirectoryQuery.Outbox
-	(*SearchQuery)(nil),             // 55: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 56: ringtalk.SearchAnswer
+	(*FormerRetention)(nil),         // 10: ringtalk.FormerRetention
+	(*Revocation)(nil),              // 11: ringtalk.Revocation
+	(*Rollback)(nil),                // 12: ringtalk.Rollback
+	(*GroupChange)(nil),             // 13: ringtalk.GroupChange
+	(*HandsetChange)(nil),           // 14: ringtalk.HandsetChange
+	(*AssignmentChange)(nil),        // 15: ringtalk.AssignmentChange
+	(*SelectionLapse)(nil),          // 16: ringtalk.SelectionLapse
+	(*SourceCheck)(nil),             // 17: ringtalk.SourceCheck
+	(*CodeRedemption)(nil),          // 18: ringtalk.CodeRedemption
+	(*CertificateRenewal)(nil),      // 19: ringtalk.CertificateRenewal
+	(*DirectoryChange)(nil),         // 20: ringtalk.DirectoryChange
+	(*OutboxReceipt)(nil),           // 21: ringtalk.OutboxReceipt
+	(*DirectoryCommand)(nil),        // 22: ringtalk.DirectoryCommand
+	(*DirectoryWrite)(nil),          // 23: ringtalk.DirectoryWrite
+	(*ChangeFailure)(nil),           // 24: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 25: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 26: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 27: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 28: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 29: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 30: ringtalk.DirectoryAnswer
+	(*RollbackQuery)(nil),           // 31: ringtalk.RollbackQuery
+	(*RollbackAnswer)(nil),          // 32: ringtalk.RollbackAnswer
+	(*RecordingAccessQuery)(nil),    // 33: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 34: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 35: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 36: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 37: ringtalk.RegistrationRequest
+	(*QualityReport)(nil),           // 38: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 39: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 40: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 41: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 42: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 43: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 44: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 45: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 46: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 47: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 48: ringtalk.MemberSelection.Group
+	(*Rollback_Correction)(nil),     // 49: ringtalk.Rollback.Correction
+	(*Rollback_Enrollment)(nil),     // 50: ringtalk.Rollback.Enrollment
+	nil,                             // 51: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 52: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 53: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 54: ringtalk.DirectoryQuery.Handsets
+	(*DirectoryQuery_Outbox)(nil),   // 55: ringtalk.DirectoryQuery.Outbox
+	(*SearchQuery)(nil),             // 56: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 57: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
 	2,  // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
-	47, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	48, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,  // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
 	2,  // 4: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 5: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,  // 6: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
 	2,  // 7: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
-	3,  // 8: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
-	6,  // 9: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	8,  // 10: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	10, // 11: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
-	10, // 12: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
-	9,  // 13: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	10, // 14: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	48, // 15: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	49, // 16: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	0,  // 17: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 18: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	51, // 19: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 20: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 21: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 22: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	3,  // 23: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
-	15, // 24: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
-	12, // 25: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	13, // 26: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	14, // 27: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 28: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	17, // 29: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	18, // 30: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	15, // 31: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	19, // 32: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	20, // 33: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 34: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 35: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	35, // 36: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	16, // 37: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
-	11, // 38: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	23, // 39: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	24, // 40: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 41: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	16, // 42: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
-	27, // 43: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 44: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 45: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 46: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	52, // 47: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	53, // 48: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	54, // 49: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	32, // 50: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	30, // 51: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	55, // 52: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 53: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 54: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 55: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	33, // 56: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	56, // 57: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	31, // 58: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	11, // 59: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	14, // 60: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	14, // 61: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	33, // 62: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 63: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 64: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 65: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	19, // 66: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	26, // 67: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	25, // 68: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 69: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	22, // 70: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 71: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	11, // 72: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	35, // 73: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	37, // 74: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	38, // 75: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	38, // 76: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	35, // 77: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 78: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	6,  // 79: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	40, // 80: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	41, // 81: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	35, // 82: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	35, // 83: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 84: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 85: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	50, // 86: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	10, // 8: ringtalk.GroupRecord.former_retentions:type_name -> ringtalk.FormerRetention
+	3,  // 9: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
+	6,  // 10: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
+	8,  // 11: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	11, // 12: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
+	11, // 13: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
+	10, // 14: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
+	9,  // 15: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	11, // 16: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	49, // 17: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	50, // 18: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	0,  // 19: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 20: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	52, // 21: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 22: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 23: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 24: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	3,  // 25: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
+	16, // 26: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
+	13, // 27: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	14, // 28: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	15, // 29: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	11, // 30: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	18, // 31: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	19, // 32: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	16, // 33: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	20, // 34: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	21, // 35: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	11, // 36: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 37: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	36, // 38: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	17, // 39: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
+	12, // 40: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	24, // 41: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	25, // 42: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	11, // 43: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	17, // 44: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
+	28, // 45: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 46: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 47: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 48: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	53, // 49: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	54, // 50: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	55, // 51: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	33, // 52: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	31, // 53: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	56, // 54: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 55: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 56: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	11, // 57: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	34, // 58: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	57, // 59: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	32, // 60: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	12, // 61: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	15, // 62: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	15, // 63: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	34, // 64: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	10, // 65: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
+	5,  // 66: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 67: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	11, // 68: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	20, // 69: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	27, // 70: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	26, // 71: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 72: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	23, // 73: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 74: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	12, // 75: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	36, // 76: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	38, // 77: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	39, // 78: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	39, // 79: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	36, // 80: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 81: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	6,  // 82: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	41, // 83: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	42, // 84: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	36, // 85: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	36, // 86: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	11, // 87: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 88: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	51, // 89: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -5078,8 +5166,8 @@ func file_directory_proto_init() {
 	}
 	file_search_proto_init()
 	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[11].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[17].OneofWrappers = []any{
+	file_directory_proto_msgTypes[12].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[18].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
 		(*DirectoryChange_Assignment)(nil),
@@ -5088,7 +5176,7 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[26].OneofWrappers = []any{
+	file_directory_proto_msgTypes[27].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
@@ -5105,7 +5193,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

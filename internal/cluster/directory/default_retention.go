@@ -67,6 +67,8 @@ func (s *Service) SetDefaultRetention(actor string, retention Retention, done fu
 		}
 		version := max(current+1, uint64(s.env.WallClock().UnixMicro()))
 		entries := s.newRetentionEntries(retention, version)
+		entries[0].DefaultRetention.Former = retentionHistory(s.getDefaultRetention().GetFormer()).
+			addRetention(s.ResolveRetention(RetentionDefault), s.overlay.GetRingTime().UnixMilli())
 		s.storeRevocations(entries, func(err error) {
 			if err != nil {
 				done(err)

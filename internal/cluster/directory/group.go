@@ -42,6 +42,7 @@ type Group struct {
 	// formerMembers is ordered by removal, and covers the bursts that may still be stored.
 	formerMembers    []*wire.FormerMember
 	longestRetention Retention
+	formerRetentions retentionHistory
 	// selections has the members of an incident that were not added by name.
 	selections map[wire.ID]*wire.MemberSelection
 	// sources is the union of all selections so far, with the version of the first.
@@ -86,6 +87,7 @@ func decodeGroup(record *wire.GroupRecord) *Group {
 		Retention:        Retention(record.GetRetentionS()),
 		removalVersion:   record.RemovalVersion,
 		formerMembers:    record.FormerMembers,
+		formerRetentions: record.FormerRetentions,
 		longestRetention: Retention(max(record.LongestRetentionS, record.GetRetentionS())),
 	}
 	if group.IsIncident {
@@ -145,7 +147,7 @@ func (g *Group) encodeMember(id wire.ID, member Member) *wire.MemberRecord {
 // encodeWithHistory returns the form in a snapshot.
 func (g *Group) encodeWithHistory() *wire.GroupRecord {
 	record := g.encode(true)
-	record.RemovalVersion, record.FormerMembers = g.removalVersion, g.formerMembers
+	record.RemovalVersion, record.FormerMembers, record.FormerRetentions = g.removalVersion, g.formerMembers, g.formerRetentions
 	record.LongestRetentionS, record.Sources = int64(g.longestRetention), g.sources
 	return record
 }

@@ -9,13 +9,15 @@ import (
 
 // keepLaterGroups adds to an imported state what the groups of previous say about the bursts that were stored since
 // the backup. It runs after keepLaterHistory.
-func (s *state) keepLaterGroups(previous *state) {
+func (s *state) keepLaterGroups(previous *state, importedAtMillis int64) {
 	s.isUpgraded = true
 	for id, later := range previous.groups {
 		if !isSameIncarnation(s.groups[id], later) {
 			// The group ends here. As a closed one it keeps its retention, and an incident's members their access.
 			s.closedGroups[id] = slices.DeleteFunc(s.closedGroups[id], func(known *Group) bool { return known.Version == later.Version })
 			s.addClosedGroup(decodeGroup(later.encodeWithHistory()))
+		} else {
+			s.groups[id].keepLaterRetentions(later, importedAtMillis)
 		}
 	}
 	s.keepMembershipHistory(previous)

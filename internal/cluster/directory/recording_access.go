@@ -67,20 +67,34 @@ type RecordingAccess struct {
 type incarnationRetention struct {
 	versionInterval
 	retention time.Duration
+	history   retentionHistory
+}
+
+func (r incarnationRetention) computeExpiry(groupVersion uint64, startedAtMillis int64) int64 {
+	return startedAtMillis + max(r.retention, r.history.findLongest(groupVersion, startedAtMillis)).Milliseconds()
 }
 
 // GetRetention returns the present retention of the incarnation that had groupVersion, or else of the one before.
 // It is zero if recording is off. An unknown group has the overlay's if its range may have lost it, and otherwise zero.
-func (a RecordingAccess) GetRetention(groupVersion uint64) (retention time.Duration) {
+func (a RecordingAccess) GetRetention(groupVersion uint64) time.Duration {
+	return a.findIncarnation(groupVersion).retention
+}
+
+// ComputeExpiry returns the end of the longest retention that a burst's incarnation has had since the grant.
+func (a RecordingAccess) ComputeExpiry(groupVersion uint64, startedAtMillis int64) (expiresAtMillis int64) {
+	return a.findIncarnation(groupVersion).computeExpiry(groupVersion, startedAtMillis)
+}
+
+func (a RecordingAccess) findIncarnation(groupVersion uint64) (found incarnationRetention) {
 	for index, incarnation := range a.retentions {
 		if index == 0 || incarnation.first <= groupVersion {
-			retention = incarnation.retention
+			found = incarnation
 		}
 		if groupVersion <= incarnation.last {
 			break
 		}
 	}
-	return retention
+	return found
 }
 
 // FetchAccessHistory reads the retention of a group's bursts, and which of them each of handsets may fetch.
@@ -107,7 +121,8 @@ func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done fun
 			last := cmp.Or(incarnation.LastVersion, math.MaxUint64)
 			retention := s.ResolveRetention(Retention(incarnation.RetentionS))
 			lifetime := versionInterval{uint64(incarnation.CreatedAtMs) * 1000, last}
-			access.retentions = append(access.retentions, incarnationRetention{lifetime, retention})
+			history := retentionHistory(incarnation.FormerRetentions).includeDefault(Retention(incarnation.RetentionS), s.getDefaultRetention())
+			access.retentions = append(access.retentions, incarnationRetention{lifetime, retention, history})
 			for index, first := range incarnation.MemberVersions {
 				if first != 0 && index < len(handsets) {
 					access.Entitlements[index] = append(access.Entitlements[index], versionInterval{first, last})
@@ -150,6 +165,7 @@ func (s *state) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.Re
 	var members []string
 	for _, group := range s.listIncarnations(groupID) {
 		answer := &wire.RecordingAccessAnswer{RetentionS: int64(group.Retention), CreatedAtMs: group.createdAtMillis}
+		answer.FormerRetentions = group.formerRetentions
 		isOpen := group == s.groups[groupID]
 		if !isOpen {
 			answer.LastVersion = group.Version

@@ -64,7 +64,7 @@ func (s *shard) Restore(snapshot []byte) error {
 		restored.keepLaterHistory(s.state, int64(descriptor.Generation+1)*1000)
 	}
 	if restored.isImport {
-		restored.keepLaterGroups(s.state)
+		restored.keepLaterGroups(s.state, int64(descriptor.Generation)*1000)
 		s.correctedGeneration = descriptor.Generation
 	}
 	restored.keepLaterAccess(s.state)

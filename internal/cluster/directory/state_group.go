@@ -57,7 +57,7 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 		t.trackSelections(group, change, edit)
 	}
 	settings := slices.Concat(
-		group.applySettings(change), group.applyRetention(retention),
+		group.applySettings(change), t.changeRetention(group, retention),
 		t.applyRejoins(group, change.RejoinedMembers),
 	)
 	members := group.applyMemberEdit(edit)

@@ -104,7 +104,7 @@ func (t *transaction) extendClosedRetention(settings *wire.GroupRecord) {
 	fallback := resolveDefault(t.defaultRetention)
 	for _, closed := range t.closedGroups[wire.GroupID(settings.Name)] {
 		if Retention(*settings.RetentionS).Resolve(fallback) > closed.Retention.Resolve(fallback) {
-			t.recordGroupAudit(closed, "update", append(closed.applyRetention(settings.RetentionS), "closed"), nil)
+			t.recordGroupAudit(closed, "update", append(t.changeRetention(closed, settings.RetentionS), "closed"), nil)
 		}
 	}
 }

@@ -134,7 +134,7 @@ func (b *burst) confirmExpiry(done func(wire.RecordingRefusal)) {
 			done(unavailable)
 			return
 		}
-		b.extendExpiry(b.info.StartedAtMs + access.GetRetention(b.info.GroupVersion).Milliseconds())
+		b.extendExpiry(access.ComputeExpiry(b.info.GroupVersion, b.info.StartedAtMs))
 		done(accepted)
 	})
 }

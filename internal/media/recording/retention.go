@@ -265,7 +265,7 @@ func (s *Service) computeLocalExpiry(info *wire.BurstInfo) (expiresAtMillis int6
 	if group == nil || !group.HadVersion(info.GroupVersion) {
 		return 0, false
 	}
-	return info.StartedAtMs + s.layers.Directory.ResolveRetention(group.Retention).Milliseconds(), true
+	return s.layers.Directory.ComputeExpiry(group, info.GroupVersion, info.StartedAtMs), true
 }
 
 // evictSettled drops the cached bursts of a group, or of all groups if id is zero.
@@ -372,11 +372,10 @@ func raiseExpiry(record *wire.ArchiveRecord, access *directory.RecordingAccess, 
 	var retainedUntil int64
 	if report := record.Report; report != nil {
 		// The version of a group is at least the time of its latest change, in microseconds.
-		retention := access.GetRetention(uint64(time.UnixMilli(report.ReportedAtMs).UnixMicro()))
-		expiresAt, retainedUntil = &report.ExpiresAtMs, report.ReportedAtMs+retention.Milliseconds()
+		version := uint64(time.UnixMilli(report.ReportedAtMs).UnixMicro())
+		expiresAt, retainedUntil = &report.ExpiresAtMs, access.ComputeExpiry(version, report.ReportedAtMs)
 	} else {
-		retention := access.GetRetention(record.Info.GroupVersion)
-		expiresAt, retainedUntil = &record.Info.ExpiresAtMs, record.Info.StartedAtMs+retention.Milliseconds()
+		expiresAt, retainedUntil = &record.Info.ExpiresAtMs, access.ComputeExpiry(record.Info.GroupVersion, record.Info.StartedAtMs)
 	}
 	if isRaised = retainedUntil > *expiresAt && retainedUntil >= earliest; isRaised {
 		*expiresAt = retainedUntil

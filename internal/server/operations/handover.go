@@ -24,12 +24,16 @@ const (
 	probeDuration = 700 * time.Millisecond
 	// maxStopDelay is how long a stop waits for the copies that a restarted partner lacks. The handover follows.
 	maxStopDelay = 5 * time.Second
+	// A stop hands over unstored frames once the talkers have moved, or after maxFrameHandoverDelay.
+	maxFrameHandoverDelay = 2 * time.Second
 )
 
 var errDrainCancelled = errors.New("a later request cancelled the drain")
 
 type handover struct {
-	handoverTimer *clock.Timer
+	handoverTimer       *clock.Timer
+	handoverStartedAt   clock.Time
+	areFramesHandedOver bool
 	// emptySince is since when the server has held nothing that its state requires it to hand over.
 	emptySince clock.Time
 	// busyAt is when the server last held anything but audit records. A drain waits for those up to finalArrival,
@@ -127,7 +131,7 @@ func (s *Service) BeginDrain() error {
 // IsHandedOver reports whether the handover of BeginStop or BeginDrain has finished. Alarms can keep arriving,
 // so they must be copied now, but do not restart settlePeriod.
 func (s *Service) IsHandedOver() bool {
-	return s.emptySince != 0 && s.env.Scheduler.Since(s.emptySince) >= settlePeriod && s.Alarms.CountUncopied() == 0
+	return s.emptySince != 0 && s.env.Scheduler.Since(s.emptySince) >= settlePeriod && s.Alarms.CountUncopied() == 0 && s.areFramesHandedOver
 }
 
 // AnnounceExit tells the remaining handsets that this server exits now. An idle handset would otherwise
@@ -148,6 +152,7 @@ func (s *Service) changeState(state overlay.State) {
 }
 
 func (s *Service) restartHandover() {
+	s.handoverStartedAt = s.env.Scheduler.Now()
 	s.emptySince, s.busyAt, s.departure = 0, s.env.Scheduler.Now(), &departure{}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
 }
@@ -169,6 +174,8 @@ func (s *Service) pollHandover() {
 	s.handoverTimer.ResetAfter(handoverPollInterval)
 	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained()
 	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
+	isStopOverdue := state == overlay.StateStopping && s.env.Scheduler.Since(s.handoverStartedAt) > maxFrameHandoverDelay
+	s.areFramesHandedOver = (isEmpty || isStopOverdue) && s.Recordings.HandOverFrames()
 	if !isEmpty {
 		s.busyAt = s.env.Scheduler.Now()
 	}
