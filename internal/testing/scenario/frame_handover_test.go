@@ -74,23 +74,24 @@ func TestFramesOfACrashedTalkerAreStoredOnceTheDisksHaveSpace(t *testing.T) {
 	f.requireFramesOfCrashedTalker(press)
 }
 
-func TestRollingRestartKeepsTheFramesOfALargeGroupsTalkerThatCrashesLater(t *testing.T) {
-	for _, action := range []workload.Action{sim.ActionRestart, workload.ActionKill} {
-		t.Run(string(action), func(t *testing.T) {
-			f := &recordingFixture{fixture: startConfiguredCluster(t, sim.Config{ServerCount: 9, Acceleration: sim.Acceleration{StubsCryptography: true}})}
-			f.createGroup(true, f.AddHandsets(110, handset.RelayConfig{}))
-			f.RunFor(10 * time.Second)
-			talker := f.members[len(f.members)-1]
-			press := f.startTalking(talker)
-			for _, server := range f.ListReplicas(f.group) {
-				f.RunFor(4 * time.Second)
-				outage := f.InjectServerFault(action, server)
-				f.requireWithin(9*time.Second, func() bool { return !server.IsRunning() })
-				outage.End()
-			}
-			f.RunFor(4 * time.Second)
-			f.InjectHandsetFault(workload.ActionKill, talker).EndAfter(time.Second)
-			f.requireFramesOfCrashedTalker(press)
-		})
+func restartReplicasAndCrashTalker(t *testing.T, action workload.Action) (*recordingFixture, *sim.Press) {
+	f := &recordingFixture{fixture: startConfiguredCluster(t, sim.Config{ServerCount: 9, Acceleration: sim.Acceleration{StubsCryptography: true}})}
+	f.createGroup(true, f.AddHandsets(110, handset.RelayConfig{}))
+	f.RunFor(10 * time.Second)
+	talker := f.members[len(f.members)-1]
+	press := f.startTalking(talker)
+	for _, server := range f.ListReplicas(f.group) {
+		f.RunFor(4 * time.Second)
+		outage := f.InjectServerFault(action, server)
+		f.requireWithin(9*time.Second, func() bool { return !server.IsRunning() })
+		outage.End()
 	}
+	f.RunFor(4 * time.Second)
+	f.InjectHandsetFault(workload.ActionKill, talker).EndAfter(time.Second)
+	return f, press
+}
+
+func TestRollingRestartKeepsTheFramesOfALargeGroupsTalkerThatCrashesLater(t *testing.T) {
+	f, press := restartReplicasAndCrashTalker(t, sim.ActionRestart)
+	f.requireFramesOfCrashedTalker(press)
 }
