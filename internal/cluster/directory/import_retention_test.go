@@ -16,7 +16,7 @@ func TestImportKeepsFormerMembersForARetentionThatTheBackupLacks(t *testing.T) {
 	require.NoError(t, err)
 	burstVersion := f.getGroup().Version
 	f.changeGroup(t, GroupChange{Name: "north", Retention: new(NewRetention(365 * clock.Day))})
-	restored.keepLaterGroups(f.state)
+	restored.keepLaterGroups(f.state, 0)
 	f.state = restored
 	f.timeMillis++
 	f.changeGroup(t, GroupChange{Name: "north", RemovedMembers: []string{"bob"}})
