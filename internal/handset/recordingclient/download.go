@@ -146,11 +146,28 @@ func (c *Client) releasePrefetch(group *groupState, token uint64) {
 	}
 }
 
+// startDownloads gives the free slots to the waiting downloads with the fewest refusals.
 func (c *Client) startDownloads() {
+	getRank := func(d *download) int {
+		if d.request.IsRunning() {
+			return -1
+		}
+		return d.request.unavailableCount
+	}
+	slices.SortStableFunc(c.downloads, func(a, b *download) int { return getRank(a) - getRank(b) })
 	for _, d := range c.downloads[:min(len(c.downloads), activeDownloadCount)] {
 		if !d.request.IsRunning() {
-			d.request.Start(0)
+			d.request.Start(d.request.computeRetryDelay())
 		}
+	}
+}
+
+// retryElsewhere frees the slot for a waiting download, because the burst may be unavailable for long.
+func (d *download) retryElsewhere() {
+	d.request.retryElsewhere()
+	if c := d.group.client; len(c.downloads) > activeDownloadCount {
+		d.request.Stop()
+		c.startDownloads()
 	}
 }
 
@@ -216,7 +233,7 @@ func (d *download) handleReply(reply *wire.DownloadReply) {
 		d.requested = nil
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		d.requested = nil
-		d.request.retryElsewhere()
+		d.retryElsewhere()
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND && d.mayFindMore():
 		d.restartElsewhere()
 	default:
@@ -291,7 +308,7 @@ func (d *download) restartElsewhere() {
 	d.audio, d.info, d.requested = nil, nil, nil
 	d.request.unavailableCount = max(d.request.unavailableCount, d.shortfallCount)
 	d.shortfallCount++
-	d.request.retryElsewhere()
+	d.retryElsewhere()
 }
 
 // noteComplete remembers the latest bursts that a server has described as complete.

@@ -84,8 +84,15 @@ func (r *request) register() {
 // retryElsewhere starts a round at the next server, with backoff.
 func (r *request) retryElsewhere() {
 	r.server, r.refusingServer = wire.ID{}, r.server
-	r.startRound(r.group.client.env.ComputeBackoff(unavailableInterval, maxUnavailableInterval, r.unavailableCount))
 	r.unavailableCount++
+	r.startRound(r.computeRetryDelay())
+}
+
+func (r *request) computeRetryDelay() time.Duration {
+	if r.unavailableCount == 0 {
+		return 0
+	}
+	return r.group.client.env.ComputeBackoff(unavailableInterval, maxUnavailableInterval, r.unavailableCount-1)
 }
 
 // close also ignores further replies, unlike Stop.
