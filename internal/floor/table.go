@@ -12,6 +12,7 @@ const snapshotFormatVersion = 1
 type Table struct {
 	floors     map[wire.ID]*wire.FloorState
 	generation uint64
+	rootKeys   [][]byte
 }
 
 // GetFloor returns the group's floor, or nil if it was never requested. Callers must not modify it.
@@ -23,8 +24,14 @@ func (t *Table) ListGroups() []wire.ID { return wire.SortedIDs(t.floors) }
 // Generation returns the highest range generation in which a floor was granted.
 func (t *Table) Generation() uint64 { return t.generation }
 
+// GetRootKeys returns the secrets from which floors derive their ticket keys. Callers must not modify them.
+func (t *Table) GetRootKeys() [][]byte { return t.rootKeys }
+
 // Apply executes a committed command, and keeps command.Entry. Every command is idempotent.
 func (t *Table) Apply(command *wire.FloorCommand) {
+	if command.Operation == wire.FloorCommand_OPERATION_CREATE_ROOT_KEY && len(t.rootKeys) == 0 {
+		t.rootKeys = [][]byte{command.TicketKey}
+	}
 	state := t.floors[wire.ParseID(command.Group)]
 	if state == nil {
 		if command.Entry == nil {
@@ -63,7 +70,7 @@ func (t *Table) addFloor(state *wire.FloorState) {
 
 // Snapshot returns the table's content, which is valid until the next Apply.
 func (t *Table) Snapshot() *wire.FloorSnapshot {
-	snapshot := &wire.FloorSnapshot{FormatVersion: snapshotFormatVersion, Generation: t.generation}
+	snapshot := &wire.FloorSnapshot{FormatVersion: snapshotFormatVersion, Generation: t.generation, RootKeys: t.rootKeys}
 	for _, group := range t.ListGroups() {
 		snapshot.Floors = append(snapshot.Floors, t.floors[group])
 	}
@@ -76,7 +83,7 @@ func (t *Table) Restore(snapshot *wire.FloorSnapshot) error {
 		return fmt.Errorf("floor snapshot has format version %d; this release reads up to %d",
 			snapshot.FormatVersion, snapshotFormatVersion)
 	}
-	*t = Table{generation: snapshot.Generation}
+	*t = Table{generation: snapshot.Generation, rootKeys: snapshot.RootKeys}
 	for _, state := range snapshot.Floors {
 		t.addFloor(state)
 	}

@@ -172,6 +172,8 @@ const (
 	FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES FloorCommand_Operation = 6
 	// Return the holder of token to the queue, ahead of the others of its priority.
 	FloorCommand_OPERATION_REQUEUE FloorCommand_Operation = 7
+	// From protocol version 3: make ticket_key the range's root key, unless it has one.
+	FloorCommand_OPERATION_CREATE_ROOT_KEY FloorCommand_Operation = 8
 )
 
 // Enum value maps for FloorCommand_Operation.
@@ -185,6 +187,7 @@ var (
 		5: "OPERATION_REVOKE",
 		6: "OPERATION_ACKNOWLEDGE_EMERGENCIES",
 		7: "OPERATION_REQUEUE",
+		8: "OPERATION_CREATE_ROOT_KEY",
 	}
 	FloorCommand_Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":             0,
@@ -195,6 +198,7 @@ var (
 		"OPERATION_REVOKE":                  5,
 		"OPERATION_ACKNOWLEDGE_EMERGENCIES": 6,
 		"OPERATION_REQUEUE":                 7,
+		"OPERATION_CREATE_ROOT_KEY":         8,
 	}
 )
 
@@ -1006,8 +1010,10 @@ type FloorSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The highest generation in which a floor was granted.
-	Generation    uint64        `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Floors        []*FloorState `protobuf:"bytes,3,rep,name=floors,proto3" json:"floors,omitempty"`
+	Generation uint64        `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Floors     []*FloorState `protobuf:"bytes,3,rep,name=floors,proto3" json:"floors,omitempty"`
+	// From protocol version 3: the secrets from which floors derive their ticket keys. A new floor uses the last one.
+	RootKeys      [][]byte `protobuf:"bytes,4,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,14 +1069,23 @@ func (x *FloorSnapshot) GetFloors() []*FloorState {
 	return nil
 }
 
+func (x *FloorSnapshot) GetRootKeys() [][]byte {
+	if x != nil {
+		return x.RootKeys
+	}
+	return nil
+}
+
 // FloorDescription is a group's floor as an operator sees it.
 type FloorDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	// Absent while the floor is idle.
-	Holder        *FloorEntry   `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Queue         []*FloorEntry `protobuf:"bytes,4,rep,name=queue,proto3" json:"queue,omitempty"`
+	Holder *FloorEntry   `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Queue  []*FloorEntry `protobuf:"bytes,4,rep,name=queue,proto3" json:"queue,omitempty"`
+	// From protocol version 3, in the answer to an empty query: the range's root keys, and the ticket keys of its floors.
+	RangeKeys     *FloorSnapshot `protobuf:"bytes,6,opt,name=range_keys,json=rangeKeys,proto3" json:"range_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1148,13 @@ func (x *FloorDescription) GetQueue() []*FloorEntry {
 	return nil
 }
 
+func (x *FloorDescription) GetRangeKeys() *FloorSnapshot {
+	if x != nil {
+		return x.RangeKeys
+	}
+	return nil
+}
+
 var File_floor_proto protoreflect.FileDescriptor
 
 const file_floor_proto_rawDesc = "" +
@@ -1188,7 +1210,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x1brefuses_unacknowledged_copy\x18\n" +
 	" \x01(\bR\x19refusesUnacknowledgedCopy\x12\x16\n" +
 	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
-	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"\xd2\x04\n" +
+	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"\xf1\x04\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +
@@ -1205,7 +1227,7 @@ const file_floor_proto_rawDesc = "" +
 	"retentionS\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\n" +
-	" \x01(\fR\tticketKey\"\xda\x01\n" +
+	" \x01(\fR\tticketKey\"\xf9\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ENQUEUE\x10\x01\x12\x1f\n" +
@@ -1214,7 +1236,8 @@ const file_floor_proto_rawDesc = "" +
 	"\rOPERATION_END\x10\x04\x12\x14\n" +
 	"\x10OPERATION_REVOKE\x10\x05\x12%\n" +
 	"!OPERATION_ACKNOWLEDGE_EMERGENCIES\x10\x06\x12\x15\n" +
-	"\x11OPERATION_REQUEUE\x10\a\"d\n" +
+	"\x11OPERATION_REQUEUE\x10\a\x12\x1d\n" +
+	"\x19OPERATION_CREATE_ROOT_KEY\x10\b\"d\n" +
 	"\fFloorOutcome\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12(\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xfc\x02\n" +
@@ -1233,18 +1256,21 @@ const file_floor_proto_rawDesc = "" +
 	"\x05burst\x18\t \x01(\v2\x13.ringtalk.BurstInfoR\x05burst\x12\x1f\n" +
 	"\vticket_keys\x18\n" +
 	" \x03(\fR\n" +
-	"ticketKeys\"\x84\x01\n" +
+	"ticketKeys\"\xa1\x01\n" +
 	"\rFloorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x06floors\x18\x03 \x03(\v2\x14.ringtalk.FloorStateR\x06floors\"\xa4\x01\n" +
+	"\x06floors\x18\x03 \x03(\v2\x14.ringtalk.FloorStateR\x06floors\x12\x1b\n" +
+	"\troot_keys\x18\x04 \x03(\fR\brootKeys\"\xdc\x01\n" +
 	"\x10FloorDescription\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
 	"\x06holder\x18\x03 \x01(\v2\x14.ringtalk.FloorEntryR\x06holder\x12*\n" +
-	"\x05queue\x18\x04 \x03(\v2\x14.ringtalk.FloorEntryR\x05queueJ\x04\b\x05\x10\x06J\x04\b\x14\x10\x15*\x9d\x02\n" +
+	"\x05queue\x18\x04 \x03(\v2\x14.ringtalk.FloorEntryR\x05queue\x126\n" +
+	"\n" +
+	"range_keys\x18\x06 \x01(\v2\x17.ringtalk.FloorSnapshotR\trangeKeysJ\x04\b\x05\x10\x06J\x04\b\x14\x10\x15*\x9d\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_RELEASED\x10\x01\x12\x14\n" +
@@ -1315,11 +1341,12 @@ var file_floor_proto_depIdxs = []int32{
 	9,  // 15: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
 	3,  // 16: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
 	3,  // 17: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 18: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_floor_proto_init() }

@@ -15,6 +15,6 @@ func FuzzVerifyTicket(f *testing.F) {
 	f.Add(issued)
 	f.Add(issued[1:])
 	f.Fuzz(func(t *testing.T, ticket []byte) {
-		require.Equal(t, bytes.Equal(ticket, issued), VerifyTicket(state, ticket) != nil)
+		require.Equal(t, bytes.Equal(ticket, issued), VerifyTicket(state.TicketKeys, ticket) != nil)
 	})
 }

@@ -58,8 +58,11 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 	return nil
 }
 
-// Query implements replica.StateMachine. The request is a group ID; the result is a FloorDescription.
+// Query implements replica.StateMachine. The request is a group ID or empty; the result is a FloorDescription.
 func (f *rangeFloors) Query(request []byte) []byte {
+	if len(request) == 0 {
+		return mustMarshal(&wire.FloorDescription{RangeKeys: f.collectKeys()})
+	}
 	state := f.table.GetFloor(wire.ParseID(request))
 	description := &wire.FloorDescription{Epoch: f.replica.Term(), Token: state.GetToken(), Queue: state.GetQueue()}
 	if state.GetHeld() {

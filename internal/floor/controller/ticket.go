@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"io"
@@ -22,7 +21,7 @@ import (
 const (
 	ticketKeySize = 16
 	ticketTagSize = 16
-	// A floor gets a further key only from a controller that applied the first under protocol version 1.
+	// A floor gets a further key only from an import, or a controller that applied the first under protocol version 1.
 	maxTicketKeyCount = 8
 	// holdAllowance is added to the group's maximum burst. It covers the frames captured before the grant.
 	holdAllowance = floor.LeaseDuration
@@ -43,6 +42,10 @@ func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
 		command.TicketKey = keys[len(keys)-1]
 		return
 	}
+	if rootKeys := f.table.GetRootKeys(); len(rootKeys) > 0 {
+		command.TicketKey = deriveTicketKey(rootKeys[len(rootKeys)-1], groupID)
+		return
+	}
 	key := make([]byte, ticketKeySize)
 	if _, err := io.ReadFull(s.env.Entropy, key); err == nil {
 		command.TicketKey = key
@@ -57,7 +60,7 @@ func (f *rangeFloors) defineBurst(state *wire.FloorState, command *wire.FloorCom
 	}
 	group := f.service.directory.GetGroup(wire.ParseID(state.Group))
 	state.Burst = DescribeGrant(state, group, command.GrantedAtMs, time.Duration(command.RetentionS)*time.Second)
-	if !slices.ContainsFunc(state.TicketKeys, func(key []byte) bool { return bytes.Equal(key, command.TicketKey) }) {
+	if !containsKey(state.TicketKeys, command.TicketKey) {
 		keptKeys := state.TicketKeys[max(len(state.TicketKeys)-maxTicketKeyCount+1, 0):]
 		state.TicketKeys = append(slices.Clone(keptKeys), command.TicketKey)
 	}
@@ -104,14 +107,13 @@ func computeTicketTag(key, encoded []byte) []byte {
 	return authenticator.Sum(nil)[:ticketTagSize]
 }
 
-// VerifyTicket returns the definition in ticket, or nil unless a controller of the floor issued it.
-// state may be nil.
-func VerifyTicket(state *wire.FloorState, ticket []byte) *wire.BurstInfo {
+// VerifyTicket returns the definition in ticket, or nil unless it was issued with one of keys.
+func VerifyTicket(keys [][]byte, ticket []byte) *wire.BurstInfo {
 	tagOffset := max(len(ticket)-ticketTagSize, 0)
 	isIssuer := func(key []byte) bool {
 		return hmac.Equal(ticket[tagOffset:], computeTicketTag(key, ticket[:tagOffset]))
 	}
-	if !slices.ContainsFunc(state.GetTicketKeys(), isIssuer) {
+	if !slices.ContainsFunc(keys, isIssuer) {
 		return nil
 	}
 	return ParseTicket(ticket)

@@ -15,15 +15,15 @@ func TestTicketIsValidOnlyUnchangedAndForItsFloor(t *testing.T) {
 	state := &wire.FloorState{Token: 7, Burst: definition, TicketKeys: [][]byte{[]byte("first")}}
 	ticket := issueTicket(state)
 	state.Token, state.TicketKeys = 900, append(state.TicketKeys, []byte("second"))
-	assert.True(t, proto.Equal(definition, VerifyTicket(state, ticket)))
+	assert.True(t, proto.Equal(definition, VerifyTicket(state.TicketKeys, ticket)))
 	assert.Nil(t, issueTicket(state), "the definition is of an earlier grant")
 
 	assert.Nil(t, VerifyTicket(nil, ticket))
-	assert.Nil(t, VerifyTicket(&wire.FloorState{TicketKeys: [][]byte{[]byte("other")}}, ticket))
+	assert.Nil(t, VerifyTicket([][]byte{[]byte("other")}, ticket))
 	for index := range ticket {
 		altered := bytes.Clone(ticket)
 		altered[index] ^= 1
-		assert.Nil(t, VerifyTicket(state, altered))
-		assert.Nil(t, VerifyTicket(state, ticket[:index]))
+		assert.Nil(t, VerifyTicket(state.TicketKeys, altered))
+		assert.Nil(t, VerifyTicket(state.TicketKeys, ticket[:index]))
 	}
 }

@@ -120,7 +120,7 @@ func (s *Service) recheckTicket(
 
 // verifyTicket passes the definition in ticket to done, or nil if the replicas do not accept it.
 func (s *Service) verifyTicket(id wire.ID, ticket []byte, done func(*wire.BurstInfo, wire.RecordingRefusal)) {
-	definition := controller.VerifyTicket(s.layers.Controller.GetFloor(id), ticket)
+	definition := controller.VerifyTicket(s.layers.Controller.ListTicketKeys(id), ticket)
 	if definition != nil || len(ticket) == 0 {
 		done(definition, accepted)
 		return
@@ -142,7 +142,7 @@ func (s *Service) verifyTicket(id wire.ID, ticket []byte, done func(*wire.BurstI
 
 func (s *Service) serveTicket(request *wire.ArchiveCall_Ticket) *wire.ArchiveResult {
 	id := wire.ParseID(request.Group)
-	if definition := controller.VerifyTicket(s.layers.Controller.GetFloor(id), request.Ticket); definition != nil {
+	if definition := controller.VerifyTicket(s.layers.Controller.ListTicketKeys(id), request.Ticket); definition != nil {
 		return &wire.ArchiveResult{Bursts: []*wire.BurstInfo{definition}}
 	}
 	if !s.hasCurrentReplica(id) {

@@ -14,6 +14,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
 )
@@ -50,7 +51,7 @@ func (h *Handler) withRange(serve func(*request, wire.RangeID) (any, error)) ser
 }
 
 func (h *Handler) exportRange(r *request, rangeID wire.RangeID) (any, error) {
-	return await(r, func(done func([]byte, error)) { h.config.Operations.Host.ExportRange(rangeID, done) })
+	return await(r, func(done func([]byte, error)) { h.config.Operations.Controller.ExportRange(rangeID, done) })
 }
 
 func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
@@ -61,6 +62,9 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	snapshot, err := h.correctSnapshot(r, rangeID, snapshot)
 	if err == nil {
 		snapshot, err = h.keepFirstOperator(r, snapshot)
+	}
+	if err == nil {
+		snapshot, err = h.keepTicketKeys(r, rangeID, snapshot)
 	}
 	if err != nil {
 		return nil, err
@@ -82,6 +86,14 @@ func (h *Handler) keepFirstOperator(r *request, snapshot []byte) ([]byte, error)
 		return nil, err
 	}
 	return directory.KeepFirstOperator(snapshot, r.caller, current, time.Now())
+}
+
+func (h *Handler) keepTicketKeys(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
+	keys, err := await(r, func(done func(controller.RangeKeys, error)) { h.config.Operations.Controller.FetchRangeKeys(rangeID, done) })
+	if err != nil {
+		return nil, err
+	}
+	return keys.AddToSnapshot(snapshot), nil
 }
 
 // correctSnapshot repeats the later removals in a snapshot, unless the client has. The range's repair adds those of

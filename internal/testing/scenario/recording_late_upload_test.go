@@ -69,7 +69,7 @@ func TestTalkerWithoutATicketUploadsLate(t *testing.T) {
 	uploadWithoutTicket(t, func(*recordingFixture) {})
 }
 
-// A restore invalidates the tickets of a group whose first grant follows the backup.
+// A backup of protocol version 2 lacks the ticket key of a group whose first grant follows it.
 func TestRemovedTalkerWithoutATicketUploadsLate(t *testing.T) {
 	uploadWithoutTicket(t, func(f *recordingFixture) {
 		f.changeGroup(directory.GroupChange{RemovedMembers: []string{f.members[0].Name()}})

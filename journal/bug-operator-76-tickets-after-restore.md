@@ -1,0 +1,13 @@
+# operator-76: a restore invalidated the tickets of later groups
+
+- **Found by** an independent tester (a model) of the operator's tools.
+- **Symptom.** A talker that was offline during a restore got `upload_refused`, if its group's first grant followed the backup.
+- **Cause.** A floor's ticket key was random and created at its first grant, and an import replaced all floors.
+- **Fix.** A range gets a root key before its first export. Later floors derive their keys from it, and a replica verifies with the derived key
+  even without the floor. So a backup also covers later groups on new servers. The importing server adds the range's present keys
+  to the snapshot, which covers the backups of earlier releases on running servers.
+- **Rejected.** Merging the keys when the import is applied: replicas of `f440436` would not. Accepting an unverified ticket after a restore: a member could forge a past burst.
+- **Test.** `TestTalkerUploadsAfterTheRestoreOfABackupThatPrecedesTheFirstGrant`. The tester's three cases pass, and so does a later incident on new servers.
+- **Cost.** One read of the keys per exported or imported range, and one write at its first export. Under a leader of `f440436`, an import first exports the range.
+- **Limit.** A backup has no root key before protocol version 3, or if the range accepted no write at its first export.
+  If all servers are then lost, no copy of the later keys exists.
