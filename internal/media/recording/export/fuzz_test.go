@@ -13,7 +13,7 @@ func FuzzManifest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, manifest []byte) {
 		path := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(path, manifestName), manifest, 0o600))
-		directory, err := openOutputDirectory(path)
+		directory, err := openOutputDirectory(t.Context(), path)
 		require.NoError(t, err)
 		defer directory.manifest.Close()
 		for _, saved := range directory.items {

@@ -73,7 +73,7 @@ type outputDirectory struct {
 func (s Selection) WriteDirectory(
 	ctx context.Context, source Source, path string, reportProgress func(doneCount int),
 ) (Summary, error) {
-	d, err := openOutputDirectory(path)
+	d, err := openOutputDirectory(ctx, path)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -118,10 +118,11 @@ func (s Selection) WriteDirectory(
 	}, err
 }
 
-func openOutputDirectory(path string) (d *outputDirectory, err error) {
+func openOutputDirectory(ctx context.Context, path string) (d *outputDirectory, err error) {
 	manifestPath := filepath.Join(path, manifestName)
-	if _, err := os.Stat(manifestPath); err != nil {
-		if existing, _ := os.ReadDir(path); len(existing) > 0 {
+	// In this order, the checks accept a manifest that another export creates meanwhile.
+	if existing, _ := os.ReadDir(path); len(existing) > 0 {
+		if _, err := os.Stat(manifestPath); err != nil {
 			return nil, fmt.Errorf("directory %s is not empty, and lacks the %s of an earlier export", path, manifestName)
 		}
 	}
@@ -131,6 +132,9 @@ func openOutputDirectory(path string) (d *outputDirectory, err error) {
 	d = &outputDirectory{path: path, items: map[burstKey]*savedItem{}}
 	if d.manifest, err = os.OpenFile(manifestPath, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
 		return nil, err
+	}
+	if err := d.lockManifest(ctx); err != nil {
+		return nil, errors.Join(err, d.manifest.Close())
 	}
 	// The line break ends what an interrupted export may have left incomplete.
 	_, err = d.manifest.WriteString("\n")
