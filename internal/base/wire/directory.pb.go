@@ -710,8 +710,11 @@ type HandsetRecord struct {
 	FormerAccess    []*Revocation `protobuf:"bytes,26,rep,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`           // Restrictions that a later change may have ended, oldest first.
 	// The role and expiry of the name's latest holder, while it is deleted or an import has replaced it with a deleted one.
 	SuccessorAccess *Revocation `protobuf:"bytes,27,opt,name=successor_access,json=successorAccess,proto3" json:"successor_access,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The unused code, valid until code_expires_at_ms, of a handset that an import has left undefined. Only an import
+	// that defines the handset again makes it usable.
+	SuspendedCodeHash []byte `protobuf:"bytes,28,opt,name=suspended_code_hash,json=suspendedCodeHash,proto3" json:"suspended_code_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HandsetRecord) Reset() {
@@ -894,6 +897,13 @@ func (x *HandsetRecord) GetFormerAccess() []*Revocation {
 func (x *HandsetRecord) GetSuccessorAccess() *Revocation {
 	if x != nil {
 		return x.SuccessorAccess
+	}
+	return nil
+}
+
+func (x *HandsetRecord) GetSuspendedCodeHash() []byte {
+	if x != nil {
+		return x.SuspendedCodeHash
 	}
 	return nil
 }
@@ -4616,7 +4626,7 @@ const file_directory_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
 	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\x12\x1b\n" +
 	"\tis_repair\x18\x1e \x01(\bR\bisRepair\x12\"\n" +
-	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\xe7\x06\n" +
+	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\x97\a\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4643,7 +4653,8 @@ const file_directory_proto_rawDesc = "" +
 	"\fformer_names\x18\x13 \x03(\v2\x14.ringtalk.FormerNameR\vformerNames\x12\"\n" +
 	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\x129\n" +
 	"\rformer_access\x18\x1a \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12?\n" +
-	"\x10successor_access\x18\x1b \x01(\v2\x14.ringtalk.RevocationR\x0fsuccessorAccess\"U\n" +
+	"\x10successor_access\x18\x1b \x01(\v2\x14.ringtalk.RevocationR\x0fsuccessorAccess\x12.\n" +
+	"\x13suspended_code_hash\x18\x1c \x01(\fR\x11suspendedCodeHash\"U\n" +
 	"\n" +
 	"FormerName\x12!\n" +
 	"\fdisplay_name\x18\x01 \x01(\tR\vdisplayName\x12$\n" +

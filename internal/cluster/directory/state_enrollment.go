@@ -13,6 +13,7 @@ const enrollAction = "handset.enroll"
 func (s *state) replaceCode(record *wire.HandsetRecord, codeHash []byte, expiresAtMillis int64) {
 	delete(s.handsetsByCode, string(record.CodeHash))
 	record.CodeHash, record.CodeExpiresAtMs, record.RedeemerKeyHash = codeHash, expiresAtMillis, nil
+	record.SuspendedCodeHash = nil
 	s.indexCode(record)
 }
 

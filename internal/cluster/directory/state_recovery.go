@@ -27,6 +27,7 @@ func (s *state) keepLaterAccess(previous *state) {
 			if s.isImport {
 				merged.AccessVersion = later.AccessVersion
 				keepSuccessorAccess(merged, later, isDeletedSince(restored, later))
+				keepUnusedCode(merged, later, isDeletedSince(restored, later))
 			}
 		}
 		if proto.Equal(merged, restored) {
@@ -96,6 +97,24 @@ func keepSuccessorAccess(record, later *wire.HandsetRecord, isDeleted bool) {
 		if limit := successor.ExpiresAtMs; limit != 0 {
 			record.ExpiresAtMs = min(cmp.Or(record.ExpiresAtMs, limit), limit)
 		}
+	}
+}
+
+// keepUnusedCode runs after copyAccess. It carries the unused code of later across imports that lack the handset.
+func keepUnusedCode(record, later *wire.HandsetRecord, isDeleted bool) {
+	var codeHash []byte
+	if hasUnusedCode(later) {
+		codeHash = later.CodeHash
+	} else if !later.IsDefined {
+		codeHash = later.SuspendedCodeHash
+	}
+	record.SuspendedCodeHash = nil
+	switch {
+	case len(codeHash) == 0 || isDeleted:
+	case record.IsDefined:
+		record.CodeHash, record.CodeExpiresAtMs = codeHash, later.CodeExpiresAtMs
+	default:
+		record.SuspendedCodeHash, record.CodeExpiresAtMs = codeHash, later.CodeExpiresAtMs
 	}
 }
 
