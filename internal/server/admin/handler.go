@@ -4,7 +4,6 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -26,8 +25,9 @@ const (
 	maxAdminBodySize   = 32 << 20
 	maxHandsetRequests = 256
 	maxHandsetBodySize = 4 << 10
-	// bodyTimeout bounds the time in which a client must send its body.
-	bodyTimeout = 20 * time.Second
+	// bodyTimeout bounds the time in which a client must send each bodyChunkSize bytes of its body.
+	bodyTimeout   = 20 * time.Second
+	bodyChunkSize = 32 << 10
 )
 
 // Config connects a Handler to its server.
@@ -124,10 +124,9 @@ func (h *Handler) routeWrite(pattern string, requiredRole identity.Role, serve s
 
 func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		timeout := httpapi.RequestTimeout + httpapi.GetTimeoutExtension(httpRequest.ContentLength)
-		ctx, cancel := context.WithTimeout(httpRequest.Context(), timeout)
-		defer cancel()
-		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer, arrivedAt: eventloop.Now()}
+		r := &request{Request: httpRequest, original: httpRequest, handler: h, writer: writer, arrivedAt: eventloop.Now()}
+		r.restartTimeout()
+		defer func() { r.cancelContext() }()
 		response, err := serve(r)
 		r.markConnectionIdle()
 		status := http.StatusOK

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ type request struct {
 	handler *Handler
 	writer  http.ResponseWriter
 	body    []byte
+	// original has the context without a timeout. cancelContext releases that of Request.
+	original      *http.Request
+	cancelContext context.CancelFunc
 	// caller is the authenticated identity, with its current role.
 	caller identity.Identity
 	// isSignedByKey means that the caller's own private key signed exactly this request.
@@ -46,22 +50,43 @@ var statusByCode = map[directory.ErrorCode]int{
 	directory.CodeForbidden: http.StatusForbidden,
 }
 
-func (r *request) readBody(maxSize int64) (err error) {
+const slowBodyCheckInterval = time.Second
+
+func (r *request) readBody(maxSize int64) error {
 	if r.Body == nil {
 		return nil
 	}
 	// An in-process writer has no connection, and needs no deadline.
 	controller := http.NewResponseController(r.writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout + httpapi.GetTimeoutExtension(min(r.ContentLength, maxSize))))
-	r.body, err = io.ReadAll(io.LimitReader(r.Body, maxSize+1))
-	_ = controller.SetReadDeadline(time.Time{})
-	if err != nil {
-		return httpapi.NewError(http.StatusBadRequest, "read request body: %v", err)
+	body, checkedAt := &bytes.Buffer{}, time.Now()
+	for source := io.LimitReader(r.Body, maxSize+1); ; {
+		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+		byteCount, err := body.ReadFrom(io.LimitReader(source, bodyChunkSize))
+		_ = controller.SetReadDeadline(time.Time{})
+		switch r.body = body.Bytes(); {
+		case err != nil:
+			return httpapi.NewError(http.StatusBadRequest, "read request body: %v", err)
+		case int64(len(r.body)) > maxSize:
+			return httpapi.NewError(http.StatusRequestEntityTooLarge, "request body exceeds %d bytes", maxSize)
+		case byteCount < bodyChunkSize || int64(len(r.body)) == r.ContentLength:
+			return nil
+		case time.Since(checkedAt) >= slowBodyCheckInterval:
+			// The transfer does not count toward the request's timeout. A revoked caller must not keep its slot.
+			checkedAt = time.Now()
+			r.restartTimeout()
+			if err := r.handler.checkRole(r, r.caller.Role); err != nil {
+				return err
+			}
+		}
 	}
-	if int64(len(r.body)) > maxSize {
-		return httpapi.NewError(http.StatusRequestEntityTooLarge, "request body exceeds %d bytes", maxSize)
+}
+
+func (r *request) restartTimeout() {
+	if r.cancelContext != nil {
+		r.cancelContext()
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(r.original.Context(), httpapi.RequestTimeout+httpapi.GetTimeoutExtension(r.ContentLength))
+	r.Request, r.cancelContext = r.original.WithContext(ctx), cancel
 }
 
 // decodeBody decodes the JSON body into value. An unknown field is an error.
