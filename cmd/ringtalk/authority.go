@@ -20,7 +20,7 @@ func init() {
 	command := newParentCommand("authority", "Issue certificates from the CA key in the overlay directory")
 	command.AddCommand(
 		newAuthorityCommand(cobra.Command{
-			Use: "renew-server [NAME]...", Short: "Write new certificates for the named servers, or for all",
+			Use: "renew-server [SERVER|HOST]...", Short: "Write new certificates for the named servers, or for all",
 		}, renewServers),
 		newOverlayAdminCommand(cobra.Command{
 			Use: "renew-operator", Short: "Write new credentials for the first operator, and revoke its earlier ones",
@@ -110,8 +110,18 @@ func reportTLSAuthorityChange(output io.Writer, overlay *deployment.Deployment, 
 }
 
 func renewServers(
-	overlay *deployment.Deployment, status operations.ClusterStatus, output io.Writer, names []string,
+	overlay *deployment.Deployment, status operations.ClusterStatus, output io.Writer, serversOrHosts []string,
 ) error {
+	var names []string
+	for _, name := range serversOrHosts {
+		servers, err := overlay.LoadServersOrHost(name)
+		if err != nil {
+			return err
+		}
+		for _, server := range servers {
+			names = append(names, server.Name)
+		}
+	}
 	for _, name := range names {
 		if isRemoved(overlay, status, name) {
 			return fmt.Errorf("server %s was removed; 'ringtalk replace-server' gives it new keys", name)

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -233,7 +235,7 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 	}
 	lastKey, err := t.scanRecords(bounds, func(entry Entry) (isSelected, hasCapacity bool) {
 		isSelected = entry.Actor == cmp.Or(filter.Actor, entry.Actor) &&
-			entry.Target == cmp.Or(filter.Target, entry.Target)
+			entry.Target == cmp.Or(filter.Target, entry.Target) && !t.isAbbreviatedCopy(entry)
 		if isSelected {
 			page.Entries = append(page.Entries, entry)
 		}
@@ -243,6 +245,29 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 		page.Next = formatID(lastKey[len(prefix):])
 	}
 	return page, err
+}
+
+var abbreviationPattern = regexp.MustCompile(` and \d+ more(;|$)`)
+
+// isAbbreviatedCopy reports whether the table also has entry with all names. The snapshots of the first release
+// abbreviate a list of members, whereas a replay of its log does not.
+func (t *table) isAbbreviatedCopy(entry Entry) (isCopy bool) {
+	key := entry.ID.decodeKey()
+	if binary.BigEndian.Uint64(key[8:]) != 0 {
+		return false
+	}
+	match := abbreviationPattern.FindStringIndex(entry.Detail)
+	if match == nil {
+		return false
+	}
+	prefix := joinKey(targetPrefix, hashFields(entry.Target), key[:8])
+	bounds := storage.Bounds{Lower: prefix, Upper: slices.Concat(prefix, encodeNumber(1))}
+	// After an error, the page keeps entry.
+	_, _ = t.scanRecords(bounds, func(other Entry) (bool, bool) {
+		isCopy = other.Actor == entry.Actor && other.Action == entry.Action && strings.HasPrefix(other.Detail, entry.Detail[:match[0]]+", ")
+		return false, !isCopy
+	})
+	return isCopy
 }
 
 // deleteExpired deletes a part of what is older than cutoff, and reports whether there was any.

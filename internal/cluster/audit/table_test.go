@@ -55,3 +55,31 @@ func TestTablePagesAndExpiresOnPebble(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, archive.lastArrival, reopened.lastArrival)
 }
+
+func TestPageOmitsAnAbbreviatedCopyOfAnEntry(t *testing.T) {
+	disk, err := storage.OpenPebble(t.TempDir(), nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer disk.Close()
+	archive, err := openTable(disk)
+	require.NoError(t, err)
+	const abbreviated, complete = "added t1, t2 and 1 more", "added t1, t2, t3"
+	for target, test := range map[string]struct{ stored, expected []string }{
+		"copy last":    {[]string{complete, abbreviated}, []string{complete}},
+		"copy first":   {[]string{abbreviated, complete}, []string{complete}},
+		"only entry":   {[]string{abbreviated}, []string{abbreviated}},
+		"other change": {[]string{abbreviated, "added t1, t20"}, []string{abbreviated, "added t1, t20"}},
+	} {
+		now := time.Unix(1_900_000_000, 0)
+		for _, detail := range test.stored {
+			record := Entry{Time: now, Action: "group.update", Target: target, Detail: detail}.Encode()
+			require.NoError(t, archive.storeRecords(&storage.Batch{}, []*wire.AuditRecord{record}, now))
+		}
+		page, err := archive.readPage(Filter{Target: target, Limit: 10})
+		require.NoError(t, err)
+		var details []string
+		for _, entry := range page.Entries {
+			details = append(details, entry.Detail)
+		}
+		assert.ElementsMatch(t, test.expected, details, target)
+	}
+}

@@ -222,6 +222,10 @@ func (s *Service) SetDraining(name string, isDraining bool, done func(ServerStat
 		done(ServerStatus{}, err)
 		return
 	}
+	if !isDraining && member.ProtocolVersion() < s.Overlay.ClusterVersion() {
+		s.cancelDrainIfUpgraded(member, done)
+		return
+	}
 	drainMethod.call(s, member.ID, isDraining, done)
 }
 
