@@ -89,7 +89,9 @@ func (h *Handler) keepFirstOperator(r *request, snapshot []byte) ([]byte, error)
 }
 
 func (h *Handler) keepTicketKeys(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
-	keys, err := await(r, func(done func(controller.RangeKeys, error)) { h.config.Operations.Controller.FetchRangeKeys(rangeID, done) })
+	keys, err := await(r, func(done func(controller.RangeKeys, error)) {
+		h.config.Operations.Controller.FetchRangeKeys(rangeID, done)
+	})
 	if err != nil {
 		return nil, err
 	}

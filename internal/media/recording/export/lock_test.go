@@ -28,7 +28,9 @@ func TestConcurrentExportsKeepEveryRow(t *testing.T) {
 	outputDirectory := filepath.Join(t.TempDir(), "export")
 	var exports sync.WaitGroup
 	for index := range exportCount {
-		exports.Go(func() { assert.NoError(t, exportGroup(t.Context(), fmt.Sprint("group-", index), outputDirectory, func(int) {})) })
+		exports.Go(func() {
+			assert.NoError(t, exportGroup(t.Context(), fmt.Sprint("group-", index), outputDirectory, func(int) {}))
+		})
 	}
 	exports.Wait()
 	assert.Len(t, readTable(t, outputDirectory, IndexName), 1+exportCount)
