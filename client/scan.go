@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/media/subscription"
@@ -15,6 +16,10 @@ const (
 	EventSelectionChanged EventType = "selection_changed" // The Selection changed; Group is now selected.
 	EventLeft             EventType = "left"              // Group was left: the Selection no longer has it, or has no room for it.
 )
+
+// scanHangTime is how long after its latest frame a burst mutes other groups. It outlasts the pause of a repair. A burst
+// whose end is lost stays in progress for much longer.
+const scanHangTime = 500 * time.Millisecond
 
 // subscriber is the part of a handset that a scanner controls.
 type subscriber interface {
@@ -31,6 +36,8 @@ type scannedGroup struct {
 	hasOpenPress bool
 	// burst is the EventBurstStarted of the burst in progress, or nil.
 	burst *Event
+	// activeAt is when that burst started or last had a frame.
+	activeAt time.Time
 }
 
 // scanner applies a Selection. It belongs to the loop's goroutine.
@@ -38,6 +45,7 @@ type scanner struct {
 	subscriber subscriber
 	onEvent    func(Event)
 	onFrame    func(Frame)
+	getTime    func() time.Time
 
 	selection Selection
 	// priorityOrder caches selection.listGroups().
@@ -55,7 +63,7 @@ type scanner struct {
 
 func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
 	return &scanner{
-		onEvent: onEvent, onFrame: onFrame, certificateRole: identity.RoleCrew.String(),
+		onEvent: onEvent, onFrame: onFrame, getTime: time.Now, certificateRole: identity.RoleCrew.String(),
 		groups: map[string]*scannedGroup{},
 	}
 }
@@ -166,13 +174,16 @@ func (s *scanner) handleEvent(event Event) {
 		return
 	}
 	if event.Type == EventBurstStarted {
-		group.burst = &event
+		group.burst, group.activeAt = &event, s.getTime()
 	} else if event.Type == EventBurstEnded && group.burst != nil && group.burst.Token == event.Token {
 		group.burst = nil
 	}
 }
 
 func (s *scanner) handleFrame(frame Frame) {
+	if group := s.groups[frame.Group]; group != nil {
+		group.activeAt = s.getTime()
+	}
 	if s.isAudible(frame.Group) {
 		s.onFrame(frame)
 	} else {
@@ -189,7 +200,7 @@ func (s *scanner) isAudible(name string) bool {
 	firstActive := ""
 	for _, candidate := range s.priorityOrder {
 		group := s.groups[candidate]
-		hasBurst := group != nil && group.burst != nil
+		hasBurst := group != nil && group.burst != nil && s.getTime().Sub(group.activeAt) < scanHangTime
 		if hasBurst && group.burst.Priority == PriorityEmergency {
 			return candidate == name
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -13,11 +14,12 @@ type scanFixture struct {
 	*scanner
 	joined  map[string]bool
 	profile Profile
+	now     time.Time
 }
 
 func newScanFixture(t *testing.T, selection Selection) *scanFixture {
 	f := &scanFixture{scanner: newScanner(func(Event) {}, func(Frame) {}), joined: map[string]bool{}}
-	f.subscriber = f
+	f.subscriber, f.getTime = f, func() time.Time { return f.now }
 	require.NoError(t, f.setSelection(selection))
 	return f
 }
@@ -62,6 +64,23 @@ func TestScanDeliversTheHighestPriorityBurst(t *testing.T) {
 	for _, group := range []string{"third", "selected", "first", "second"} {
 		require.Equal(t, []string{group}, f.listAudibleBursts())
 		f.handleEvent(Event{Type: EventBurstEnded, Group: group, Token: 1})
+	}
+}
+
+func TestBurstWhoseEndIsLostMutesOtherGroupsOnlyBriefly(t *testing.T) {
+	for _, priority := range []Priority{PriorityNormal, PriorityEmergency} {
+		f := newScanFixture(t, Selection{Selected: "a", Scanned: []string{"b"}})
+		f.startBurst("a", priority)
+		f.startBurst("b", PriorityNormal)
+		for range 5 {
+			f.handleFrame(Frame{Group: "a", Token: 1})
+			f.now = f.now.Add(400 * time.Millisecond)
+			require.False(t, f.isAudible("b"))
+		}
+		f.now = f.now.Add(200 * time.Millisecond)
+		require.True(t, f.isAudible("b"))
+		f.handleFrame(Frame{Group: "a", Token: 1})
+		require.Equal(t, []string{"a"}, f.listAudibleBursts())
 	}
 }
 
