@@ -1,6 +1,6 @@
 # F9, media-1 and seeds-1: audio gaps in simulations
 
-Found by random simulations (K70, K73 to K75). The seeds below 1,000,000,000 were traced at f440436, with a scratch build that logs each
+Found by random simulations (K70, K73 to K75). [seeds-7](bug-seeds-7-traced-random-seeds.md) has the later fixes of K75. The seeds below 1,000,000,000 were traced at f440436, with a scratch build that logs each
 Subscribe, reply, batch and NACK. The others are of the `delay_step` kind, traced just before this fix. The tests are in
 `listener_recovery_test.go`, `slower_link_test.go` and `silent_hold_test.go` of `internal/testing/scenario`.
 

@@ -15,3 +15,4 @@ A session's least round trip is the width of its clock bounds. They stay valid w
 - **Cost.** After one slow sample, the next hold waits up to 185 ms longer. On `lte_trace`, release to grant rose by under 2 ms at p50, and by 41 and 0 ms at p99 (two seeds).
 - **Still open,** each with a test that is expected to fail: a burst in the first seconds after the change, and a request that was queued before it
   (1000301137, 1000301218), since the log has its lifetime.
+  The first no longer concerns relays: [seeds-7](bug-seeds-7-traced-random-seeds.md).

@@ -27,6 +27,8 @@ const (
 	// and each other batch subtracts 1. A relay that misses more than a sixth reaches bypassScore.
 	missPenalty = 5
 	bypassScore = 6 * missPenalty
+	// expiryPenalty rejects a relay that is too slow for any frame while the server still delivers directly.
+	expiryPenalty = bypassScore / 2
 )
 
 // relayLink is a listener's use of a relay. The listener stays subscribed to its server, which
@@ -208,12 +210,18 @@ func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion subscription.
 		l.silentSince, l.nextSequence = 0, 0
 		return
 	}
-	if delivered.IsEmpty() || len(batch.Frames) == 0 {
+	if len(batch.Frames) == 0 {
+		return
+	}
+	isExpired := origin == subscription.FromRelay && now.Sub(batch.Frames[0].Capture) >= subscription.PlayoutDeadline
+	if delivered.IsEmpty() && !isExpired {
 		return
 	}
 	if origin == subscription.FromRelay {
 		hasGap := l.nextSequence != 0 && delivered.First > l.nextSequence
 		switch {
+		case isExpired:
+			l.score += expiryPenalty
 		case hasGap || now.Sub(batch.Frames[0].Capture) > maxRelayedAge:
 			l.score += missPenalty
 		case delivered.First < l.nextSequence:

@@ -17,6 +17,9 @@ import (
 // watchLifetime exceeds the stalls of a cellular link, after which a console needs no new backlog.
 const watchLifetime = 15 * time.Second
 
+// deliveryDeadline is the limit of P6. A console may have no other server, so its feed has no backoff until then.
+const deliveryDeadline = time.Second
+
 // consoleTable holds the dispatchers that watch the alarms through this server.
 type consoleTable struct {
 	service *Service
@@ -85,6 +88,7 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 	if watcher == nil {
 		watcher = &console{session: session}
 		watcher.feed = newFeed(s, watcher)
+		watcher.feed.promptDuration = deliveryDeadline
 		t.list = append(t.list, watcher)
 		t.expiryTimer.ResetAfter(0)
 		s.mesh.keepaliveTimer.ResetAfter(0)

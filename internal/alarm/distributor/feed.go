@@ -23,7 +23,7 @@ const (
 	maxClockError = clock.Day
 	// immediateInterval is the least time between two transmissions of changes.
 	immediateInterval = 10 * time.Millisecond
-	// retryMargin is added to 1.5 round trips. The timeout doubles from the third attempt.
+	// retryMargin is added to 1.5 round trips. The timeout doubles from the third attempt, or after promptDuration.
 	retryMargin      = 30 * time.Millisecond
 	maxRetryInterval = time.Second
 )
@@ -65,6 +65,8 @@ type feed struct {
 	retryCount                int
 	// unansweredSince is when the first of the retryCount transmissions was sent.
 	unansweredSince clock.Time
+	// promptDuration is how long the retransmissions continue before their timeout doubles.
+	promptDuration time.Duration
 }
 
 func newFeed(service *Service, target recipient) *feed {
@@ -150,7 +152,8 @@ func (f *feed) transmit() {
 func (f *feed) getRetryTimeout() time.Duration {
 	const maxDoublingCount = 5
 	timeout := f.recipient.getRoundTripTime()*3/2 + retryMargin
-	return min(timeout<<min(max(f.retryCount-1, 0), maxDoublingCount), maxRetryInterval)
+	promptCount := max(int(f.promptDuration/timeout), 1)
+	return min(timeout<<min(max(f.retryCount-promptCount, 0), maxDoublingCount), maxRetryInterval)
 }
 
 // repeatOverdueFlights keeps f.flights ordered by sentAt. A recipient that has stopped answering gets

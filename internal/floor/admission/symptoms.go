@@ -47,8 +47,32 @@ func (e *symptomEpisode) addSample(start, end *transport.Stats, carriedRate floa
 	return e.lowRateCount >= refutingSampleCount || areServersPrompt && !hasLoss(start, end)
 }
 
+// faultEpisode notices the end of a fault that looks like a full link whenever the link is busy. The zero value has seen none.
+type faultEpisode struct{ faultyCount, healthyCount int }
+
+// addSample reports whether a link has recovered that delayed or lost datagrams even at rates at which it cannot be full.
+func (e *faultEpisode) addSample(start, end *transport.Stats, carriedRate, limitRate float64, isCongested bool) (hasRecovered bool) {
+	hasSymptom := hasDelay(start, end) || hasLoss(start, end)
+	if hasSymptom && carriedRate < refutingShare*min(limitRate, minCongestedRate) {
+		e.faultyCount++
+	}
+	if e.healthyCount++; hasSymptom || isCongested {
+		e.healthyCount = 0
+	}
+	if e.healthyCount >= episodeGapCount {
+		hasRecovered, *e = e.faultyCount >= refutingSampleCount, faultEpisode{}
+	}
+	return hasRecovered
+}
+
 // hasResidualLoss has half the threshold of hasLoss, which a steady loss near minLossShare misses in many samples.
 func hasResidualLoss(start, end *transport.Stats) bool {
 	missingCount := end.DatagramsMissing - start.DatagramsMissing
 	return missingCount >= minMissingCount && computeLossShare(missingCount, end.DatagramsReceived-start.DatagramsReceived) >= minLossShare/2
+}
+
+// hasDelay reports whether most timed datagrams between start and end waited.
+func hasDelay(start, end *transport.Stats) bool {
+	timed, delayed := end.DatagramsTimed-start.DatagramsTimed, end.DatagramsDelayed-start.DatagramsDelayed
+	return timed >= minTimedCount && float64(delayed) >= minDelayedShare*float64(timed)
 }

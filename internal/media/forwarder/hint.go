@@ -13,7 +13,16 @@ import (
 const (
 	hintInterval = 250 * time.Millisecond
 	hintDuration = 3 * hintInterval
+	// promptHintDelay leaves another replica the time to forward the first frame. It applies while there is spare capacity.
+	promptHintDelay = 150 * time.Millisecond
 )
+
+func (s *Service) getFirstHintDelay() time.Duration {
+	if s.load.IsBusy() || s.isNearCapacity() || s.load.GetLinkInterval() > 0 {
+		return hintInterval
+	}
+	return promptHintDelay
+}
 
 // sendBurstHints tells the other replicas which subscribers have not acknowledged the burst. Only
 // the talker's replica sends to them, so one that cannot reach it would hear nothing until its

@@ -106,6 +106,9 @@ func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Me
 			servers = append(servers, s.ring.ListSuccessors(position, site, (serverCount+len(sites)-1)/len(sites))...)
 		}
 	}
+	if len(servers) == 1 { // No other site has a standby.
+		return s.ring.ListSuccessors(position, servers[0].Site, serverCount)
+	}
 	return servers
 }
 

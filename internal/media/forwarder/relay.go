@@ -36,8 +36,8 @@ type relayState struct {
 	// relay is the subscriber through which this one receives, or nil.
 	relay    *subscriber
 	children []*subscriber
-	// directUntil ends the period in which a child also gets every batch from the server: after a NACK, and, as
-	// clock.Never, from a burst's start that it never acknowledged until it answers.
+	// directUntil ends the period in which a child also gets every batch from the server: after a NACK or an
+	// overdue acknowledgement, and, as clock.Never, from a burst's start that it never acknowledged until it answers.
 	directUntil clock.Time
 	// tagKey is that of the session while relay is set. This copy saves a cache miss per batch.
 	tagKey transport.TagKey

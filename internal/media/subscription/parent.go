@@ -43,6 +43,8 @@ type parent struct {
 	minNonce         clock.Time
 	unansweredCount  int
 	sentAt, nextSend clock.Time
+	// promptRetryAt is when the latest request is repeated unless the link or the parent is silent.
+	promptRetryAt clock.Time
 
 	report parentReport
 	// reportedBootID is the latest boot ID other than that of report which a route gave.
@@ -52,10 +54,10 @@ type parent struct {
 	isolatedUntil clock.Time
 	// bypassedUntil is until when another replica must forward the frames that this one accepts.
 	bypassedUntil clock.Time
-	// deliveredAt is when the parent last sent frames.
-	deliveredAt       clock.Time
-	acknowledgedToken uint64
-	acknowledgedAt    clock.Time
+	// deliveredAt is when the parent last sent frames, as it had without a pause from deliveringSince.
+	deliveredAt, deliveringSince clock.Time
+	acknowledgedToken            uint64
+	acknowledgedAt               clock.Time
 	// repair is that of the current gap, and nackedAt the time of its latest attempt.
 	repair   repair.Episode
 	nackedAt clock.Time

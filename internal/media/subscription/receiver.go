@@ -7,6 +7,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 	"ringtalk/internal/network/transport"
 )
 
@@ -19,6 +20,8 @@ const (
 	maxArrivalExcess = 60 * time.Millisecond
 	// maxDeliveryInterval is the longest time between two batches of a parent that delivers a burst.
 	maxDeliveryInterval = 150 * time.Millisecond
+	// maxHiddenSilence is how long other replicas may carry a burst before a silent one is probed.
+	maxHiddenSilence = 2 * probeSilence
 	// minAckInterval separates the acknowledgements of the repetitions of a burst's start.
 	minAckInterval = 10 * time.Millisecond
 )
@@ -37,7 +40,9 @@ type Receiver struct {
 	source         wire.ID
 	repairTime     time.Duration
 	burstStartedAt clock.Time
-	repair         repairState
+	// originalArrivedAt is when the latest batch arrived that was no repair.
+	originalArrivedAt clock.Time
+	repair            repairState
 }
 
 // NewReceiver returns a receiver that owns subscription.
@@ -90,7 +95,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		r.requestRepair() // The parents may never send this burst's start.
 		return insertion
 	}
-	sender.deliveredAt = now
+	r.recordDelivery(now, sender, batch)
 	sender.ReportBacklog(batch.Flags&wire.BatchSenderHasBacklog != 0)
 	sender.ReportLink(batch.Flags&wire.BatchSenderLinkIsFull != 0)
 	if batch.Flags&wire.BatchSenderIsNearCapacity != 0 {
@@ -120,6 +125,30 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		r.requestRepair()
 	}
 	return insertion
+}
+
+// recordDelivery probes the replicas if one of them may be unreachable although the burst makes progress: only repairs
+// arrive, or a replica has stopped delivering. The others have the frames only until the talker or another listener leaves them.
+func (r *Receiver) recordDelivery(now clock.Time, sender *parent, batch *wire.FrameBatch) {
+	if now.Sub(sender.deliveredAt) > probeSilence {
+		sender.deliveringSince = now
+	}
+	if sender.deliveredAt = now; batch.Flags&wire.BatchIsRepair == 0 {
+		r.originalArrivedAt = now
+	}
+	if r.route.GetDelegated() || sender.GetIntensity() != repair.Full {
+		return
+	}
+	if now.Sub(max(r.originalArrivedAt, r.burstStartedAt)) > maxHiddenSilence {
+		r.ProbeParents()
+	}
+	for _, other := range r.parents {
+		deliveryDuration := other.deliveredAt.Sub(max(other.deliveringSince, r.burstStartedAt))
+		if deliveryDuration > probeSilence && now.Sub(other.deliveredAt) > maxHiddenSilence {
+			other.deliveringSince = other.deliveredAt
+			r.ProbeSilence(other.deliveredAt)
+		}
+	}
 }
 
 // updateSource runs when sender has delivered something new.

@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 )
 
 const (
@@ -102,6 +103,15 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 	}
 }
 
+// considerSupersededReply follows the removal of a replica at once. On a slow link, each repeated notice supersedes
+// the request before its reply arrives, and a talker would stay at a replica that its listeners have left.
+func (s *Subscription) considerSupersededReply(sender *parent, reply *wire.SubscribeReply) {
+	if s.route != nil && reply.Route != nil && clock.Time(reply.Nonce) > s.routeChangedAt &&
+		len(reply.Route.Parents) < len(s.route.Parents) && removesOnlyReplicas(reply.Route, s.route) {
+		s.considerRoute(sender, reply.Route)
+	}
+}
+
 // addEntryFromRoute subscribes through the first server of route that is no parent yet.
 func (s *Subscription) addEntryFromRoute(route *wire.Route) {
 	for _, named := range route.Parents {
@@ -171,14 +181,22 @@ func (s *Subscription) adoptRoute(route *wire.Route) {
 		parent.isAssigned, parent.isLeader = true, named.IsLeader
 		parents = append(parents, parent)
 	}
+	now, losesSource := s.env.Scheduler.Now(), false
 	for _, parent := range s.parents {
 		if !slices.Contains(parents, parent) {
+			losesSource = losesSource || parent.isAssigned && now.Sub(parent.deliveredAt) < maxDeliveryInterval && parent.GetIntensity() == repair.Full
 			parent.isAssigned, parent.isLeader = false, false
 			parents = append(parents, parent)
 		}
 	}
 	s.route, s.parents, s.hasNewRoute = route, parents, true
 	s.timer.ResetAfter(0)
+	if losesSource && !route.Delegated {
+		// The talker may move to a replica that this node cannot reach.
+		s.takeoverUntil = now.Add(retirementDelay)
+		s.expedite(now)
+		s.Refresh()
+	}
 }
 
 // Bridging says when a subscriber asks one replica for the frames that another accepts.

@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 	"ringtalk/internal/network/transport"
 )
 
@@ -89,7 +90,9 @@ type Subscription struct {
 	silentBurstUntil clock.Time
 	// urgentUntil is urgencyDuration after the latest sign that a user waits.
 	urgentUntil clock.Time
-	isPassive   bool
+	// takeoverUntil is retirementDelay after the route has lost a replica that was delivering a burst.
+	takeoverUntil clock.Time
+	isPassive     bool
 	// candidates is the buffer of listCandidates.
 	candidates []path.Candidate
 
@@ -187,10 +190,15 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	}
 	s.checkLateReply(now, parent, now.Sub(clock.Time(reply.Nonce)))
 	parent.Confirm(s.buildKey(wire.KindSubscribe, uint64(reply.Nonce)))
-	if clock.Time(reply.Nonce) < parent.minNonce || parent.wasSuspended(now) {
+	if parent.wasSuspended(now) {
+		return false
+	}
+	if clock.Time(reply.Nonce) < parent.minNonce {
+		s.considerSupersededReply(parent, reply)
 		return false
 	}
 	s.timer.ResetAt(now)
+	s.resumePromptRetries(now)
 	if reply.Refusal != wire.Reason_REASON_UNSPECIFIED {
 		if parent.confirmedMode != ModeNone {
 			parent.scheduleRefresh(now)
@@ -226,6 +234,15 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	}
 	s.considerRoute(parent, reply.Route)
 	return true
+}
+
+// resumePromptRetries ends the postponement of retries by a silence of the link, since a reply has arrived.
+func (s *Subscription) resumePromptRetries(now clock.Time) {
+	for _, parent := range s.parents {
+		if parent.unansweredCount > 0 && parent.isResponsive() {
+			parent.nextSend = min(parent.nextSend, max(parent.promptRetryAt, now))
+		}
+	}
 }
 
 // computeRefreshTime spreads the parents' refreshes evenly over RefreshInterval. If all parents
@@ -328,8 +345,9 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 		}
 	}
 	wasResponsive, isSilent := parent.isResponsive(), parent.IsSilent()
-	if parent.unansweredCount++; isSilent && isRetry {
-		// The requests of another group may have shown that already.
+	mayHaveTalker := now < s.takeoverUntil && parent.isAssigned && parent.IsOvertaken() && parent.GetIntensity() == repair.Full
+	if parent.unansweredCount++; isRetry && (isSilent || mayHaveTalker) {
+		// The requests of another group have shown that already, or further attempts would cost audio.
 		parent.unansweredCount = max(parent.unansweredCount, maxUnansweredCount+1)
 	}
 	if wasResponsive && !parent.isResponsive() {
@@ -348,7 +366,8 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	if parent.HasFullLink() {
 		backoff = s.env.AddJitter(path.FullLinkRetryInterval)
 	}
-	parent.nextSend = now.Add(roundTrip + backoff)
+	parent.promptRetryAt = now.Add(roundTrip + backoff)
+	parent.nextSend = parent.promptRetryAt
 	if s.state != Joining && !s.isUrgent(now, parent) && (isSilent && isRetry || s.config.Link.IsSilent() && !parent.IsOvertaken()) {
 		parent.nextSend = parent.ScheduleRetry(s.env.AddJitter)
 	}

@@ -90,7 +90,12 @@ func (u Uplink) suspectSlowerLink() time.Duration {
 			newest = session
 		}
 	}
-	if newest == nil || u.HasFullLink() || newest.PredictRoundTripTime() == newest.MinRoundTripTime() {
+	// A session that began after the change has no earlier round trip to compare with.
+	showsStep := func(other *parent) bool {
+		session := other.Session()
+		return session != nil && session.IsDelayStep(min(session.PredictRoundTripTime(), newest.PredictRoundTripTime()))
+	}
+	if u.HasFullLink() || !slices.ContainsFunc(u.subscription.parents, showsStep) {
 		return 0
 	}
 	return min(newest.PredictRoundTripTime()+ProxyAllowance, transport.MaxLiveRoundTrip)

@@ -48,9 +48,14 @@ func (s *Session) PredictRoundTripTime() time.Duration {
 	return s.applyDelayStep(s.peerClock.step.latestSample)
 }
 
+// IsDelayStep reports whether roundTrip exceeds MinRoundTripTime by more than jitter explains.
+func (s *Session) IsDelayStep(roundTrip time.Duration) bool {
+	return roundTrip >= s.MinRoundTripTime()+minDelayStep
+}
+
 func (s *Session) applyDelayStep(roundTrip time.Duration) time.Duration {
-	if least := s.MinRoundTripTime(); roundTrip < least+minDelayStep {
-		return least
+	if !s.IsDelayStep(roundTrip) {
+		return s.MinRoundTripTime()
 	}
 	return roundTrip
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,4 +70,24 @@ func TestEndOfAnIsolationCausesNoOverloadRefusal(t *testing.T) {
 	f.runPresses(5 * time.Second)
 	assert.Zero(t, peakLoad, "neither the link nor the processor has a limit")
 	assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded])
+}
+
+// Under load, a link with delay and loss looks full. It also loses datagrams while it is almost idle.
+func TestLimitOfAFaultyLinkEndsWithTheFault(t *testing.T) {
+	f := startRefusalFixture(t, sim.Config{ServerPacketsPerSecond: 100000}, 6, 90)
+	isLimited := func(server *sim.Server) bool { return server.Node.Admission.Stats().Capacity < 20000 }
+	for index, talker := range f.talkers {
+		talker.PressButton(f.groups[index], sim.PressConfig{Duration: 8 * time.Second})
+	}
+	f.RunFor(time.Second)
+	for _, server := range f.Servers {
+		server.SetLink(netem.Profile{Delay: 60 * time.Millisecond, LossPercent: 20})
+	}
+	f.RunFor(20 * time.Second)
+	require.True(t, slices.ContainsFunc(f.Servers, isLimited))
+	for _, server := range f.Servers {
+		server.SetLink(netem.Profile{})
+	}
+	f.RunFor(5 * time.Second)
+	assert.False(t, slices.ContainsFunc(f.Servers, isLimited))
 }

@@ -87,3 +87,29 @@ func TestListenerHearsABurstAfterItsPrimaryRolledBackAndItsStandbyWasIsolated(t 
 		f.InjectServerFault(workload.ActionIsolate, servers[1])
 	})
 }
+
+// Requests are repeated rarely while the link is silent. The burst started meanwhile, so no standby sends it.
+func TestListenerThatReturnsDuringABurstLeavesAFailedPrimaryPromptly(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: lowDelayLink}, 100)
+	primary := f.ListReplicas(f.group)[1]
+	listeners := f.listMembersInSite(primary.Site())
+	outage := f.InjectHandsetFault(sim.ActionDisconnect, listeners...)
+	f.InjectServerFault(workload.ActionKill, primary)
+	f.startTalking(f.findMemberInSite(f.FindController(f.group).Site()))
+	f.RunFor(4 * time.Second)
+	outage.End()
+	f.RunFor(1500 * time.Millisecond)
+	for _, listener := range listeners {
+		require.Positive(t, listener.PlayedFrames, listener.Name())
+	}
+}
+
+// Each site provides one fan-out server for 100 members.
+func TestLargeGroupKeepsAStandbyWhenOnlyOneSiteHasActiveServers(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 3, SiteCount: 2, HandsetLink: lowDelayLink}, 100)
+	require.Equal(t, f.Servers[0].Site(), f.Servers[2].Site())
+	f.InjectServerFault(workload.ActionKill, f.Servers[1])
+	f.RunFor(5 * time.Second)
+	require.Len(t, f.ListFanoutServers(f.group), 2)
+	f.requireBurstSurvives(f.members[0], -time.Second, time.Second, func() { f.CutAccess(f.ListFanoutServers(f.group)[0], f.members[1:]) })
+}

@@ -23,7 +23,11 @@ var (
 
 // startTalkerAtFollower returns a group on low-delay links, a follower, and the member in its site.
 func startTalkerAtFollower(t *testing.T) (f *fixture, replica *sim.Server, talker *sim.Handset) {
-	f = startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: lowDelayLink, SiteDelay: 15 * time.Millisecond}, 3)
+	return startTalkerWithSiteDelay(t, 15*time.Millisecond)
+}
+
+func startTalkerWithSiteDelay(t *testing.T, siteDelay time.Duration) (f *fixture, replica *sim.Server, talker *sim.Handset) {
+	f = startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: lowDelayLink, SiteDelay: siteDelay}, 3)
 	replica = f.ListReplicas(f.group)[1]
 	return f, replica, f.findMemberInSite(replica.Site())
 }
@@ -134,5 +138,59 @@ func TestLostBatchOnALinkThatBecameSlowerCostsNoFrame(t *testing.T) {
 			isDropped[packet.Destination] = true
 			return false
 		}
+	})
+}
+
+// The talker and the listeners all move to slow links, and the burst starts before any refresh has probed a relay.
+func TestBurstJustAfterThePathOfARelayBecameTooSlowLosesNoFrame(t *testing.T) {
+	f := startRelayGroupOnLowDelayLinks(t)
+	f.createRelayGroup(100)
+	f.slowDownLinks()
+	f.startTalking(f.members[0])
+	f.RunFor(3 * time.Second)
+	require.Zero(t, f.checkHistory().LostFrames)
+}
+
+// The round trip exceeds the interval of the notices, so each reply answers a request that a later one has superseded.
+func TestTalkerOnASlowLinkLeavesAStoppingReplicaInTime(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: netem.Profile{Delay: 115 * time.Millisecond}}, 3)
+		replica := f.ListReplicas(f.group)[1]
+		talker := f.findMemberInSite(replica.Site())
+		f.findMemberInSite(f.FindController(f.group).Site()).SetLink(lowDelayLink)
+		f.startTalking(talker)
+		f.RunFor(time.Duration(seed) * 730 * time.Millisecond)
+		f.InjectServerFault(sim.ActionRestart, replica)
+		f.RunFor(350 * time.Millisecond)
+		for _, server := range f.Servers { // The replies to the second requests are lost.
+			f.Block(server.Host, talker.Host)
+		}
+		f.AfterFunc(60*time.Millisecond, f.Heal)
+		f.RunFor(4 * time.Second)
+		require.Zero(t, f.requirePromises().LostFrames)
+	})
+}
+
+// The newest sample is that of a session which began on the slow link, and only the other sessions show the change.
+func TestFramesOutliveASessionThatBeganAfterTheLinkBecameSlower(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		f, replica, talker := startTalkerAtFollower(t)
+		for _, member := range f.members {
+			member.SetLink(netem.Profile{Delay: 110 * time.Millisecond})
+		}
+		f.RunFor(4 * time.Second)
+		f.InjectServerFault(sim.ActionRestart, replica).EndAfter(4 * time.Second)
+		f.RunFor(time.Duration(4+seed) * time.Second)
+		f.startTalking(talker)
+		for _, other := range f.Servers {
+			if other != replica {
+				f.CutAccess(other, []*sim.Handset{talker})
+			}
+		}
+		f.RunFor(2 * time.Second)
+		listener := f.findMemberInSite(f.FindController(f.group).Site())
+		listener.PlayedFrames = 0
+		f.RunFor(time.Second)
+		require.InDelta(t, 50, listener.PlayedFrames, 2)
 	})
 }
