@@ -127,7 +127,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	return insertion
 }
 
-// recordDelivery probes the replicas if one of them may be unreachable although the burst makes progress: only repairs
+// recordDelivery makes a handset probe the replicas if one of them may be unreachable although the burst makes progress: only repairs
 // arrive, or a replica has stopped delivering. The others have the frames only until the talker or another listener leaves them.
 func (r *Receiver) recordDelivery(now clock.Time, sender *parent, batch *wire.FrameBatch) {
 	if now.Sub(sender.deliveredAt) > probeSilence {
@@ -136,7 +136,7 @@ func (r *Receiver) recordDelivery(now clock.Time, sender *parent, batch *wire.Fr
 	if sender.deliveredAt = now; batch.Flags&wire.BatchIsRepair == 0 {
 		r.originalArrivedAt = now
 	}
-	if r.route.GetDelegated() || sender.GetIntensity() != repair.Full {
+	if r.route.GetDelegated() || !r.config.Self.IsZero() || sender.GetIntensity() != repair.Full {
 		return
 	}
 	if now.Sub(max(r.originalArrivedAt, r.burstStartedAt)) > maxHiddenSilence {
