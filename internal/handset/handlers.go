@@ -65,7 +65,9 @@ func (h *Handset) registerHandlers() {
 			previousEnd := c.sender.acknowledgedEnd
 			c.sender.handleAck(session.Peer().ID, ack)
 			h.recordings.ObserveTalkAck(session, ack.Group)
-			if c.sender.acknowledgedEnd > previousEnd && ack.First > previousEnd {
+			// A server that passes the frames to a replica hides that replica's crash.
+			mayBeProxied := ack.Cause == wire.AckAfterServerDelay || c.subscription.Route().GetDelegated()
+			if mayBeProxied || c.sender.acknowledgedEnd > previousEnd && ack.First > previousEnd {
 				h.recordings.ObserveTalkGap(ack.Group)
 			}
 			if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {

@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// A burst is saved only while a restart could lose it, so a handset with coverage writes nothing.
+// A burst is saved only while a restart could lose it, so a handset that talks directly to a running replica writes nothing.
 const (
 	savedFormatVersion = 1
 	saveInterval       = 500 * time.Millisecond
@@ -34,8 +34,8 @@ func (c *Client) scheduleSave() {
 	}
 }
 
-// ObserveTalkGap notes that frames of the hold in group expired without an acknowledgement. Until the upload,
-// the handset may have their only copy.
+// ObserveTalkGap notes that frames of the hold in group expired without an acknowledgement, or that their replica may lose them.
+// Until the upload, the handset may have their only copy.
 func (c *Client) ObserveTalkGap(group wire.ID) {
 	if hold := c.findHold(group); hold != nil {
 		hold.isSaved = true

@@ -74,7 +74,7 @@ func TestFramesOfACrashedTalkerAreStoredOnceTheDisksHaveSpace(t *testing.T) {
 	f.requireFramesOfCrashedTalker(press)
 }
 
-func restartReplicasAndCrashTalker(t *testing.T, action workload.Action) (*recordingFixture, *sim.Press) {
+func restartReplicasAndCrashTalker(t *testing.T, action workload.Action, talkerDowntime time.Duration) (*recordingFixture, *sim.Press) {
 	f := &recordingFixture{fixture: startConfiguredCluster(t, sim.Config{ServerCount: 9, Acceleration: sim.Acceleration{StubsCryptography: true}})}
 	f.createGroup(true, f.AddHandsets(110, handset.RelayConfig{}))
 	f.RunFor(10 * time.Second)
@@ -87,11 +87,16 @@ func restartReplicasAndCrashTalker(t *testing.T, action workload.Action) (*recor
 		outage.End()
 	}
 	f.RunFor(4 * time.Second)
-	f.InjectHandsetFault(workload.ActionKill, talker).EndAfter(time.Second)
+	f.InjectHandsetFault(workload.ActionKill, talker).EndAfter(talkerDowntime)
 	return f, press
 }
 
 func TestRollingRestartKeepsTheFramesOfALargeGroupsTalkerThatCrashesLater(t *testing.T) {
-	f, press := restartReplicasAndCrashTalker(t, sim.ActionRestart)
+	f, press := restartReplicasAndCrashTalker(t, sim.ActionRestart, time.Hour)
+	f.requireFramesOfCrashedTalker(press)
+}
+
+func TestCrashOfAReplicaKeepsTheFramesOfALargeGroupsTalkerThatCrashesLater(t *testing.T) {
+	f, press := restartReplicasAndCrashTalker(t, workload.ActionKill, time.Second)
 	f.requireFramesOfCrashedTalker(press)
 }

@@ -43,12 +43,3 @@ func TestFailedStoreDrainsAfterItRebootedTogetherWithAWipedOne(t *testing.T) {
 	isDrained := drainFailedStoreBesideAWipedOne(t, sim.ActionPowerLoss)
 	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
 }
-
-func TestCrashOfAReplicaKeepsTheFramesOfALargeGroupsTalkerThatCrashesLater(t *testing.T) {
-	f, press := restartReplicasAndCrashTalker(t, workload.ActionKill)
-	f.RunFor(time.Minute)
-	fetched, err := f.fetch(f.Servers[0], press.Token)
-	require.NoError(t, err)
-	require.NotEmpty(t, fetched.Frames)
-	knownissue.ExpectFailure(t, "core-74", func(t knownissue.T) { assert.NotEmpty(t, fetched.Frames[0]) })
-}
