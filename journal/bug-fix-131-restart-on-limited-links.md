@@ -1,6 +1,9 @@
-# fix-131: a rolling restart on busy limited links causes gaps (open)
+# fix-131: a rolling restart on busy limited links causes gaps
 
-- **Found by** an independent tester (a model), in the media path: up to 361 ms at 2,500 packets/s. The simulator has 233 to 252 ms.
-- **Probable cause, not traced.** A stopping server hands over its streams whatever the spare capacity of the other links.
-- **Fix.** None was tried. The attempt at [fix-130](bug-fix-130-slow-listeners-on-limited-links.md) made the gaps longer.
-- **Test.** `TestRollingRestartOnBusyLimitedLinksCausesNoLongGap`, expected to fail.
+- **Found by** an independent tester (a model), in the media path: up to 361 ms at 2,500 packets/s. The simulator had 233 to 252 ms.
+- **Cause.** When a server stopped, all three told every member of every group in a call at once. The subscriptions filled the links just as the calls moved. But
+  a small group's listeners already subscribe to every replica, so only the talker needs the notice.
+- **Fix.** The listeners' notices are paced and yield to a queue. The stopping replica tells a talker at its next batch.
+- **Test.** `TestRollingRestartOnBusyLimitedLinksCausesNoLongGap`. Of 16 seeds, 12 had a violation before, and none after. The tester's script passed once.
+- **Not kept.** Slower redirects of registrations left 8 such seeds by themselves, and added nothing to the fix.
+- **Cost.** A stop on such links waits for more paced notices, within its limit of 9 s. A burst that starts meanwhile learns of the stop only at its first batch.

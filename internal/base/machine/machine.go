@@ -62,6 +62,8 @@ type Load struct {
 	// NominalDatagramRate is the number of datagrams per second, sent plus received, that a slow
 	// host of this size can handle. It stands in for the capacity that a low Utilization cannot show.
 	NominalDatagramRate float64
+	// SharesOnlyCore says that the process has a single core, and a busy neighbor on it.
+	SharesOnlyCore bool
 	// SocketWriteRate is the number of writes to WebSockets per second. They count as datagrams.
 	SocketWriteRate float64
 	// LinkPacketRate is the number of packets per second, sent plus received, that the host's link carried for all

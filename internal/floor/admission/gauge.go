@@ -100,6 +100,9 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 	if next.Utilization > 0 {
 		capacity = max(capacity, next.datagramRate/next.Utilization)
 	}
+	if next.SharesOnlyCore {
+		capacity *= usableSharedCoreShare
+	}
 	g.countStreams(next)
 	g.latest = next
 	g.processorCapacity.add(capacity)
@@ -147,7 +150,11 @@ func (g *gauge) setLinkLimit(packetRate float64) {
 }
 
 func (g *gauge) getCapacity() float64 {
-	return selectLimit(g.processorCapacity.getLevel(), g.linkCapacity)
+	capacity := g.processorCapacity.getLevel()
+	if g.latest.SharesOnlyCore && g.utilization.sustained >= ordinaryLimit {
+		capacity = min(capacity, g.processorCapacity.latest) // The median dates from before the neighbors became busy.
+	}
+	return selectLimit(capacity, g.linkCapacity)
 }
 
 // hasReached reports whether the latest sample, repairs included, reached that share of the capacity.

@@ -128,3 +128,17 @@ func TestIdleGatewayExpectsThePacketsOfPages(t *testing.T) {
 	limited.setLinkLimit(10_000)
 	require.InDelta(t, usableLinkShare*10_000/pagePacketsPerDatagram, limited.getCapacity(), 1)
 }
+
+func TestSharedCoreKeepsMoreSlackAndFollowsASlowdownSooner(t *testing.T) {
+	for _, sharesOnlyCore := range []bool{false, true} {
+		steady, saturated := buildSample(0.65, 20_000), buildSample(1, 12_000)
+		steady.SharesOnlyCore, saturated.SharesOnlyCore = sharesOnlyCore, sharesOnlyCore
+		busy := &gauge{}
+		busy.addSamples(5*time.Second, steady)
+		require.Equal(t, !sharesOnlyCore, busy.admitsOrdinaryPress())
+
+		idle := buildSettledGauge(0.05, 500)
+		idle.addSamples(1500*time.Millisecond, saturated)
+		require.Equal(t, !sharesOnlyCore, idle.admitsOrdinaryPress())
+	}
+}

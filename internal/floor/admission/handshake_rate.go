@@ -11,6 +11,9 @@ const (
 	handshakeRateDecrease = 0.7
 	// maxHandshakeLoad is the share of the capacity that handshakes may fill.
 	maxHandshakeLoad = 0.9
+	// From maxHandshakeUtilization on, the rate returns to the initial one. The capacity does not show that load in
+	// time, because it is a median, and a handshake costs as much processor time as dozens of datagrams.
+	maxHandshakeUtilization = 0.7
 	// A busy link is taken to overflow if it loses heavyLossShare of the incoming datagrams, or lightLossShare with
 	// some from servers, whose links are otherwise lossless.
 	heavyLossShare = 0.1
@@ -34,6 +37,8 @@ func (s *Service) updateHandshakeRate(completedRate, carriedRate float64, isOver
 		rate *= handshakeRateDecrease
 	case s.gauge.hasReached(maxHandshakeLoad):
 		rate /= handshakeRateIncrease
+	case s.gauge.latest.Utilization >= maxHandshakeUtilization:
+		rate = min(rate*handshakeRateIncrease, max(rate*handshakeRateDecrease, initialHandshakeRate))
 	case isUsed && carriedRate < s.link.rate/2:
 		rate *= handshakeRateIncrease * handshakeRateIncrease
 	case isUsed:

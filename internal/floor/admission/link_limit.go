@@ -47,6 +47,12 @@ func (l *linkLimit) withdrawCongestion() {
 
 func (l *linkLimit) isCongested() bool { return l.congestedCount > 0 }
 
+// isDoubtful reports whether inconclusive evidence suggests a limit that would refuse most calls if it were false, or
+// one that is not urgent, since ordinary calls need only callRate.
+func (l *linkLimit) isDoubtful(callRate float64) bool {
+	return l.evidence > 0 && l.evidence < conclusiveEvidence && (l.rate < minCongestedRate || l.rate >= callRate)
+}
+
 // getLimit returns zero if no limit is known below neededRate.
 func (l *linkLimit) getLimit(neededRate float64) float64 {
 	if l.congestedCount >= sustainedSampleCount || l.evidence >= conclusiveEvidence && l.rate < neededRate {
@@ -62,7 +68,10 @@ func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested b
 	if !isCongested {
 		l.congestedCount, l.congestedRate = 0, 0
 		l.uncongestedRates.add(carriedRate)
-		l.rate = max(l.rate, l.uncongestedRates.median)
+		// No sample below minCongestedRate counts as congested, so such a rate may include dropped datagrams.
+		if l.evidence < conclusiveEvidence || l.uncongestedRates.median >= minCongestedRate {
+			l.rate = max(l.rate, l.uncongestedRates.median)
+		}
 		return
 	}
 	l.congestedCount, l.congestedRate = l.congestedCount+1, max(l.congestedRate, carriedRate)

@@ -15,7 +15,7 @@ const (
 	// A busy link gets the shortest train that can refute its limit.
 	longTrainDuration  = 60 * time.Millisecond
 	shortTrainDuration = 20 * time.Millisecond
-	minTrainLength     = 128
+	minTrainLength     = 32
 	maxTrainLength     = 8192
 	// timingError is by how much coalesced wake-ups at both ends usually delay an echo.
 	timingError = 10 * time.Millisecond
@@ -24,6 +24,9 @@ const (
 	minTrainInterval = 2 * time.Second
 	maxTrainInterval = 10 * time.Minute
 	retestInterval   = 5 * time.Second
+	// Jitter makes trains late too. While a limit is doubtful, a train is repeated only after
+	// minPromptEchoCount consecutive echoes without a train were on time.
+	minPromptEchoCount = 6
 )
 
 // linkProbe measures the packet rate of the server's link before calls need it. Congestion would show
@@ -42,6 +45,9 @@ type linkProbe struct {
 	nextAttemptAt   clock.Time
 	trainPeers      []*transport.Session
 	plannedDuration time.Duration
+	promptEchoCount int
+	// callRate is the datagram rate if every session carries one stream.
+	callRate float64
 
 	// Without a queue, peer's echo of marker arrives at echoDueAt. trainLength datagrams preceded it.
 	peer        *transport.Session
@@ -99,7 +105,12 @@ func (p *linkProbe) handleEcho(session *transport.Session, marker []byte) {
 	case session != p.peer || len(marker) != 1 || marker[0] != p.marker:
 	case p.trainLength > 0:
 		p.addResult(lateness)
-	case lateness <= 2*timingError:
+	case lateness > 2*timingError:
+		p.promptEchoCount = 0
+	default:
+		if p.promptEchoCount++; p.promptEchoCount < minPromptEchoCount && p.limit.isDoubtful(p.callRate) {
+			return
+		}
 		p.scheduleNextAttempt()
 		p.sendTrain(min(int(p.limit.rate*p.plannedDuration.Seconds()), maxTrainLength))
 		p.echoDueAt = p.echoDueAt.Add(min(lateness, 0)) // An early echo shows a shorter round trip.

@@ -94,20 +94,28 @@ func (t *stream) refreshRole() {
 	if current := t.computeLayout(); !current.isEqual(t.layout) {
 		current.replicas = slices.Clone(current.replicas)
 		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
-		requestRefresh := (*subscriber).requestPacedRefresh
-		if t.isActive() && !current.isExtensionOf(t.layout) {
-			requestRefresh = (*subscriber).requestRefresh
-		}
+		isBurstAtRisk, isPlannedStop := t.isActive() && !current.isExtensionOf(t.layout), t.isPlannedStop(current)
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
 			needsNotice := isUrgent || child.useHomeServer || hasLostReplica && child.isServer ||
 				current.mayBeCutOff && child.id == t.burst.talker && !t.buffer.HasEnded()
 			if needsNotice && child.routeFingerprint != 0 &&
 				child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
-				requestRefresh(child)
+				child.hasAllParents = isPlannedStop && child.mode == subscription.ModeSource && child.remainingNotices == 0
+				if isBurstAtRisk && !child.hasAllParents {
+					child.requestRefresh()
+				} else {
+					child.requestPacedRefresh()
+				}
 			}
 		}
 	}
+}
+
+// isPlannedStop reports whether current only omits stopping replicas of a small group, and the others are live.
+func (t *stream) isPlannedStop(current layout) bool {
+	return current.liveCount == len(current.replicas) && t.layout.isExtensionOf(current) &&
+		slices.Equal(current.descriptor.ListServers(), t.layout.descriptor.ListServers())
 }
 
 // refreshHomeSubscribers notifies the handsets whose home servers have changed. Those depend on the handset's

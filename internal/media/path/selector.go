@@ -69,7 +69,9 @@ func Select(candidates []Candidate, requiredCount int) []Candidate {
 func (c Candidate) needsSubstitute(substitute Candidate) bool {
 	now := c.link.scheduler.Now()
 	mayBeStalled := c.link.IsProneToStalls() && !c.IsOvertaken()
-	if c.link.IsDelayed() && (mayBeStalled || substitute.mayBeCongested()) {
+	// One short stall of a loaded server would otherwise double all of its streams at once.
+	areBothLoaded := c.isNearCapacity() && substitute.mayBeCongested()
+	if areBothLoaded || c.link.IsDelayed() && (mayBeStalled || substitute.mayBeCongested()) {
 		now = now.Add(-congestedTimeoutExtension)
 	}
 	return c.IsCutOff || c.IsPartial || now >= c.GetOverdueTime() && !c.HasBacklog()

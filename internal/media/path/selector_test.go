@@ -61,3 +61,15 @@ func TestSelectAvoidsAHostThatStallsLongerThanTheOthers(t *testing.T) {
 	f.south.ReportHost(3*MinReportedStall, false)
 	assert.Equal(t, listServerIDs("east"), f.selectPeers(Candidate{}, 1))
 }
+
+func TestSelectWaitsLongerWhileBothPeersAreLoaded(t *testing.T) {
+	f := newFixture(t)
+	f.east.ObserveNearCapacity()
+	f.sendRequest(f.east)
+	f.RunFor(f.east.Timeout() + time.Millisecond)
+	assert.Equal(t, listServerIDs("east", "north"), f.selectPeers(Candidate{}, 1))
+	f.north.ReportHost(0, true)
+	assert.Equal(t, listServerIDs("east"), f.selectPeers(Candidate{}, 1))
+	f.RunFor(congestedTimeoutExtension)
+	assert.Equal(t, listServerIDs("east", "north"), f.selectPeers(Candidate{}, 1))
+}

@@ -178,6 +178,11 @@ func (u Uplink) SendRequest(kind wire.Kind, request proto.Message, copyIndex int
 		(options.IsProtected || !u.HasFullLink()):
 		targets = candidates
 	case copyIndex > 0 || s.config.Link.IsStalled():
+		// Toward a full link a press has only a few attempts, so none goes to a parent that has probably failed.
+		isOvertaken := func(candidate path.Candidate) bool { return candidate.IsClearlyOvertaken() }
+		if u.HasFullLink() && slices.ContainsFunc(candidates, func(candidate path.Candidate) bool { return !isOvertaken(candidate) }) {
+			candidates = slices.DeleteFunc(candidates, isOvertaken)
+		}
 		targets = candidates[copyIndex%len(candidates):][:1]
 	}
 	for _, target := range targets {

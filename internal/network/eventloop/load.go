@@ -76,7 +76,8 @@ type meter struct {
 	workerCount int
 	// processorCount is GOMAXPROCS before any loop has raised it.
 	processorCount int
-	isPrioritized  bool
+	// restorePriority is the result of prioritizeThread while that is in effect.
+	restorePriority func()
 	// scaled and sampled are the readings of the latest scaleWorkers and sampleLoad.
 	scaled, sampled    usage
 	sampledProcessTime time.Duration
@@ -118,14 +119,25 @@ func (l *Loop) scaleWorkers() {
 	switch total := loop + workers; {
 	case total >= startWorkersUtilization:
 		m.workerCount = l.getMaxWorkerCount()
-		if l.config.UsesWorkers && !m.isPrioritized && m.countCores() == 1 {
-			m.isPrioritized = true
-			prioritizeThread()
-		}
 	case total < stopWorkersUtilization:
 		m.workerCount = 0
 	}
 	l.poller.setWorkerCount(m.workerCount)
+	m.updatePriority(l.config.UsesWorkers && loop+workers >= startWorkersUtilization)
+}
+
+// updatePriority lets a busy loop outrank the process's other threads only while the process has a single core to
+// itself. A neighbor would take the time that the loop leaves to them, and the loop waits for their disk writes and
+// for each stop of the garbage collector.
+func (m *meter) updatePriority(isBusy bool) {
+	hasExclusiveCore := m.neighbors.hasExclusiveCore()
+	switch {
+	case m.restorePriority == nil && hasExclusiveCore && isBusy:
+		m.restorePriority = prioritizeThread()
+	case m.restorePriority != nil && !hasExclusiveCore:
+		m.restorePriority()
+		m.restorePriority = nil
+	}
 }
 
 // sampleLoad implements machine.Environment.SampleLoad. The process's CPU time counts too, because
@@ -143,5 +155,6 @@ func (l *Loop) sampleLoad() machine.Load {
 	return machine.Load{
 		Utilization:         min(max(loop, workers/float64(max(m.workerCount, 1)), process, quota, shared), 1),
 		NominalDatagramRate: nominalDatagramRate * usableCores,
+		SharesOnlyCore:      m.neighbors.sharesOnlyCore,
 	}
 }

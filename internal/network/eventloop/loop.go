@@ -146,8 +146,8 @@ func (l *Loop) receiveDatagrams() error {
 	l.hasBacklog = result.hasBacklog
 	l.deferral.recordPoll(l.meter.busySince, result.deferrableCount)
 	if l.pacer.recordWakeUp(now, result.datagramCount) {
+		l.scaleWorkers() // It may change GOMAXPROCS, on which setLoaded depends.
 		l.poller.setLoaded(l.pacer.isLoaded())
-		l.scaleWorkers()
 	}
 	return nil
 }

@@ -11,6 +11,10 @@ import (
 const (
 	// minFairShare is the part of a core that a process can expect beside neighbors that leave no idle time.
 	minFairShare = 0.3
+	// A core is exclusive once other processes have used at most maxNeighborShare of it in minExclusiveSampleCount
+	// consecutive samples. That share exceeds the rounding of statTick, and the kernel's own work.
+	maxNeighborShare        = 0.2
+	minExclusiveSampleCount = 8
 	// statTick is the unit of /proc/stat.
 	statTick = 10 * time.Millisecond
 )
@@ -20,7 +24,15 @@ const (
 type neighborMeter struct {
 	root fs.FS
 	// idleTime is the previous result of readIdleTime, or zero.
-	idleTime time.Duration
+	idleTime             time.Duration
+	exclusiveSampleCount int
+	// sharesOnlyCore is machine.Load.SharesOnlyCore at the latest sample.
+	sharesOnlyCore bool
+}
+
+// hasExclusiveCore reports whether the process runs on a single core, and is known to have no busy neighbor there.
+func (m *neighborMeter) hasExclusiveCore() bool {
+	return m.exclusiveSampleCount >= minExclusiveSampleCount
 }
 
 // readIdleTime returns the total time for which cores were idle, or ran threads of low priority.
@@ -47,7 +59,12 @@ func (m *neighborMeter) sampleUtilization(cores []int, elapsed, processTime time
 		m.idleTime = m.readIdleTime(cores)
 	}
 	idle := (m.idleTime - previous).Seconds() / elapsed.Seconds()
-	if previous == 0 || idle < 0 || float64(len(cores))-idle-own < own {
+	isMeasured, neighborShare := previous != 0 && idle >= 0, float64(len(cores))-idle-own
+	m.sharesOnlyCore = isMeasured && len(cores) == 1 && neighborShare > maxNeighborShare
+	if m.exclusiveSampleCount++; !isMeasured || len(cores) != 1 || m.sharesOnlyCore {
+		m.exclusiveSampleCount = 0
+	}
+	if !isMeasured || neighborShare < own {
 		return 0
 	}
 	return own / max(own+idle/2, minFairShare) // The neighbors may be servers that want the idle time too.

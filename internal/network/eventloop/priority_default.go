@@ -2,4 +2,4 @@
 
 package eventloop
 
-func prioritizeThread() {}
+func prioritizeThread() (restore func()) { return nil }

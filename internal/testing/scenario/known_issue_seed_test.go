@@ -23,7 +23,6 @@ var seedDependentTests = []struct {
 	{"seeds-1", "TestPreemptionWaitsForOnlyOneCommit", 200},
 	{"seeds-1", "TestLastRepairRoundsReachEveryReplica", 150},
 	{"seeds-1", "TestOutageAtTheReleaseCostsNoFrame", 400},
-	{"K53", "TestMassConnectionToSlowProcessorsCostsOnlyNewPresses", 40},
 }
 
 // A failure of a *testing.T cannot be expected within its process, so each seed runs in another.

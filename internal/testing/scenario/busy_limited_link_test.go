@@ -1,0 +1,91 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/sim"
+)
+
+// startBusyLimitedLinks returns five groups of 40 on limited links, and a function that makes calls in all of them.
+// Every third handset has slowDelay each way.
+func startBusyLimitedLinks(t *testing.T, seed uint64, packetRate int, slowDelay time.Duration) (f *fixture, runCalls func(roundCount int)) {
+	cluster, err := sim.NewCluster(sim.Config{
+		Seed: seed, ServerCount: 3, ServerLinkPacketsPerSecond: packetRate, HandsetLink: netem.Profile{Delay: 25 * time.Millisecond},
+	})
+	require.NoError(t, err)
+	f = &fixture{Cluster: cluster, t: t}
+	var pressButtons []func(round int)
+	for groupIndex := range 5 {
+		members := f.AddHandsets(40, handset.RelayConfig{})
+		for index := 0; index < len(members); index += 3 {
+			members[index].Uplink.Profile.Delay, members[index].Downlink.Profile.Delay = slowDelay, slowDelay
+		}
+		group, err := f.CreateGroup(fmt.Sprint("group-", groupIndex), false, members)
+		require.NoError(t, err)
+		pressButtons = append(pressButtons, func(round int) {
+			members[(round+groupIndex)%3].PressButton(group, sim.PressConfig{Duration: 4 * time.Second})
+		})
+	}
+	f.RunFor(40 * time.Second)
+	round := 0
+	return f, func(roundCount int) {
+		for range roundCount {
+			round++
+			for _, pressButton := range pressButtons {
+				pressButton(round)
+				f.RunFor(time.Second)
+			}
+		}
+	}
+}
+
+func TestSlowListenersOfBusyLimitedLinksLoseNoAudio(t *testing.T) {
+	violationCounts := measureSeeds(t, 8, func(t *testing.T, seed uint64) int {
+		f, runCalls := startBusyLimitedLinks(t, seed, 1500, 120*time.Millisecond)
+		runCalls(3)
+		f.RunFor(6 * time.Second)
+		return f.checkHistory().Violations["P3"]
+	})
+	assert.Zero(t, slices.Max(violationCounts), violationCounts)
+}
+
+func TestRollingRestartOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
+	longestGaps := measureSeeds(t, 3, func(t *testing.T, seed uint64) float64 {
+		f, runCalls := startBusyLimitedLinks(t, seed, 2500, 25*time.Millisecond)
+		runCalls(3)
+		for _, server := range f.Servers {
+			f.InjectServerFault(sim.ActionRestart, server).EndAfter(time.Second)
+			runCalls(2)
+		}
+		f.RunFor(6 * time.Second)
+		return f.checkHistory().MaxGap.Planned
+	})
+	assert.LessOrEqual(t, slices.Max(longestGaps), 200.0, longestGaps)
+}
+
+func TestJitterBetweenServersIsNoLowLinkLimit(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		cluster, err := sim.NewCluster(sim.Config{Seed: seed, ServerCount: 3})
+		require.NoError(t, err)
+		for _, server := range cluster.Servers {
+			server.SetLink(netem.Profile{Jitter: 40 * time.Millisecond})
+		}
+		members := cluster.AddHandsets(60, handset.RelayConfig{})
+		_, err = cluster.CreateGroup("crew", false, members)
+		require.NoError(t, err)
+		for range 120 {
+			cluster.RunFor(time.Second)
+			for _, server := range cluster.Servers {
+				require.Zero(t, server.Node.Admission.GetLinkInterval())
+			}
+		}
+	})
+}
