@@ -72,6 +72,25 @@ test.each([
   expect(Number(/"frame_count":(\d+)/.exec(listing)?.[1])).toBeGreaterThanOrEqual(encodedFrameCount - 2);
 });
 
+test("a release just before the page unloads keeps the whole burst", async () => {
+  const [talker] = await fixture.signInPair("Reload", "Reload 1", "Reload 2");
+  // This listener precedes the page's own.
+  await talker.page.addInitScript(() =>
+    addEventListener("pagehide", () => dispatchEvent(new KeyboardEvent("keyup", { code: "Space" }))),
+  );
+  await talker.page.reload();
+  await talker.waitUntilReady();
+  await talker.pressTalkKey();
+  await talker.page.evaluate(() => window.setCoverage(false));
+  await talker.waitForText(".display", "Not going out live");
+  await talker.keepTalking(15);
+  const { encodedFrameCount } = await talker.readProbe();
+  await talker.page.reload();
+  await talker.waitForText(".notice", "Your burst did not all go out live. It is stored");
+  const listing = JSON.stringify(await cluster.runCommand("recording", "list", "--group", "Reload"));
+  expect(Number(/"frame_count":(\d+)/.exec(listing)?.[1])).toBeGreaterThanOrEqual(encodedFrameCount);
+});
+
 test("leaving the window while Emergency is arming raises the alarm, and opens no microphone", async () => {
   const [sender, talker] = await fixture.signInPair("Arming", "Arming 1", "Arming 2");
   await sender.page.evaluate(() => addEventListener("pointerdown", () => dispatchEvent(new Event("blur"))));

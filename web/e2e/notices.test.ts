@@ -98,3 +98,17 @@ test("the page asks the browser to keep its key, and Settings says if that was r
   await user.page.keyboard.press("Escape");
   await user.page.locator("dialog").waitFor({ state: "detached" });
 });
+
+test("a sign-in link works although its hashchange event follows the first render", async () => {
+  const user = await fixture.openPage(`${cluster.getUrl()}/readyz`);
+  await user.page.addInitScript(() => {
+    const observer = new MutationObserver(() => {
+      if (!document.querySelector(".sign-in")) return;
+      observer.disconnect();
+      dispatchEvent(new HashChangeEvent("hashchange"));
+    });
+    observer.observe(document, { childList: true, subtree: true });
+  });
+  await user.page.goto(`${cluster.getUrl()}/#code=${await cluster.addHandset("Truck 7")}`);
+  expect(await user.findPrimaryServer()).not.toBe("");
+});

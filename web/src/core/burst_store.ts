@@ -1,4 +1,4 @@
-import { createStore, delMany, getMany, keys, set } from "idb-keyval";
+import { createStore, delMany, getMany, keys, promisifyRequest } from "idb-keyval";
 
 /** Consecutive frames of one of the page's own bursts, with what was known of the burst when they were saved. */
 export interface BurstChunk {
@@ -47,7 +47,12 @@ export class BurstStore {
   saveChunk(chunk: BurstChunk, firstSequence: number, onSaved: () => void): void {
     const burstKey = this.getBurstKey(chunk);
     if (!this.releaseLocks.has(burstKey)) this.holdLock(burstKey, () => Promise.resolve());
-    set([burstKey, firstSequence] satisfies ChunkKey, chunk, this.store).then(onSaved, logFailure);
+    this.store("readwrite", (chunks) => {
+      chunks.put(chunk, [burstKey, firstSequence] satisfies ChunkKey);
+      // An automatic commit needs a later task, which a page that unloads does not run.
+      chunks.transaction.commit();
+      return promisifyRequest(chunks.transaction);
+    }).then(onSaved, logFailure);
   }
 
   deleteBurst(burst: BurstName): void {

@@ -69,6 +69,14 @@ export class Transmitter {
     });
   }
 
+  /** Ends the press without waiting for the microphone. Its end is missing unless the user has just released. */
+  handleUnload(): void {
+    const { press } = this;
+    if (press?.isOpen && (this.isButtonDown || hasCaptureGap(press, press.releasedAt)))
+      this.bursts.pauseCapture(press);
+    press?.end();
+  }
+
   handleEvent(connection: PressConnection, event: HandsetEvent): void {
     this.press?.handleEvent(connection, event);
     this.bursts.handleEvent(connection, event);

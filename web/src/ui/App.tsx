@@ -24,7 +24,13 @@ export function App({ devices }: { devices: AudioDevices }) {
   const [linkCode, setLinkCode] = useState(takeLinkCode);
   const [account, setAccount] = useState(loadAccount);
   // An ordinary effect runs after the first paint, and would miss a link that is opened before then.
-  useLayoutEffect(() => addEventListener("hashchange", () => setLinkCode(takeLinkCode())), []);
+  useLayoutEffect(() => {
+    addEventListener("hashchange", () => {
+      // The first render may have taken the code between the navigation and its event.
+      const code = takeLinkCode();
+      if (code !== undefined) setLinkCode(code);
+    });
+  }, []);
   useEffect(() => {
     const watch = new AbortController();
     if (account) watchAccount(account, () => setAccount(loadAccount()), watch.signal);

@@ -21,7 +21,7 @@ export function useTalkKeys(session: Session): void {
     );
     addEventListener("mousedown", preventButtonFocus, options);
     watchFocusLoss(releaseAll, listeners.signal);
-    addEventListener("pagehide", () => session.transmitter.press?.end(), options);
+    addEventListener("pagehide", () => session.transmitter.handleUnload(), options);
     return () => listeners.abort();
   }, [session]);
 }
