@@ -7,7 +7,7 @@ The tests are scripted scenarios, and each fails at `d48c825`. **Partly open.**
 |---|---|---|---|
 | 1111354, an alarm after 1.15 s | The console's only server lost six updates in a row, and its retransmissions had backed off | A console's feed has no backoff for 1 s | `TestConsoleWithOneServerSeesAnAlarmInTimeAfterARunOfLosses` |
 | 1127453, `overloaded` 7 s after a fault | Jitter under load looked like a full link, and that limit held for 30 s | If the link had delay or loss even at low rates, the limit ends 2 s after they do | `TestLimitOfAFaultyLinkEndsWithTheFault` |
-| 1100284, 1108504, 1130277, 1135944, frames after 401 to 427 ms | Frames overtook a handshake's confirmation. The server dated their clock records at the confirmation, so they seemed younger by half their wait | **Open,** as seeds-8 | `TestFramesThatWaitedForALostConfirmationDoNotPlayLate` |
+| 1100284, 1108504, 1130277, 1135944, frames after 401 to 427 ms | Frames overtook a handshake's confirmation. The server dated their clock records at the confirmation, so they seemed younger by half their wait | [seeds-8](bug-seeds-8-early-datagrams.md) | `TestFramesThatWaitedForALostConfirmationDoNotPlayLate` |
 | 1120354, `no_quorum` | Only one site had active servers, so the group had one fan-out server. That was cut off, and the handset repeated its Subscribe only after 2 s, as it does for a full link | A single site provides two fan-out servers | `TestLargeGroupKeepsAStandbyWhenOnlyOneSiteHasActiveServers` |
 | 1100144†, 1.14 s lost | After its outage, a listener kept the slow retries of a silent link toward its failed primary | Any parent's reply ends that postponement | `TestListenerThatReturnsDuringABurstLeavesAFailedPrimaryPromptly` |
 | 1124888, 1202987†, 1213598†, 1285 with `--stub-cryptography` (K75) | A listener was cut from the talker's replica, and got every batch by NACK from one that bridged for another listener. No silence made it probe until that bridge ended | 500 ms of nothing but repairs cause a probe | `TestListenerThatReceivesOnlyRepairsRequestsItsOwnBridge` |
@@ -33,8 +33,6 @@ The other causes rest on the traces and the tests. Of the 1,200 seeds from 10005
 
 ## Open
 
-- **seeds-8.** Dating the clock record of an early datagram at its arrival fixes the late frames. It is not applied, because it gives
-  `TestMassConnectionToSlowProcessorsCostsOnlyNewPresses` an execution that shows K53. That test failed with 7 of 20 seeds before, and 9 after.
 - **Seed 1214514†.** While a restarted server waits for its listeners, one sample with 2% loss makes it report a full link. Its listeners then request no repair during a silence,
   and one lost 11 relayed batches in a row. No fix was tried: during a mass reconnection, that loss is the only evidence of a link that is full.
   `TestLightLossAfterARestartDoesNotCountAsAFullLink` is expected to fail.

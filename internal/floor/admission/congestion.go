@@ -45,8 +45,7 @@ func measureLink(
 	start, end *transport.Stats, elapsed time.Duration, linkRate float64,
 ) (carriedRate float64, isCongested, isFull bool) {
 	received, missing := end.DatagramsReceived-start.DatagramsReceived, end.DatagramsMissing-start.DatagramsMissing
-	timed, delayed := end.DatagramsTimed-start.DatagramsTimed, end.DatagramsDelayed-start.DatagramsDelayed
-	hasQueue := timed >= minTimedCount && float64(delayed) >= minDelayedShare*float64(timed)
+	hasQueue := hasDelay(start, end)
 	isLosing := hasLoss(start, end)
 	// A full link loses at least that share of the sent datagrams, which come in bursts.
 	sent, lossShare := float64(end.DatagramsSent-start.DatagramsSent), computeLossShare(missing, received)

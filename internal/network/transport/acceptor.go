@@ -65,9 +65,14 @@ type inboundHandshake struct {
 	response          []byte
 	firstSentAt       clock.Time
 	lastSentAt        clock.Time
-	// earlyDatagrams are data packets that arrived before the confirmation.
-	earlyDatagrams [][]byte
-	earlyBytes     int
+	earlyDatagrams    []earlyDatagram
+	earlyBytes        int
+}
+
+// earlyDatagram is a data packet that arrived before the confirmation.
+type earlyDatagram struct {
+	content   []byte
+	arrivedAt clock.Time
 }
 
 func newAcceptor(e *Endpoint) *acceptor {
@@ -90,12 +95,12 @@ func (e *Endpoint) findInboundHandshake(localIndex uint32) *inboundHandshake {
 	return e.acceptor.unconfirmed[localIndex]
 }
 
-func (h *inboundHandshake) bufferEarlyDatagram(datagram []byte) bool {
+func (h *inboundHandshake) bufferEarlyDatagram(datagram []byte, arrivedAt clock.Time) bool {
 	if h.earlyBytes+len(datagram) > maxEarlyBytes {
 		return false
 	}
 	h.earlyBytes += len(datagram)
-	h.earlyDatagrams = append(h.earlyDatagrams, bytes.Clone(datagram))
+	h.earlyDatagrams = append(h.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), arrivedAt})
 	return true
 }
 
@@ -183,7 +188,7 @@ func (a *acceptor) confirmHandshake(h *inboundHandshake, message []byte) {
 	}
 	a.establishSession(h, keys, peer, payload)
 	for _, datagram := range earlyDatagrams {
-		e.handleData(h.remote.address, h.localIndex, datagram)
+		e.handleData(h.remote.address, h.localIndex, datagram.content, datagram.arrivedAt)
 	}
 }
 

@@ -136,7 +136,7 @@ func (e *Endpoint) HandleDatagram(now clock.Time, source netip.AddrPort, datagra
 	}
 	switch packetType {
 	case packetData, packetDataWithClock:
-		e.handleData(source, index, datagram)
+		e.handleData(source, index, datagram, e.now())
 	case packetInitiation:
 		e.handleInitiation(remoteIndex{source, index}, datagram)
 	case packetConfirmation:

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 )
 
@@ -12,7 +13,7 @@ const minOutageDuration = time.Second
 
 // handleData authenticates a data packet and delivers its messages. No session state changes
 // before the authentication tag and the replay window have accepted the packet.
-func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []byte) {
+func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []byte, arrivedAt clock.Time) {
 	keys := e.keysByIndex[index]
 	if keys == nil {
 		e.handleDataWithoutKeys(source, index, datagram)
@@ -37,7 +38,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 	s.lastReceived, e.lastReceived = e.now(), e.now()
 	if parsePacketType(datagram) == packetDataWithClock {
 		clockOffset := len(records) - clockRecordSize
-		s.peerClock.handleRecord(records[clockOffset:], e.now())
+		s.peerClock.handleRecord(records[clockOffset:], arrivedAt)
 		e.stats.countTimed(s.isPeerServer, s.peerClock.getExcessDelay())
 		e.linkQueue.addDelaySample(e.now(), s.peerClock.getExcessDelay())
 		e.leastRoundTrip.observe(e.now(), s.MinRoundTripTime())
@@ -58,7 +59,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 
 func (e *Endpoint) handleDataWithoutKeys(source netip.AddrPort, index uint32, datagram []byte) {
 	if handshake := e.findInboundHandshake(index); handshake != nil {
-		if !handshake.bufferEarlyDatagram(datagram) {
+		if !handshake.bufferEarlyDatagram(datagram, e.now()) {
 			e.CountDrop(DropUnknownSession)
 		}
 	} else if datagram[0]&machine.QueueFlags != machine.DeferrableFlag || e.tryInviteHandshake() {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )
@@ -33,5 +32,5 @@ func TestFramesThatWaitedForALostConfirmationDoNotPlayLate(t *testing.T) {
 		require.NotEmpty(t, isDropped)
 		return f.checkHistory().FrameDelay.Max
 	})
-	knownissue.ExpectFailure(t, "seeds-8", func(t knownissue.T) { assert.LessOrEqual(t, slices.Max(maxDelays), 400.0) })
+	assert.LessOrEqual(t, slices.Max(maxDelays), 400.0)
 }
