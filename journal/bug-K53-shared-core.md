@@ -24,7 +24,10 @@ Every real run, with a tracing copy of the script. Most ran two at a time on a b
 | 1 to 3 | 15/0, and three of 0/0 |
 | All but 3 | Seven of 0/0, and 0/100 while the handsets stalled for 417 ms |
 | All | Seven of 0/0, and 0/2 while they stalled for 221 ms |
-| All, with the original script | Three of 0/0 |
+| All, with the original script | Three of 0/0. After the merge: 7/326, 0/0 |
+
+**That failure was not traced, and has no test.** Minutes later the host had a load average of 324 and stalled disk writes, which may explain it. In the same period,
+`k54-without-surge.sh` had 104 `no_quorum` once, and then passed.
 
 - **Tests.** `TestBusyLoopOutranksOtherThreadsOnlyWithoutANeighbor`, `TestSharedCoreKeepsMoreSlackAndFollowsASlowdownSooner`, `TestSelectWaitsLongerWhileBothPeersAreLoaded`.
   `TestMassConnectionToSlowProcessorsCostsOnlyNewPresses` passed with 40 seeds, so it is no longer expected to fail with some.
