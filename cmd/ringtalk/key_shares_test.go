@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -154,4 +155,20 @@ func TestReplacedServerGetsNewKeysWhileItIsDrained(t *testing.T) {
 		return err == nil && len(status.RemovedServers) == 1
 	})
 	assert.Contains(t, s.runCommand(2, renewCommand), "was removed")
+}
+
+func TestServerWithoutTheCAKeyForwardsARenewal(t *testing.T) {
+	s := startOperatorShell(t)
+	forwarder := s.cluster.Servers()[0]
+	s.enrollHandset("alice", "")
+	forwarder.Kill()
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(forwarder.ConfigPath), "authority.key")))
+	config, err := os.ReadFile(forwarder.ConfigPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(forwarder.ConfigPath, regexp.MustCompile(`.*authority\.key.*`).ReplaceAll(config, nil), 0o600))
+	require.NoError(t, forwarder.Start())
+	require.NoError(t, s.cluster.WaitUntilReady(t.Context()))
+	for range 2 { // The second renewal authenticates with the result of the first.
+		s.runCommand(0, renewal+" --url "+forwarder.URL)
+	}
 }

@@ -16,6 +16,9 @@ const (
 	MinFrameLifetime = 470 * time.Millisecond
 	// MaxFrameLifetime bounds the wait between two holds.
 	MaxFrameLifetime = time.Second
+
+	// MaxEmergencyBacklog bounds the speech from before its grant that a gateway adds to an emergency burst.
+	MaxEmergencyBacklog = 10 * time.Second
 )
 
 // GetFrameLifetime returns how long after its capture a frame of entry's hold may be played. The

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 
-func TestSpeechAfterAHoldersEmergencyOutlastsItsCallInAnOutage(t *testing.T) {
-	network := startNetwork(t)
+// queueSpeechInOutage pauses every server, and returns a former holder whose frames wait for its emergency hold.
+func queueSpeechInOutage(t *testing.T, network *network, frames [][]byte) *caller {
 	console := connectCaller(t, network.gateway, testGroup)
 	console.acquireFloor()
 	console.sendFrames(createFrames("normal", 5))
@@ -21,12 +22,33 @@ func TestSpeechAfterAHoldersEmergencyOutlastsItsCallInAnOutage(t *testing.T) {
 		require.NoError(t, server.Pause())
 	}
 	console.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, mcptt.IndicatorEmergency))
-	frames := createFrames("emergency", 100)
 	console.sendFrames(frames)
 	console.waitForFloorMessage(mcptt.FloorDeny) // It follows 10 s without a grant.
+	return console
+}
+
+func TestQueuedSpeechIsStoredBeyondTheMaximumBurst(t *testing.T) {
+	network := startNetwork(t)
+	change := directory.GroupChange{Name: testGroup, MaxBurstMillis: 3000, Members: directory.NewMembers(testUser, nativeUser)}
+	require.NoError(t, network.cluster.Servers()[0].Admin.PutGroups(t.Context(), []directory.GroupChange{change}))
+	frames := createFrames("emergency", 350)
+	console := queueSpeechInOutage(t, network, frames)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+	requireStoredAfterOutage(t, network, frames)
+}
+
+func TestSpeechAfterAHoldersEmergencyOutlastsItsCallInAnOutage(t *testing.T) {
+	network := startNetwork(t)
+	frames := createFrames("emergency", 100)
+	console := queueSpeechInOutage(t, network, frames)
 	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
 	nextCaller := connectCaller(t, network.gateway, emergencyPrefix+testGroup)
 	require.Equal(t, sip.StatusOK, nextCaller.sendRequest(sip.BYE, "").StatusCode)
+	requireStoredAfterOutage(t, network, frames)
+}
+
+// requireStoredAfterOutage resumes every server, and waits until the group's recordings contain frames.
+func requireStoredAfterOutage(t *testing.T, network *network, frames [][]byte) {
 	for _, server := range network.cluster.Servers() {
 		require.NoError(t, server.Resume())
 	}

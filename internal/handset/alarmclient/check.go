@@ -16,6 +16,8 @@ const (
 	// An open alarm is checked checkDelay after its latest report, and then every checkInterval.
 	checkDelay    = 30 * time.Minute
 	checkInterval = 10 * time.Second
+	// The check of an acknowledged alarm is repeated for conflictCheckDuration after a server reports it as open.
+	conflictCheckDuration = time.Minute
 	// maxCheckCount bounds the alarms of one refresh.
 	maxCheckCount = 32
 )
@@ -27,16 +29,25 @@ func sendCheck(session *transport.Session, record *wire.AlarmRecord) {
 }
 
 // scheduleCheck follows each report of an alarm.
-func (c *Console) scheduleCheck(key alarm.Key, wasAcknowledged bool) {
+func (c *Console) scheduleCheck(report *wire.AlarmRecord, wasAcknowledged bool) {
+	key := alarm.GetKey(report)
 	switch now := c.env.Scheduler.Now(); {
 	case alarm.IsOpen(c.records[key]):
 		c.checkTimes[key] = now.Add(checkDelay)
+	case alarm.IsOpen(report):
+		c.checkTimes[key] = min(cmp.Or(c.checkTimes[key], now.Add(checkInterval)), now.Add(checkInterval))
+		c.checkEndTimes[key] = now.Add(conflictCheckDuration)
 	case wasAcknowledged:
 	case len(c.unreachableServers) > 0:
 		c.checkTimes[key] = now.Add(checkInterval)
 	default:
-		delete(c.checkTimes, key)
+		c.cancelCheck(key)
 	}
+}
+
+func (c *Console) cancelCheck(key alarm.Key) {
+	delete(c.checkTimes, key)
+	delete(c.checkEndTimes, key)
 }
 
 // sendDueChecks asks every current server, because one may be cut off from the others.
@@ -56,8 +67,8 @@ func (c *Console) sendDueChecks() {
 	})
 	for _, key := range due[:min(len(due), maxCheckCount)] {
 		record := c.records[key]
-		if c.checkTimes[key] = now.Add(checkInterval); !alarm.IsOpen(record) {
-			delete(c.checkTimes, key)
+		if c.checkTimes[key] = now.Add(checkInterval); !alarm.IsOpen(record) && now >= c.checkEndTimes[key] {
+			c.cancelCheck(key)
 		}
 		for _, server := range c.servers {
 			if server.status.GetIsCurrent() && record != nil {

@@ -47,6 +47,8 @@ type Console struct {
 	records map[alarm.Key]*wire.AlarmRecord
 	// checkTimes has the time of the next check of each alarm that needs one.
 	checkTimes map[alarm.Key]clock.Time
+	// checkEndTimes has the time until which the check of an acknowledged alarm is repeated.
+	checkEndTimes map[alarm.Key]clock.Time
 	// changed has the alarms that TakeChanges has not returned. isNotified means that onChange has run since.
 	changed    map[alarm.Key]struct{}
 	isNotified bool
@@ -66,6 +68,7 @@ func NewConsole(
 		env: env, pool: pool, onChange: onChange, runID: env.Random.Uint64() | 1, status: WatchConnecting,
 		records: map[alarm.Key]*wire.AlarmRecord{}, changed: map[alarm.Key]struct{}{},
 		exchanges: exchanges, actions: map[actionKey]*pendingAction{}, checkTimes: map[alarm.Key]clock.Time{},
+		checkEndTimes: map[alarm.Key]clock.Time{},
 	}
 	c.timer = env.Scheduler.AfterFunc(0, c.refreshSubscriptions)
 	transport.HandleProto(endpoint, wire.KindAlarmUpdate, transport.FromServers, c.handleUpdate)
@@ -141,7 +144,7 @@ func (c *Console) handleUpdate(session *transport.Session, update *wire.AlarmUpd
 		key := alarm.GetKey(record)
 		known := c.records[key]
 		c.records[key], _ = alarm.Merge(known, record)
-		c.scheduleCheck(key, known != nil && !alarm.IsOpen(known))
+		c.scheduleCheck(record, known != nil && !alarm.IsOpen(known))
 		c.observeConfirmation(session.Peer().ID, record)
 		if known == nil || !alarm.Describe(known).Equal(alarm.Describe(c.records[key])) {
 			c.changed[key] = struct{}{}

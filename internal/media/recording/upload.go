@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/network/transport"
 )
@@ -151,11 +152,18 @@ func (s *Service) serveTicket(request *wire.ArchiveCall_Ticket) *wire.ArchiveRes
 	return &wire.ArchiveResult{}
 }
 
+func (b *burst) getUploadFrameLimit() uint32 {
+	if b.info.Priority >= floor.EmergencyPriority {
+		return b.info.FrameLimit + uint32(floor.MaxEmergencyBacklog/wire.FrameDuration)
+	}
+	return b.info.FrameLimit
+}
+
 func (b *burst) checkUpload(session *transport.Session, request *wire.UploadRequest) wire.RecordingRefusal {
 	switch isLonger := request.EndSequence > b.info.FrameCount; {
 	case b.info.Talker != session.Peer().Name:
 		return notEntitled
-	case isLonger && (b.info.IsFinal || request.EndSequence > b.info.FrameLimit):
+	case isLonger && (b.info.IsFinal || request.EndSequence > b.getUploadFrameLimit()):
 		return exceedsHold
 	case b.service.hasExpired(b.info):
 		return notFound

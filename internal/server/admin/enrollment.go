@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"ringtalk/internal/base/identity"
@@ -50,9 +51,20 @@ func requireOwnKey(serve serveFunc) serveFunc {
 }
 
 func (h *Handler) renewCertificate(r *request, body httpapi.CertificateRequest) (any, error) {
-	return h.issueCertificate(r, body.PublicKey, func(done func(directory.Approval, error)) {
+	issued, err := h.issueCertificate(r, body.PublicKey, func(done func(directory.Approval, error)) {
 		h.config.Directory.ApproveRenewal(r.caller, false, done)
 	})
+	if err == nil || httpapi.GetStatus(err) != http.StatusNotImplemented {
+		return issued, err
+	}
+	_, bearerToken, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	issued, forwardingErr := await(r, func(done func(httpapi.CertificateResponse, error)) {
+		h.config.Operations.ForwardRenewal(operations.SignedRenewal{BearerToken: bearerToken, Body: r.body}, done)
+	})
+	if forwardingErr != nil { // After this status a client tries its next URL.
+		return nil, httpapi.NewError(http.StatusNotImplemented, "%v (forwarding the renewal failed: %v)", err, forwardingErr)
+	}
+	return issued, nil
 }
 
 func (h *Handler) revokeOwnCertificates(r *request) (any, error) {

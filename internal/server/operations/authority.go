@@ -79,17 +79,25 @@ func (s *Service) FetchAuthority(done func(*identity.Authority, error)) {
 // sampleSharePeers prefers the servers of other sites, since those of one site have the same share.
 func (s *Service) sampleSharePeers() []wire.ID {
 	var remote, local []wire.ID
-	members := s.Overlay.Members()
-	for _, index := range s.env.Random.Perm(len(members)) {
-		switch member := members[index]; {
-		case member.ID == s.Overlay.SelfID() || member.State == overlay.StateLeft || !s.Overlay.IsAlive(member.ID):
-		case member.Site == s.Overlay.Self().Site:
+	for _, member := range s.shuffleLivePeers() {
+		if member.Site == s.Overlay.Self().Site {
 			local = append(local, member.ID)
-		default:
+		} else {
 			remote = append(remote, member.ID)
 		}
 	}
 	return slices.Concat(remote, local)[:min(len(remote)+len(local), sharePeerCount)]
+}
+
+func (s *Service) shuffleLivePeers() (peers []overlay.Member) {
+	members := s.Overlay.Members()
+	for _, index := range s.env.Random.Perm(len(members)) {
+		member := members[index]
+		if member.ID != s.Overlay.SelfID() && member.State != overlay.StateLeft && s.Overlay.IsAlive(member.ID) {
+			peers = append(peers, member)
+		}
+	}
+	return peers
 }
 
 // supplyShare answers a server that has a share of the same key and is certainly not revoked.

@@ -21,6 +21,7 @@ type certificateIssuer struct {
 	// CertificateLifetime is the validity of handset certificates. Zero means identity.DefaultLifetime.
 	CertificateLifetime time.Duration
 	renewingHandsets    map[wire.ID]bool
+	issuers             issuerList
 }
 
 // IssueCertificate certifies publicKey for the handset that approve names. It obtains the CA key first,

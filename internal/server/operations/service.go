@@ -70,6 +70,8 @@ func New(env machine.Environment, layers Layers) *Service {
 	treeNodeMethod.register(s, s.describeTreeNode)
 	releaseMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
 	shareMethod.registerWithCaller(s, s.supplyShare)
+	issuerMethod.register(s, s.confirmIssuer)
+	renewalMethod.registerAsync(s, s.serveForwardedRenewal)
 	drainMethod.registerAsync(s, s.setLocalDraining)
 	storeDepartureMethod.registerWithCaller(s, s.storeDeparture)
 	s.renewingHandsets = map[wire.ID]bool{}

@@ -28,6 +28,11 @@ func TestConsoleLearnsOfAnAcknowledgementFromItsLongOutage(t *testing.T) {
 }
 
 func TestAcknowledgementIsVoidAlthoughItsCutOffServerHasFailed(t *testing.T) {
+	t.Run("console reaches all servers", func(t *testing.T) { checkVoidAcknowledgementOfFailedServer(t, false) })
+	t.Run("console is cut off too", func(t *testing.T) { checkVoidAcknowledgementOfFailedServer(t, true) })
+}
+
+func checkVoidAcknowledgementOfFailedServer(t *testing.T, isConsoleCutOff bool) {
 	f := startSmallGroup(t)
 	f.changeHandsetAt(f.Servers[1], directory.HandsetChange{Name: "former", Role: "dispatcher"})
 	former := identity.Identity{
@@ -41,6 +46,11 @@ func TestAcknowledgementIsVoidAlthoughItsCutOffServerHasFailed(t *testing.T) {
 		f.Block(isolated.Host, peer.Host)
 	}
 	access := []*sim.Fault{f.CutAccess(f.Servers[1], f.members[:1]), f.CutAccess(f.Servers[2], f.members[:1])}
+	if isConsoleCutOff {
+		for _, peer := range f.Servers[1:] {
+			access = append(access, f.CutAccess(peer, []*sim.Handset{console.Handset}))
+		}
+	}
 	f.RunFor(10 * time.Second)
 	f.changeHandsetAt(f.Servers[1], directory.HandsetChange{Name: "former", Mode: directory.ModeRevoke})
 	f.RunFor(5 * time.Second)
@@ -51,6 +61,9 @@ func TestAcknowledgementIsVoidAlthoughItsCutOffServerHasFailed(t *testing.T) {
 	})
 	f.requireOpenCount(time.Second, console, 0)
 	f.requireOwnState(5*time.Second, sender, alarm.StateAcknowledged)
+	if isConsoleCutOff {
+		f.RunFor(20 * time.Second) // The console's first check reaches only the isolated server.
+	}
 
 	f.InjectServerFault(workload.ActionKill, isolated)
 	for _, fault := range access {

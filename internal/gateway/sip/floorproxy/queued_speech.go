@@ -1,14 +1,13 @@
 package floorproxy
 
 import (
-	"time"
-
 	"ringtalk/client"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/gateway/sip/media"
 )
 
 // maxQueueingTime is how long a caller's audio is queued for the emergency hold that replaces its own.
-const maxQueueingTime = 10 * time.Second
+const maxQueueingTime = floor.MaxEmergencyBacklog
 
 func (p *Proxy) hasQueuedSpeech() bool { return p.nextUplink != nil && !p.nextUplink.IsEmpty() }
 
