@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -26,6 +27,11 @@ func (h *Handset) Resume(group string, request RequestID, priority Priority, nex
 		}
 		return err
 	})
+}
+
+// GetStateFile returns the path of a gateway's own file for the handset, beside the default Config.AlarmStore.
+func GetStateFile(credentials *Credentials, suffix string) AlarmFile {
+	return AlarmFile(strings.TrimSuffix(string(getDefaultAlarmFile(credentials)), ".alarms") + suffix)
 }
 
 // Abandon forgets the open press in group without ending it, because another handset has resumed it.

@@ -17,5 +17,12 @@
 - **Tests.** `queued_speech_test.go` in `floorproxy`, and with paused server processes in `sip`. The latter and the former expected failure fail on the old code.
 - **Cost.** The speech can pre-empt a talker long after it was said; if its call has ended, under 1 s of it is played and the rest is recorded.
 - **Rejected by reading.** Adding the speech to the first hold's recording, which would then overlap another holder's.
-- **Limits.** The queue is in memory, so it is lost if the gateway stops before the grant. It is discarded, with a tone, if the emergency is refused for a lost permission
+- **Limits.** The queue is discarded, with a tone, if the emergency is refused for a lost permission
   or behind 256 others.
+
+## A gateway that stops before the grant
+
+- **Cause.** The queue was only in memory. A handset saves only bursts, which need a token.
+- **Fix.** The gateway writes each account's queued speech to a versioned `.speech` file, every second while it changes and at the shutdown. After a start it requests the hold as an ended call does.
+- **Test.** `TestQueuedSpeechOutlastsARestartOfTheGatewayInAnOutage`, which fails without the file.
+- **Cost.** A crash loses the last second of the queue. One within a second after the grant sends the speech twice. From the grant on, the speech is as durable as that of any hold.

@@ -48,6 +48,13 @@ func newBridge(config *Config, group string, account *sharedHandset) (*bridge, e
 	return &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy}, nil
 }
 
+// newEndedBridge returns a bridge without a caller or sockets, which can only send queued speech.
+func newEndedBridge(group string, account *sharedHandset) *bridge {
+	proxy := &floorproxy.Proxy{Group: group, PlayTone: func(media.Tone) {}}
+	proxy.SetSession(media.Session{Codec: media.Opus, CallerSends: true})
+	return &bridge{account: account, proxy: proxy, hasEnded: true}
+}
+
 // run exchanges media until ctx ends.
 func (b *bridge) run(ctx context.Context) {
 	go receivePackets(b.audio, parseAudioPacket, b.handleAudioPacket)
@@ -87,6 +94,11 @@ func (b *bridge) stop(ctx context.Context) (queuedSpeech [][]byte) {
 func (b *bridge) prepareEnd() (needsTick bool) {
 	b.updateState(func() { needsTick, b.hasEnded = b.proxy.PrepareEnd(), true })
 	return needsTick
+}
+
+func (b *bridge) listQueuedSpeech() (frames [][]byte) {
+	b.updateState(func() { frames = b.proxy.ListQueuedSpeech() })
+	return frames
 }
 
 func (b *bridge) closeSockets() {

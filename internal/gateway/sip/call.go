@@ -41,6 +41,8 @@ type call struct {
 	requests chan *sip.Request
 	// isEmergency means that the call raises an alarm, and does not depend on its group.
 	isEmergency bool
+	// isRestored means that the call has no dialog, and only sends the queued speech of an earlier run.
+	isRestored bool
 	// end cancels ctx with the reason for ending the call.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -112,7 +114,10 @@ func (c *call) joinGroup() (*groupListener, error) {
 	joined := make(chan struct{})
 	signalJoined := sync.OnceFunc(func() { close(joined) })
 	c.listenerContext, c.endListener = context.WithCancelCause(c.listenerContext)
-	listener := &groupListener{group: c.group, onFrame: c.bridge.handleFrame, isEmergency: c.isEmergency}
+	listener := &groupListener{
+		group: c.group, onFrame: c.bridge.handleFrame, listQueuedSpeech: c.bridge.listQueuedSpeech,
+		isEmergency: c.isEmergency, isRestored: c.isRestored,
+	}
 	listener.cancel = func(cause error) {
 		c.end(cause)
 		c.endListener(cause)
@@ -157,7 +162,8 @@ func (c *call) leaveGroup(listener *groupListener) {
 	detach := func() {
 		defer c.endListener(nil)
 		listener.queuedSpeech = c.bridge.stop(c.listenerContext)
-		if cause := context.Cause(c.listenerContext); len(listener.queuedSpeech) > 0 && !errors.Is(cause, errReplaced) {
+		cause := context.Cause(c.listenerContext)
+		if len(listener.queuedSpeech) > 0 && !errors.Is(cause, errReplaced) && !errors.Is(cause, errShutdown) {
 			c.logger.Warn("speech after an emergency request is not stored", "frame_count", len(listener.queuedSpeech), "reason", cause)
 			listener.queuedSpeech = nil
 		}

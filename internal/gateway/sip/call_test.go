@@ -1,11 +1,13 @@
 package sip
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/emiago/sipgo/sip"
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
@@ -13,8 +15,19 @@ import (
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 
-// requireUplink checks that a burst of console reaches the native handset completely.
+// requireUplink checks that a burst of console reaches the native handset.
 func (n *network) requireUplink(t *testing.T, console *caller) {
+	t.Helper()
+	frames := createFrames("console", 20)
+	requireLiveFrames(t, frames, func(index int) {
+		if console.sendFrame(frames[index]); index == len(frames)-1 {
+			console.sendFloorMessage(mcptt.FloorRelease)
+		}
+	}, n.native.frames, bytes.Clone)
+}
+
+// requireCompleteUplink is requireUplink, but also fails if a frame expires.
+func (n *network) requireCompleteUplink(t *testing.T, console *caller) {
 	t.Helper()
 	frames := createFrames("console", 20)
 	console.sendFrames(frames)
@@ -28,8 +41,15 @@ func (n *network) requireUplink(t *testing.T, console *caller) {
 func (n *network) requireDownlink(t *testing.T, console *caller) {
 	t.Helper()
 	frames := createFrames("native", 20)
-	n.native.sendFrames(t, frames)
-	console.requireFrames(frames)
+	send := func(index int) { require.NoError(t, n.native.SendFrame(testGroup, frames[index])) }
+	requireLiveFrames(t, frames, send, console.audio.datagrams, func(datagram []byte) []byte {
+		const silenceSize = 3
+		var packet rtp.Packet
+		if require.NoError(t, packet.Unmarshal(datagram)); len(packet.Payload) <= silenceSize {
+			return nil
+		}
+		return packet.Payload
+	})
 }
 
 func TestConsoleListensQueuesAndTalks(t *testing.T) {
@@ -76,7 +96,7 @@ func TestCallSurvivesServerCrashAndReportsLostMajority(t *testing.T) {
 	status, err := adminClient.ShowGroup(t.Context(), testGroup)
 	require.NoError(t, err)
 	network.cluster.GetServer(status.Controller).Kill()
-	network.requireUplink(t, console)
+	network.requireCompleteUplink(t, console)
 
 	network.cluster.ListRunningServers()[0].Kill()
 	console.sendFloorMessage(mcptt.FloorRequest)

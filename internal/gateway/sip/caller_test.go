@@ -195,26 +195,13 @@ func (c *caller) acquireFloor() {
 	c.waitForFloorMessage(mcptt.FloorGranted)
 }
 
-func (c *caller) sendFrames(frames [][]byte) {
-	sendInRealTime(frames, func(frame []byte) {
-		c.audioSequence++
-		datagram, err := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: opusPayloadType, SequenceNumber: c.audioSequence, SSRC: c.ssrc}, Payload: frame}.Marshal()
-		require.NoError(c.t, err)
-		c.audio.sendDatagram(c.t, c.answer.AudioAddress, datagram)
-	})
-}
+func (c *caller) sendFrames(frames [][]byte) { sendInRealTime(frames, c.sendFrame) }
 
-// requireFrames checks that the next RTP packets other than silence carry exactly expected.
-func (c *caller) requireFrames(expected [][]byte) {
-	c.t.Helper()
-	for _, frame := range expected {
-		var packet rtp.Packet
-		receiveMatch(c.t, c.audio.datagrams, func(datagram []byte) bool {
-			require.NoError(c.t, packet.Unmarshal(datagram))
-			return len(packet.Payload) > 3
-		})
-		require.Equal(c.t, frame, packet.Payload)
-	}
+func (c *caller) sendFrame(frame []byte) {
+	c.audioSequence++
+	datagram, err := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: opusPayloadType, SequenceNumber: c.audioSequence, SSRC: c.ssrc}, Payload: frame}.Marshal()
+	require.NoError(c.t, err)
+	c.audio.sendDatagram(c.t, c.answer.AudioAddress, datagram)
 }
 
 // createFrames returns distinct payloads whose first byte declares one 20 ms Opus frame.

@@ -100,6 +100,7 @@ func (g *Gateway) Run(ctx context.Context) (err error) {
 	for _, account := range g.handsets {
 		g.activeCalls.Go(func() { account.renewWhileIdle(g.callContext) })
 	}
+	g.activeCalls.Go(g.maintainQueuedSpeech)
 	stopped := make(chan error, 1)
 	g.startReader(stopped)
 	select {

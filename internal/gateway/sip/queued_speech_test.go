@@ -1,7 +1,9 @@
 package sip
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 	"github.com/stretchr/testify/assert"
@@ -45,6 +47,54 @@ func TestSpeechAfterAHoldersEmergencyOutlastsItsCallInAnOutage(t *testing.T) {
 	nextCaller := connectCaller(t, network.gateway, emergencyPrefix+testGroup)
 	require.Equal(t, sip.StatusOK, nextCaller.sendRequest(sip.BYE, "").StatusCode)
 	requireStoredAfterOutage(t, network, frames)
+}
+
+func TestQueuedSpeechOutlastsARestartOfTheGatewayInAnOutage(t *testing.T) {
+	network := startNetwork(t)
+	frames := createFrames("emergency", 100)
+	console := queueSpeechInOutage(t, network, frames)
+	file := network.gateway.handsets[testUser].getSpeechPath()
+	readSavedAudio := func() []byte {
+		saved, _ := file.Load()
+		groups, _ := decodeSpeech(saved)
+		return bytes.Join(groups[testGroup], nil)
+	}
+	require.Eventually(t, func() bool { return bytes.HasSuffix(readSavedAudio(), frames[len(frames)-1]) },
+		testTimeout, client.FrameDuration, "a crash would lose the speech")
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+	network.stopGateway()
+	network.gateway.endListeners(errShutdown) // As after shutdownGrantTimeout.
+	waitUntilDisconnected(t, network.gateway)
+
+	restarted, err := Listen(network.gateway.config, network.gateway.logger)
+	require.NoError(t, err)
+	runGateway(t, restarted)
+	refusals := make(chan client.Event, 100)
+	observeRefusals(t, restarted.handsets[testUser], refusals)
+	receiveValue(t, refusals)
+	requireStoredAfterOutage(t, network, frames)
+	require.Eventually(t, func() bool { return len(readSavedAudio()) == 0 }, testTimeout, client.FrameDuration,
+		"the next start would send the speech again")
+}
+
+// observeRefusals waits for the listener of testGroup, and sends a copy of its EventRefused events to refusals.
+func observeRefusals(t *testing.T, account *sharedHandset, refusals chan<- client.Event) {
+	require.Eventually(t, func() bool {
+		account.mutex.Lock()
+		defer account.mutex.Unlock()
+		if account.connection == nil || account.connection.listeners[testGroup] == nil {
+			return false
+		}
+		original := account.connection.listeners[testGroup]
+		observer := *original
+		observer.onEvent = func(event client.Event) {
+			if original.onEvent(event); event.Type == client.EventRefused {
+				refusals <- event
+			}
+		}
+		account.connection.listeners[testGroup] = &observer
+		return true
+	}, testTimeout, time.Millisecond)
 }
 
 // requireStoredAfterOutage resumes every server, and waits until the group's recordings contain frames.

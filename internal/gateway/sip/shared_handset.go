@@ -33,6 +33,10 @@ type groupListener struct {
 	isEmergency bool
 	// queuedSpeech has the frames that wait for an emergency hold. detachListener passes them to the group's next listener.
 	queuedSpeech [][]byte
+	// listQueuedSpeech, unless it is nil, returns those frames while the listener is attached.
+	listQueuedSpeech func() [][]byte
+	// isRestored means that the listener must not replace another.
+	isRestored bool
 
 	connection *handsetConnection
 	detached   chan struct{}
@@ -57,6 +61,7 @@ type sharedHandset struct {
 	renewal         *client.RenewalConfig
 	// alarmStore is set only by tests.
 	alarmStore client.AlarmStore
+	speechFile speechFile
 
 	// mutex also protects the listeners of every connection.
 	mutex      sync.Mutex
@@ -75,6 +80,9 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.connection != nil && s.connection.listeners[listener.group] != nil {
+		if listener.isRestored {
+			return nil, errReplaced
+		}
 		previous := s.connection.listeners[listener.group]
 		s.mutex.Unlock()
 		previous.cancel(errReplaced)
@@ -110,7 +118,7 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	connection.handset.Leave(listener.group)
 	delete(connection.listeners, listener.group)
 	if len(listener.queuedSpeech) > 0 {
-		connection.queuedSpeech[listener.group] = listener.queuedSpeech
+		connection.queuedSpeech[listener.group] = slices.Concat(connection.queuedSpeech[listener.group], listener.queuedSpeech)
 	}
 	s.closeIfUnused()
 }
@@ -286,6 +294,7 @@ func (s *sharedHandset) closeIfUnused() {
 
 // stop closes the handset, which saves its alarms and bursts for the next run. The last call must have ended.
 func (s *sharedHandset) stop() {
+	s.syncSpeechFile()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isStopped = true

@@ -146,13 +146,13 @@ func (c *Client) releasePrefetch(group *groupState, token uint64) {
 	}
 }
 
-// startDownloads gives the free slots to the waiting downloads with the fewest refusals.
+// startDownloads gives the free slots to the waiting downloads in order, first to those without a refusal.
 func (c *Client) startDownloads() {
 	getRank := func(d *download) int {
 		if d.request.IsRunning() {
 			return -1
 		}
-		return d.request.unavailableCount
+		return min(d.request.unavailableCount, 1)
 	}
 	slices.SortStableFunc(c.downloads, func(a, b *download) int { return getRank(a) - getRank(b) })
 	for _, d := range c.downloads[:min(len(c.downloads), activeDownloadCount)] {
@@ -167,6 +167,7 @@ func (d *download) retryElsewhere() {
 	d.request.retryElsewhere()
 	if c := d.group.client; len(c.downloads) > activeDownloadCount {
 		d.request.Stop()
+		c.downloads = append(slices.DeleteFunc(c.downloads, func(candidate *download) bool { return candidate == d }), d)
 		c.startDownloads()
 	}
 }

@@ -44,3 +44,42 @@ func TestDownloadsOfUnavailableBurstsBlockNoOther(t *testing.T) {
 	}
 	require.True(t, f.RunUntil(func() bool { return finishedCount == blockedCount }, time.Minute))
 }
+
+func TestLongRefusedDownloadDoesNotStarveBehindLaterOnes(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	talker, listener := f.members[0], f.members[1]
+	earlier := f.storeBurst(talker)
+	earlierServers := f.listStorageServers(earlier)
+	for _, server := range earlierServers {
+		server.Recordings.SetFull(true)
+	}
+	later := f.storeBurst(talker)
+	f.flushCaches()
+	for _, server := range append(f.listStorageServers(later), earlierServers...) {
+		server.Recordings.SetFull(false)
+		server.Recordings.SetFailure(assert.AnError)
+	}
+	var finishedTokens []uint64
+	startDownload := func(token uint64) {
+		listener.Call(func() {
+			listener.Core.Recordings().Download(f.group.Name, token, func(_ *wire.BurstInfo, _ [][]byte, err error) {
+				if err == nil {
+					finishedTokens = append(finishedTokens, token)
+				}
+			})
+		})
+	}
+	startDownload(earlier.Token)
+	f.RunFor(2 * time.Minute)
+	for range 3 {
+		startDownload(later.Token)
+	}
+	f.RunFor(10 * time.Second)
+	require.Empty(t, finishedTokens)
+
+	for _, server := range earlierServers {
+		server.Recordings.SetFailure(nil)
+	}
+	f.RunFor(20 * time.Second)
+	require.Equal(t, []uint64{earlier.Token}, finishedTokens)
+}

@@ -68,9 +68,13 @@ export class PlayoutReports {
   }
 
   /** A "burst_missed" event follows the report of a burst that was not played whole. */
-  sendDueReports(primary: ReportConnection | undefined): void {
+  sendDueReports(primary: ReportConnection | undefined, hasOtherTabs = false): void {
     const now = readClock();
     for (const [key, report] of this.reports) {
+      if (report.isUnjoined && hasOtherTabs) {
+        this.reports.delete(key); // One of them may have played the burst.
+        continue;
+      }
       if (!primary?.isUsable || now < report.dueAt || report.burst?.isActive) continue;
       if (report.sentThrough !== primary) {
         Object.assign(report, { dueAt: now, sentThrough: primary });

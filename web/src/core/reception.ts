@@ -42,12 +42,12 @@ export class Reception {
   }
 
   /** Ends the bursts that none of connections delivers any more, and sends the reports that are due. */
-  handleTick(connections: Connection[], primary: Connection | undefined): void {
+  handleTick(connections: Connection[], primary: Connection | undefined, hasOtherTabs: boolean): void {
     for (const [group, receiver] of this.receivers) {
       if (receiver.activeBurst && !connections.some(({ activeGroups }) => activeGroups.has(group)))
         receiver.endBurst();
     }
-    this.reports.sendDueReports(primary);
+    this.reports.sendDueReports(primary, hasOtherTabs);
   }
 
   /** expiry is a local time. isTalking says whether the microphone is open. */

@@ -283,7 +283,11 @@ export class Session implements ConnectionListener, MembershipListener {
     this.updatePrimary();
     this.transmitter.checkDeadlines();
     this.updateStatus();
-    this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
+    this.reception.handleTick(
+      this.status === "online" ? this.pool.connections : [],
+      this.pool.primary,
+      this.otherTabs.mayExist,
+    );
     const hasLostAccess =
       this.status !== "online" && (this.rejection === "revoked" || this.rejection === "expired");
     this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, hasLostAccess);

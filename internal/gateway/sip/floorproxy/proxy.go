@@ -92,6 +92,8 @@ type Proxy struct {
 	permittedPriority client.Priority
 	// nextPriority, if not zero, is that of a press to make when the open one has ended.
 	nextPriority client.Priority
+	// deferredPriority, if not zero, is that of an ordinary request that follows the hold of the queued speech.
+	deferredPriority client.Priority
 	// queuePosition is zero unless the press is queued.
 	queuePosition int
 	uplink        *media.Uplink
@@ -263,6 +265,7 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		}
 		if p.nextInputEnd != 0 {
 			p.state, p.deadline = stateDraining, p.nextInputEnd
+			p.nextPriority, p.deferredPriority = p.deferredPriority, 0
 		} else {
 			p.notifier.notifyGranted(p.permittedPriority, event.MaxBurst)
 		}
@@ -296,7 +299,12 @@ func (p *Proxy) finishRecording() {
 // higher permitted priority replaces a press that is still waiting, and an emergency also replaces a hold.
 func (p *Proxy) requestFloor(priority client.Priority) {
 	if p.session.CallerSends {
-		p.nextInputEnd = 0
+		if p.nextUplink != nil && p.nextInputEnd != 0 && priority < client.PriorityEmergency {
+			p.deferredPriority = max(p.deferredPriority, priority)
+			p.notifyQueuePosition()
+			return
+		}
+		p.nextInputEnd, p.deferredPriority = 0, 0
 	}
 	switch {
 	case !p.session.CallerSends:
@@ -330,6 +338,7 @@ func (p *Proxy) limitPriority(priority client.Priority) client.Priority {
 }
 
 func (p *Proxy) releaseFloor() {
+	p.deferredPriority = 0
 	if p.hasQueuedSpeech() {
 		p.nextInputEnd = cmp.Or(p.nextInputEnd, p.now+releaseDelay)
 		return
@@ -392,7 +401,7 @@ func (p *Proxy) supportsQueueing() bool {
 
 func (p *Proxy) notifyQueuePosition() {
 	if p.queuePosition > 0 && p.supportsQueueing() && !p.isPressOnlyForQueuedSpeech() {
-		p.notifier.notifyQueued(p.queuePosition, p.permittedPriority)
+		p.notifier.notifyQueued(p.queuePosition, cmp.Or(p.deferredPriority, p.permittedPriority))
 	}
 }
 

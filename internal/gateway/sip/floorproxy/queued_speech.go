@@ -11,8 +11,19 @@ const maxQueueingTime = floor.MaxEmergencyBacklog
 
 func (p *Proxy) hasQueuedSpeech() bool { return p.nextUplink != nil && !p.nextUplink.IsEmpty() }
 
-// isPressOnlyForQueuedSpeech reports whether the caller has released the request for which its speech is queued.
-func (p *Proxy) isPressOnlyForQueuedSpeech() bool { return p.nextUplink != nil && p.nextInputEnd != 0 }
+// ListQueuedSpeech returns the frames that wait for an emergency hold, and keeps them queued.
+func (p *Proxy) ListQueuedSpeech() [][]byte {
+	if p.nextUplink == nil {
+		return nil
+	}
+	return p.nextUplink.ConvertBacklog()
+}
+
+// isPressOnlyForQueuedSpeech reports whether the caller has released the request for which its speech is queued,
+// and has made no other.
+func (p *Proxy) isPressOnlyForQueuedSpeech() bool {
+	return p.nextUplink != nil && p.nextInputEnd != 0 && p.deferredPriority == 0
+}
 
 // isQueueingSpeech reports whether nextUplink takes the caller's audio.
 func (p *Proxy) isQueueingSpeech() bool {
@@ -26,7 +37,9 @@ func (p *Proxy) stopQueueingSpeech() {
 		p.nextUplink = media.NewUplink(p.session, frames...)
 		p.bursts.unconfirmed = append(p.bursts.unconfirmed, ownBurst{deadline: p.now})
 	} else if p.nextInputEnd != 0 {
+		deferredPriority := p.deferredPriority
 		p.releaseFloor()
+		p.nextPriority = deferredPriority
 	}
 }
 
@@ -35,7 +48,7 @@ func (p *Proxy) discardNextUplink() {
 	if p.hasQueuedSpeech() {
 		p.reportFinalFailure()
 	}
-	p.nextUplink = nil
+	p.nextUplink, p.deferredPriority = nil, 0
 }
 
 // handleRefusal repeats a press that failed in an outage, if speech is queued for it.
@@ -47,7 +60,7 @@ func (p *Proxy) handleRefusal(reason client.Reason) {
 	p.nextPriority = p.priority
 	if !p.isQueueingSpeech() && !p.isPressOnlyForQueuedSpeech() {
 		p.notifier.notifyRefused(reason)
-		p.nextInputEnd = p.now
+		p.nextInputEnd, p.deferredPriority = p.now, 0
 	}
 }
 

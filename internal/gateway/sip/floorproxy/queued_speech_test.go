@@ -87,3 +87,31 @@ func TestEmergencyRaisesAnAlarmWhileEarlierSpeechIsQueued(t *testing.T) {
 	next.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
 	require.Equal(t, 1, next.alarmCount)
 }
+
+func TestNormalRequestDoesNotInheritThePriorityOfQueuedSpeech(t *testing.T) {
+	emergency, normal := client.PriorityEmergency, client.PriorityNormal
+	for name, test := range map[string]struct {
+		beforeGrant     func(*fixture)
+		expectedPresses []client.Priority
+	}{
+		"queued":   {func(f *fixture) { f.reportPress(client.EventQueued, "") }, []client.Priority{emergency, normal}},
+		"released": {func(f *fixture) { f.HandleKey('#') }, []client.Priority{emergency}},
+		"refused": {
+			func(f *fixture) { f.reportPress(client.EventRefused, client.ReasonNoQuorum) }, []client.Priority{emergency, emergency},
+		},
+	} {
+		f := newFixture(phoneSession)
+		f.ResumeQueuedSpeech(queueSpeech(phoneSession, 20).FlushAudio())
+		f.HandleKey('*')
+		f.advanceTime(time.Second)
+		test.beforeGrant(f)
+		f.reportPress(client.EventGranted, "")
+		f.receiveAudio(10)
+		f.advanceTime(time.Second)
+		require.Equal(t, 20, f.frameCount, name)
+		require.Equal(t, 1, f.releaseCount, name)
+		require.NotContains(t, f.tones, media.ToneGranted, name)
+		f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+		require.Equal(t, test.expectedPresses, f.presses, name)
+	}
+}

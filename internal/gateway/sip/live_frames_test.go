@@ -1,0 +1,46 @@
+package sip
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+)
+
+// minExpiryAge is the lowest age at which a handset skips a frame; see "Playout" in docs/media.md.
+const minExpiryAge = 370 * time.Millisecond
+
+// requireLiveFrames calls send for each index of frames in real time, and checks that received delivers them in
+// order. A frame may be missing only if it was minExpiryAge old when the next one arrived, as after CPU starvation.
+// getPayload returns nil for a value that is to be ignored.
+func requireLiveFrames(t *testing.T, frames [][]byte, send func(index int), received <-chan []byte, getPayload func([]byte) []byte) {
+	t.Helper()
+	var sendTimes []time.Time
+	ticks, deadline := time.Tick(client.FrameDuration), time.After(testTimeout)
+	for nextIndex := 0; nextIndex < len(frames); {
+		select {
+		case <-ticks:
+			if sendTimes = append(sendTimes, time.Now()); len(sendTimes) == len(frames) {
+				ticks = nil
+			}
+			send(len(sendTimes) - 1)
+		case value := <-received:
+			payload := getPayload(value)
+			if payload == nil {
+				continue
+			}
+			index := slices.IndexFunc(frames[:len(sendTimes)], func(frame []byte) bool { return bytes.Equal(frame, payload) })
+			require.GreaterOrEqual(t, index, nextIndex, "payload %q", payload)
+			if index > nextIndex {
+				require.GreaterOrEqual(t, time.Since(sendTimes[index-1]), minExpiryAge, "frame %d is missing before its expiry", index-1)
+			}
+			nextIndex = index + 1
+		case <-deadline:
+			t.Fatalf("frame %d of %d did not arrive within %s", nextIndex, len(frames), testTimeout)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package sip
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/clock"
+)
+
+const (
+	speechFileVersion = 1
+	// speechSaveInterval bounds the queued speech that a crash loses.
+	speechSaveInterval = time.Second
+)
+
+// savedSpeech is the JSON content of a speech file, which is empty while nothing is queued.
+type savedSpeech struct {
+	Version int                 `json:"version"`
+	Groups  map[string][][]byte `json:"groups"`
+}
+
+// speechFile keeps an account's speech that waits for an emergency hold. Only maintainQueuedSpeech uses it, and then stop.
+type speechFile struct {
+	// loadedPath is empty until a read has succeeded. The file is not overwritten before that.
+	loadedPath client.AlarmFile
+	content    []byte
+	hasFailed  bool
+}
+
+func decodeSpeech(content []byte) (map[string][][]byte, error) {
+	saved := savedSpeech{Version: speechFileVersion}
+	if len(content) > 0 {
+		if err := json.Unmarshal(content, &saved); err != nil {
+			return nil, err
+		}
+	}
+	if saved.Version != speechFileVersion {
+		return nil, fmt.Errorf("version is %d, expected %d", saved.Version, speechFileVersion)
+	}
+	return saved.Groups, nil
+}
+
+// maintainQueuedSpeech saves the queued speech and sends that of an earlier run, until the shutdown starts.
+func (g *Gateway) maintainQueuedSpeech() {
+	for isRunning := true; isRunning; isRunning = clock.Sleep(g.callContext, speechSaveInterval) {
+		for _, account := range g.handsets {
+			account.syncSpeechFile()
+			detached, _ := account.listSpeechSources()
+			for group := range detached {
+				g.sendRestoredSpeech(account, group)
+			}
+		}
+	}
+}
+
+// sendRestoredSpeech waits for the emergency hold in the background, as a call that has ended.
+func (g *Gateway) sendRestoredSpeech(account *sharedHandset, group string) {
+	c := &call{
+		logger: account.logger.With("group", group), group: group, account: account, isEmergency: true, isRestored: true,
+		listenerContext: g.listenerContext, background: &g.activeCalls, bridge: newEndedBridge(group, account),
+	}
+	c.ctx, c.end = context.WithCancelCause(g.callContext)
+	defer c.end(nil)
+	if listener, err := c.joinGroup(); err == nil { // After an error the speech stays queued.
+		c.leaveGroup(listener)
+	}
+}
+
+// getSpeechPath includes the listen address, because two gateways may share a state directory.
+func (s *sharedHandset) getSpeechPath() client.AlarmFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return client.GetStateFile(s.credentials, "-"+url.QueryEscape(s.config.Listen.String())+".speech")
+}
+
+// listSpeechSources returns the queued speech that no listener has, by group, and the listeners.
+func (s *sharedHandset) listSpeechSources() (detached map[string][][]byte, listeners []*groupListener) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connection == nil {
+		return nil, nil
+	}
+	return maps.Clone(s.connection.queuedSpeech), slices.Collect(maps.Values(s.connection.listeners))
+}
+
+// syncSpeechFile holds no mutex while it waits for the disk. It logs the first of consecutive errors.
+func (s *sharedHandset) syncSpeechFile() {
+	err := s.loadSpeech()
+	if err == nil {
+		err = s.saveSpeech()
+	}
+	if err != nil && !s.speechFile.hasFailed {
+		s.logger.Error("cannot keep queued speech across a restart", "error", err)
+	}
+	s.speechFile.hasFailed = err != nil
+}
+
+// loadSpeech queues the file's speech, once for each identity of the account.
+func (s *sharedHandset) loadSpeech() error {
+	path := s.getSpeechPath()
+	if path == s.speechFile.loadedPath {
+		return nil
+	}
+	content, err := path.Load()
+	if err != nil {
+		return err
+	}
+	groups, decodeErr := decodeSpeech(content)
+	if decodeErr != nil {
+		s.logger.Error("the file of queued speech is invalid", "path", path, "error", decodeErr)
+		content = nil
+	}
+	if len(groups) > 0 {
+		err = s.useHandset(func(*client.Handset) error {
+			for group, frames := range groups {
+				s.connection.queuedSpeech[group] = slices.Concat(frames, s.connection.queuedSpeech[group])
+			}
+			return nil
+		})
+	}
+	if err == nil {
+		s.speechFile.loadedPath, s.speechFile.content = path, content
+	}
+	return err
+}
+
+func (s *sharedHandset) saveSpeech() error {
+	groups, listeners := s.listSpeechSources()
+	for _, listener := range listeners {
+		if listener.listQueuedSpeech == nil {
+			continue
+		}
+		if frames := listener.listQueuedSpeech(); len(frames) > 0 {
+			groups[listener.group] = slices.Concat(groups[listener.group], frames)
+		}
+	}
+	var content []byte
+	if len(groups) > 0 {
+		content, _ = json.Marshal(savedSpeech{speechFileVersion, groups}) // No field can fail.
+	}
+	if bytes.Equal(content, s.speechFile.content) {
+		return nil
+	}
+	if err := s.speechFile.loadedPath.Save(content); err != nil {
+		return err
+	}
+	s.speechFile.content = content
+	return nil
+}
