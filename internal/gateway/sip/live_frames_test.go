@@ -11,8 +11,8 @@ import (
 	"ringtalk/client"
 )
 
-// minExpiryAge is the lowest age at which a handset skips a frame; see "Playout" in docs/media.md.
-const minExpiryAge = 370 * time.Millisecond
+// minExpiryAge is the playout limit after a stall, 370 ms, less 70 ms by which a handset may overestimate an age.
+const minExpiryAge = 300 * time.Millisecond
 
 // requireLiveFrames calls send for each index of frames in real time, and checks that received delivers them in
 // order. A frame may be missing only if it was minExpiryAge old when the next one arrived, as after CPU starvation.
