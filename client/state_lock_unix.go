@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
+	"ringtalk/internal/base/filelock"
 )
 
 // tryLock excludes other instances from f. It never waits, and fails only if another instance has the
@@ -22,14 +22,8 @@ func (f AlarmFile) tryLock() (unlock func(), err error) {
 	if err != nil {
 		return func() {}, nil //nolint:nilerr // Save reports the error, if it is affected.
 	}
-	if errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) || isUnlinked(lock) {
+	if errors.Is(filelock.TryLock(lock), filelock.ErrContended) {
 		return nil, errors.Join(fmt.Errorf("another instance of the handset is writing %s", f), lock.Close())
 	}
 	return func() { _, _ = os.Remove(path), lock.Close() }, nil
-}
-
-func isUnlinked(file *os.File) bool {
-	opened, openedErr := file.Stat()
-	current, currentErr := os.Stat(file.Name())
-	return openedErr == nil && (currentErr != nil || !os.SameFile(opened, current))
 }

@@ -73,13 +73,17 @@ func StreamSecretFileAs(path string, write func(io.Writer) (finalPath string, er
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer directory.Close()
-	temporary, err := os.CreateTemp(directory.Name(), "."+filepath.Base(path)+"-*")
+	temporary, isLocked, err := createTemporaryFile(path)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(temporary.Name())
+	defer temporary.Close() // The lock must outlast the rename.
 	finalPath, err := write(temporary)
-	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
+	if err = errors.Join(err, temporary.Sync()); !isLocked {
+		err = errors.Join(err, temporary.Close()) // Windows cannot rename an open file.
+	}
+	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if err := os.Rename(temporary.Name(), finalPath); err != nil {
