@@ -46,6 +46,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 	if err := config.Credentials.validate(); err != nil {
 		return nil, errors.Join(err, share.Close(nil))
 	}
+	isDefaultRenewal := config.Renewal == nil
 	awaitRenewed := config.applyDefaultRenewal()
 	if config.Renewal != nil {
 		if err := config.Renewal.validate(); err != nil {
@@ -81,7 +82,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		return nil, errors.Join(err, share.Close(h.inline))
 	}
 	if config.Renewal != nil {
-		go h.renewAutomatically(config)
+		go h.renewAutomatically(config, isDefaultRenewal)
 	}
 	if awaitRenewed != nil {
 		go h.applyRenewed(awaitRenewed)

@@ -82,7 +82,7 @@ func (c *RenewalConfig) validate() (err error) {
 
 // renewAutomatically renews the certificate whenever that is due, until the handset is closed. Sessions,
 // subscriptions and a held floor continue.
-func (h *Handset) renewAutomatically(config Config) {
+func (h *Handset) renewAutomatically(config Config, isDefaultRenewal bool) {
 	renew := func(ctx context.Context, current *Credentials) (*Credentials, error) {
 		return Renew(ctx, config.Renewal.EnrollmentConfig, current)
 	}
@@ -92,12 +92,30 @@ func (h *Handset) renewAutomatically(config Config) {
 			return h.renewInSession(ctx, current, answers)
 		}
 	}
+	save := config.Renewal.Save
+	var unsaved *Credentials
+	if isDefaultRenewal {
+		// It keeps the key, so an unsaved certificate is safe to use, whereas the saved one would expire.
+		config.Renewal = &RenewalConfig{Save: func(renewed *Credentials) error {
+			unsaved = nil
+			if err := save(renewed); err != nil {
+				config.Logger.Warn("cannot save the renewed certificate", "error", err)
+				unsaved = renewed
+			}
+			return nil
+		}}
+	}
+	retrySave := func(current *Credentials) {
+		if unsaved != nil && unsaved.Serial == current.Serial && save(unsaved) == nil {
+			unsaved = nil
+		}
+	}
 	for minDelay := time.Duration(0); ; {
 		ctx, current, err := h.watchCredentials()
 		if err != nil {
 			return
 		}
-		h.renewUntilReplaced(ctx, config, current, minDelay, renew)
+		h.renewUntilReplaced(ctx, config, current, minDelay, renew, retrySave)
 		// The delay bounds the renewals of a device whose wall clock is far ahead.
 		minDelay = min(current.ExpiresAt.Sub(current.IssuedAt)/20, renewalCheckInterval)
 	}
@@ -116,9 +134,9 @@ func (h *Handset) watchCredentials() (ctx context.Context, current *Credentials,
 // renewUntilReplaced also repeats a refused renewal, because a proxy may have refused it, and access can be extended.
 func (h *Handset) renewUntilReplaced(
 	ctx context.Context, config Config, current *Credentials, delay time.Duration,
-	renew func(context.Context, *Credentials) (*Credentials, error),
+	renew func(context.Context, *Credentials) (*Credentials, error), retrySave func(current *Credentials),
 ) {
-	for h.waitUntilRenewalDue(ctx, current, delay, len(config.Renewal.URLs) > 0) {
+	for h.waitUntilRenewalDue(ctx, current, delay, len(config.Renewal.URLs) > 0, retrySave) {
 		renewed, err := renew(ctx, current)
 		if ctx.Err() != nil {
 			return
@@ -191,15 +209,16 @@ func (h *Handset) renewInSession(
 	return nil, failure
 }
 
-// waitUntilRenewalDue waits at least minDelay. It returns false if ctx ends.
+// waitUntilRenewalDue waits at least minDelay, and calls onCheck at each check. It returns false if ctx ends.
 func (h *Handset) waitUntilRenewalDue(
-	ctx context.Context, current *Credentials, minDelay time.Duration, followsRole bool,
+	ctx context.Context, current *Credentials, minDelay time.Duration, followsRole bool, onCheck func(current *Credentials),
 ) bool {
 	lifetime := max(current.ExpiresAt.Sub(current.IssuedAt), time.Second)
 	// The random part spreads the renewals of handsets that enrolled together.
 	dueAt := current.IssuedAt.Add(lifetime/2 + rand.N(lifetime/6))
 	checkInterval := min(renewalCheckInterval, lifetime/20)
 	for delay := minDelay; clock.Sleep(ctx, delay); delay = checkInterval {
+		onCheck(current)
 		if time.Now().After(dueAt) || followsRole && h.hasOtherRole(current) {
 			return true
 		}

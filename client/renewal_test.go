@@ -18,35 +18,37 @@ import (
 	"ringtalk/internal/testing/clustertest"
 )
 
+func enrollWithCode(t *testing.T, cluster *localcluster.Cluster, name string) *client.Credentials {
+	outcomes, err := cluster.Servers()[0].Admin.ChangeHandsets(t.Context(), []directory.HandsetChange{{Name: name, IssueCode: true}})
+	require.NoError(t, err)
+	credentials, err := client.Enroll(t.Context(), client.EnrollmentConfig{URLs: cluster.ListURLs()}, outcomes[0].EnrollmentCode)
+	require.NoError(t, err)
+	return credentials
+}
+
+func connectWithCredentials(t *testing.T, cluster *localcluster.Cluster, credentials *client.Credentials) *testHandset {
+	handset := &testHandset{events: make(chan client.Event, 10_000)}
+	var err error
+	handset.Handset, err = client.Connect(client.Config{
+		Credentials: credentials, Servers: cluster.ListAddressStrings(),
+		OnEvent: func(event client.Event) { handset.events <- event },
+	})
+	require.NoError(t, err)
+	t.Cleanup(handset.Close)
+	go func() { _ = handset.Run(t.Context()) }()
+	handset.waitForEvent(t, client.EventConnected)
+	return handset
+}
+
 func TestDefaultHandsetOutlivesItsFirstCertificate(t *testing.T) {
 	t.Setenv("STATE_DIRECTORY", t.TempDir())
 	options := serverconfig.Options{CertificateLifetime: 8 * time.Second}
 	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1, Options: options})
-	enroll := func(name string) *client.Credentials {
-		outcomes, err := cluster.Servers()[0].Admin.ChangeHandsets(t.Context(), []directory.HandsetChange{{Name: name, IssueCode: true}})
-		require.NoError(t, err)
-		credentials, err := client.Enroll(t.Context(), client.EnrollmentConfig{URLs: cluster.ListURLs()}, outcomes[0].EnrollmentCode)
-		require.NoError(t, err)
-		return credentials
-	}
-	connect := func(credentials *client.Credentials) *testHandset {
-		handset := &testHandset{events: make(chan client.Event, 10_000)}
-		var err error
-		handset.Handset, err = client.Connect(client.Config{
-			Credentials: credentials, Servers: cluster.ListAddressStrings(),
-			OnEvent: func(event client.Event) { handset.events <- event },
-		})
-		require.NoError(t, err)
-		t.Cleanup(handset.Close)
-		go func() { _ = handset.Run(t.Context()) }()
-		handset.waitForEvent(t, client.EventConnected)
-		return handset
-	}
-	path, inMemory := filepath.Join(t.TempDir(), "credentials"), enroll("in-memory")
-	require.NoError(t, enroll("in-file").Save(path))
+	path, inMemory := filepath.Join(t.TempDir(), "credentials"), enrollWithCode(t, cluster, "in-memory")
+	require.NoError(t, enrollWithCode(t, cluster, "in-file").Save(path))
 	inFile, err := client.LoadCredentials(path)
 	require.NoError(t, err)
-	handsets := []*testHandset{connect(inMemory), connect(inFile)}
+	handsets := []*testHandset{connectWithCredentials(t, cluster, inMemory), connectWithCredentials(t, cluster, inFile)}
 	time.Sleep(time.Until(inFile.ExpiresAt))
 	for _, handset := range handsets {
 		handset.Close()
@@ -55,8 +57,8 @@ func TestDefaultHandsetOutlivesItsFirstCertificate(t *testing.T) {
 	reloaded, err := client.LoadCredentials(path)
 	require.NoError(t, err)
 	require.True(t, reloaded.ExpiresAt.After(inFile.ExpiresAt))
-	connect(reloaded)
-	connect(inMemory)
+	connectWithCredentials(t, cluster, reloaded)
+	connectWithCredentials(t, cluster, inMemory)
 }
 
 func TestDamagedAlarmFileIsReported(t *testing.T) {
@@ -92,4 +94,23 @@ func TestRenewalContinuesAfterRefusalByProxy(t *testing.T) {
 	require.NoError(t, err)
 	defer handset.Close()
 	require.Eventually(t, func() bool { return requestCount.Load() > 2 }, eventTimeout, 10*time.Millisecond)
+}
+
+func TestRenewalOutlastsUnwritableStateDirectory(t *testing.T) {
+	// A regular file at the directory's path makes every write fail, even those of root.
+	stateDirectory := filepath.Join(t.TempDir(), "state")
+	require.NoError(t, os.WriteFile(stateDirectory, nil, 0o600))
+	t.Setenv("STATE_DIRECTORY", stateDirectory)
+	options := serverconfig.Options{CertificateLifetime: 8 * time.Second}
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1, Options: options})
+	enrolled := enrollWithCode(t, cluster, "bo")
+	connectWithCredentials(t, cluster, enrolled)
+	time.Sleep(time.Until(enrolled.ExpiresAt.Add(time.Second)))
+
+	require.NoError(t, os.Remove(stateDirectory))
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(stateDirectory, "*.certificate"))
+		return len(paths) > 0
+	}, eventTimeout, 10*time.Millisecond)
+	connectWithCredentials(t, cluster, enrolled)
 }
