@@ -199,7 +199,9 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		// On a fast link, the player skips the gap before the last useful instant.
 		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))
 	}
-	if episode.NextAttempt == 0 && !target.IsLoaded() && (isSource || situation.Intensity == repair.Full && !r.isSpare(target)) {
+	// A server that is near its capacity probably has the frames in a queue only if earlier ones were late.
+	mayBeQueued := target.IsLoaded() && situation.Intensity == repair.Minimal
+	if episode.NextAttempt == 0 && !mayBeQueued && (isSource || situation.Intensity == repair.Full && !r.isSpare(target)) {
 		dueAt = min(dueAt, missing.overdueAt.Add(maxFirstNackDelay))
 	}
 	if !missing.hasSuccessor && episode.NextAttempt == 0 {
