@@ -104,13 +104,15 @@ func TestRenewalOutlastsUnwritableStateDirectory(t *testing.T) {
 	options := serverconfig.Options{CertificateLifetime: 8 * time.Second}
 	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1, Options: options})
 	enrolled := enrollWithCode(t, cluster, "bo")
-	connectWithCredentials(t, cluster, enrolled)
-	time.Sleep(time.Until(enrolled.ExpiresAt.Add(time.Second)))
+	handset := connectWithCredentials(t, cluster, enrolled)
+	require.Eventually(t, func() bool { return handset.GetCertificateExpiry().After(enrolled.ExpiresAt) },
+		options.CertificateLifetime+eventTimeout, 10*time.Millisecond)
 
 	require.NoError(t, os.Remove(stateDirectory))
 	require.Eventually(t, func() bool {
 		paths, _ := filepath.Glob(filepath.Join(stateDirectory, "*.certificate"))
 		return len(paths) > 0
 	}, eventTimeout, 10*time.Millisecond)
-	connectWithCredentials(t, cluster, enrolled)
+	handset.Close()
+	require.True(t, connectWithCredentials(t, cluster, enrolled).GetCertificateExpiry().After(enrolled.ExpiresAt))
 }
