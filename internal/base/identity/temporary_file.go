@@ -23,7 +23,7 @@ func createTemporaryFile(path string) (file *os.File, isLocked bool, err error) 
 		removeAbandonedFiles(directory)
 	}
 	for {
-		if file, err = os.CreateTemp(directory, ".*"+temporarySuffix); err != nil {
+		if file, err = os.CreateTemp(directory, "."+filepath.Base(path)+"-*"+temporarySuffix); err != nil {
 			return nil, false, err
 		}
 		if lockErr := filelock.TryLock(file); !errors.Is(lockErr, filelock.ErrContended) {

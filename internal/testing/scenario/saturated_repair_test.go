@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/media/forwarder"
-	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -16,27 +15,27 @@ type saturatedLoad struct{ forwarder.Load }
 
 func (saturatedLoad) IsSaturated() bool { return true }
 
-// measureGapWithSaturatedServers returns the longest gap in milliseconds on links with 5% loss and no delay.
-// The servers pause for pauseDuration in the middle of each burst.
-func measureGapWithSaturatedServers(t *testing.T, pauseDuration time.Duration) float64 {
-	f := startGroupOnLinks(t, sim.Config{HandsetLink: netem.Profile{LossPercent: 5}}, 10)
+func startGroupOnSaturatedServers(t *testing.T, config sim.Config) *fixture {
+	f := startGroupOnLinks(t, config, 10)
 	for _, server := range f.Servers {
 		server.Node.Forwarder.SetLoad(saturatedLoad{server.Node.Admission})
 	}
-	for index := range 60 {
-		f.members[index%len(f.members)].PressButton(f.group, sim.PressConfig{Duration: time.Second})
-		f.RunFor(500 * time.Millisecond)
-		for _, server := range f.Servers {
-			if pauseDuration > 0 {
-				server.Pause()
-				f.AfterFunc(pauseDuration, server.Resume)
-			}
-		}
-		f.RunFor(1500 * time.Millisecond)
-	}
-	return f.checkHistory().MaxGap.NoFault
+	return f
 }
 
-func TestLossWithSaturatedServersCausesNoLongGap(t *testing.T) {
-	assert.LessOrEqual(t, measureGapWithSaturatedServers(t, 0), 200.0)
+// No later batch proves the loss of a burst's last ones.
+func TestLossOfLastBatchesFromSaturatedServerCausesNoLongGap(t *testing.T) {
+	f := startGroupOnSaturatedServers(t, sim.Config{})
+	downlink := f.members[1].Downlink
+	for offset := 800 * time.Millisecond; offset <= time.Second; offset += 20 * time.Millisecond {
+		f.members[0].PressButton(f.group, sim.PressConfig{Duration: time.Second})
+		f.RunFor(offset)
+		downlink.Profile.LossPercent = 100
+		f.RunFor(100 * time.Millisecond)
+		downlink.Profile.LossPercent = 0
+		f.RunFor(2 * time.Second)
+	}
+	maxGap := f.checkHistory().MaxGap.NoFault
+	assert.Positive(t, maxGap)
+	assert.LessOrEqual(t, maxGap, 200.0)
 }
