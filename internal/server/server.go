@@ -127,6 +127,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	s.node.Operations.CertificateLifetime = s.config.CertificateLifetime
 	s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)
+	s.node.Host.SetReplacementTime(s.config.ServersValidFrom)
 	s.logRevocation()
 	s.port.Attach(s.node)
 	s.logger.Info("server started", "site", s.config.Site, "address", overlayConfig.Address.String(),

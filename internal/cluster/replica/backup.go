@@ -98,9 +98,19 @@ func (h *Host) checkImportSize(byteCount int) error {
 	return nil
 }
 
+// SetReplacementTime declares that this overlay replaces one whose generations precede replacedAt. The zero time
+// means that it replaces none.
+func (h *Host) SetReplacementTime(replacedAt time.Time) {
+	h.replacementGeneration = uint64(max(replacedAt.Unix(), 0))
+}
+
+// TokenGeneration returns the generation that sets the minimum token of a grant. It exceeds the generations of a
+// replaced overlay even while Generation is zero, which identifies a range that was never restored.
+func (r *Range) TokenGeneration() uint64 { return max(r.Generation(), r.host.replacementGeneration) }
+
 // computeNextGeneration uses the wall clock to exceed generations of which no record survives.
 func (h *Host) computeNextGeneration(previous uint64) uint64 {
-	return max(previous+1, uint64(max(h.env.WallClock().Unix(), 0)))
+	return max(previous+1, h.replacementGeneration+1, uint64(max(h.env.WallClock().Unix(), 0)))
 }
 
 func (r *Range) permitsImport(condition *wire.RangeModuleState) bool {

@@ -55,6 +55,8 @@ type Host struct {
 	startedAt       clock.Time
 	nextHandoffAt   clock.Time
 	stats           Stats
+	// replacementGeneration is the Unix time at which this overlay replaced another, or zero.
+	replacementGeneration uint64
 }
 
 // NewHost returns a Host without replicas. The caller registers the modules and then calls Start.

@@ -138,8 +138,8 @@ func addWithDrift(start clock.Time, duration time.Duration) clock.Time {
 
 // getEarliestHold returns the first instant at which a new holder may learn of its grant.
 func (a *arbiter) getEarliestHold() clock.Time {
-	if a.floors.table.Generation() < a.floors.epoch.Generation && !mutation.IsRemoved(mutation.RestoreWait) {
-		// After a forced recovery or a restore, a holder may exist that the log does not show.
+	if a.floors.table.Generation() < a.floors.replica.TokenGeneration() && !mutation.IsRemoved(mutation.RestoreWait) {
+		// After a forced recovery, a restore or the replacement of an overlay, a holder may exist that the log does not show.
 		return addWithDrift(a.floors.leaderSince, floor.LeaseDuration+floor.MaxFrameLifetime+grantLeadTime)
 	}
 	return a.nextHoldAt

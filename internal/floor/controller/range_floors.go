@@ -148,7 +148,7 @@ func (f *rangeFloors) removeArbiters() {
 // therefore proves that a majority confirmed the epoch after this call.
 func (f *rangeFloors) propose(command *wire.FloorCommand, done func(isCommitted bool)) {
 	epoch := f.epoch
-	command.Generation = epoch.Generation
+	command.Generation = f.replica.TokenGeneration()
 	f.addBurstTerms(command)
 	f.replica.Propose(wire.ModuleFloor, mustMarshal(command), func(_ []byte, err error) {
 		if f.epoch == epoch {
