@@ -53,6 +53,11 @@ func (s *shard) Query(request []byte) []byte {
 
 func (s *shard) Snapshot() []byte { return s.encodeSnapshot() }
 
+// IsCompatibleWith implements replica.VersionedStateMachine.
+func (s *shard) IsCompatibleWith(version wire.ProtocolVersion) bool {
+	return version >= wire.ProtocolVersion3 || !s.requiresVersion3
+}
+
 func (s *shard) Restore(snapshot []byte) error {
 	restored, err := decodeSnapshot(snapshot, s.rangeCount)
 	if err != nil {
@@ -68,6 +73,7 @@ func (s *shard) Restore(snapshot []byte) error {
 		s.correctedGeneration = descriptor.Generation
 	}
 	restored.keepLaterAccess(s.state)
+	restored.requiresVersion3 = restored.requiresVersion3 || s.requiresVersion3
 	s.restoredGeneration, restored.isImport = descriptor.Generation, false
 	affectedGroups := s.groups
 	maps.Copy(affectedGroups, restored.groups)

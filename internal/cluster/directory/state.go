@@ -32,6 +32,8 @@ type state struct {
 	generation uint64
 	// isUpgraded is set by the first command of minorVersion, whose rules apply from then on.
 	isUpgraded bool
+	// requiresVersion3 is set by the first command or import of accessMinorVersion.
+	requiresVersion3 bool
 	// version rises with each change, and is at least the command's time in microseconds, so
 	// that it also rises across a restore from a backup.
 	version  uint64
@@ -101,6 +103,7 @@ func (s *state) apply(encoded []byte) *transaction {
 	}
 	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion
 	t.defaultRetention, s.isUpgraded = command.DefaultRetention, s.isUpgraded || command.MinorVersion >= minorVersion
+	s.requiresVersion3 = s.requiresVersion3 || command.MinorVersion >= accessMinorVersion
 	t.beginRollback()
 	for _, revocation := range command.KnownRevocations {
 		t.reconcileHandset(revocation)

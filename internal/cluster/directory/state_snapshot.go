@@ -28,6 +28,9 @@ func (s *state) encodeSnapshot() []byte {
 		Writes:                s.writes,
 		DiscardedWriteVersion: s.discardedWriteVersion,
 	}
+	if s.requiresVersion3 {
+		snapshot.MinorVersion = accessMinorVersion
+	}
 	for _, closed := range slices.Concat(listByID(s.closedGroups)...) {
 		if closed.IsIncident {
 			snapshot.ClosedIncidents = append(snapshot.ClosedIncidents, closed.encodeWithHistory())
@@ -55,6 +58,7 @@ func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
 	s.audit, s.results, s.isUpgraded = snapshot.Audit, snapshot.Results, snapshot.IsUpgraded
 	s.writes, s.discardedWriteVersion = snapshot.Writes, snapshot.DiscardedWriteVersion
 	s.rollback, s.isImport = snapshot.Rollback, snapshot.IsImport
+	s.requiresVersion3 = snapshot.MinorVersion >= accessMinorVersion || snapshot.IsImport
 	for _, record := range snapshot.Groups {
 		s.groups[wire.GroupID(record.Name)] = decodeGroup(record)
 	}

@@ -41,6 +41,9 @@ type Service struct {
 	// replica. The talker treats a restarted process as another forwarder.
 	fences recentMap[burstKey, clock.Time]
 
+	// pendingRootKeys has the root keys that a backup may contain, until their ranges have stored one.
+	pendingRootKeys map[wire.RangeID][]byte
+
 	holdObserver HoldObserver
 	// proxied has the session of each forwarded request.
 	proxied recentMap[proxyKey, *transport.Session]
@@ -59,6 +62,7 @@ func New(
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, alarms: alarms,
 		ranges: map[wire.RangeID]*rangeFloors{}, lostStamps: map[wire.RangeID]clock.Time{},
+		pendingRootKeys: map[wire.RangeID][]byte{},
 	}
 	host.Register(wire.ModuleFloor, func(local *replica.Range) replica.StateMachine {
 		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}}

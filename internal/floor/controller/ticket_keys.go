@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,8 @@ import (
 
 // A ticket must stay valid after the restore of a backup that precedes its grant. So a range gets a root key before its
 // first export, and derives the ticket keys of later floors from it. An import also keeps the keys of the replaced state.
+
+const rootKeyRetryInterval = time.Second
 
 func deriveTicketKey(rootKey []byte, group wire.ID) []byte {
 	return computeTicketTag(rootKey, group.Bytes())
@@ -59,14 +62,59 @@ func (s *Service) ExportRange(rangeID wire.RangeID, done func(snapshot []byte, e
 			s.host.ExportRange(rangeID, done)
 			return
 		}
-		command := &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_CREATE_ROOT_KEY, TicketKey: make([]byte, ticketKeySize)}
-		if _, err := io.ReadFull(s.env.Entropy, command.TicketKey); err != nil {
+		if key := s.pendingRootKeys[rangeID]; key != nil {
+			s.exportWithRootKey(rangeID, key, done)
+			return
+		}
+		key := make([]byte, ticketKeySize)
+		if _, err := io.ReadFull(s.env.Entropy, key); err != nil {
 			done(nil, err)
 			return
 		}
-		// A range whose disks accept no write must still be saved.
-		s.host.Store(rangeID, wire.ModuleFloor, mustMarshal(command), func([]byte, error) { s.host.ExportRange(rangeID, done) })
+		s.pendingRootKeys[rangeID] = key
+		s.storeRootKey(rangeID, func(err error) {
+			if err == nil {
+				s.host.ExportRange(rangeID, done)
+			} else {
+				s.exportWithRootKey(rangeID, key, done) // A range whose disks accept no write must still be saved.
+			}
+		})
 	})
+}
+
+// storeRootKey passes the result of the first attempt to done, and retries until the range has a root key.
+func (s *Service) storeRootKey(rangeID wire.RangeID, done func(error)) {
+	command := &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_CREATE_ROOT_KEY, TicketKey: s.pendingRootKeys[rangeID]}
+	s.host.Store(rangeID, wire.ModuleFloor, mustMarshal(command), func(_ []byte, err error) {
+		if err == nil {
+			delete(s.pendingRootKeys, rangeID)
+		} else {
+			s.scheduleRootKeyRetry(rangeID)
+		}
+		done(err)
+	})
+}
+
+func (s *Service) scheduleRootKeyRetry(rangeID wire.RangeID) {
+	s.env.Scheduler.AfterFunc(rootKeyRetryInterval, func() {
+		if s.ring.ClusterVersion() < wire.ProtocolVersion3 {
+			s.scheduleRootKeyRetry(rangeID)
+		} else {
+			s.storeRootKey(rangeID, func(error) {})
+		}
+	})
+}
+
+func (s *Service) exportWithRootKey(rangeID wire.RangeID, key []byte, done func([]byte, error)) {
+	s.host.ExportRange(rangeID, func(exported []byte, err error) {
+		keys := RangeKeys{&wire.FloorSnapshot{RootKeys: [][]byte{key}}, wire.ProtocolVersion3}
+		done(keys.AddToSnapshot(exported), err)
+	})
+}
+
+// IsCompatibleWith implements replica.VersionedStateMachine.
+func (f *rangeFloors) IsCompatibleWith(version wire.ProtocolVersion) bool {
+	return version >= wire.ProtocolVersion3 || len(f.table.GetRootKeys()) == 0
 }
 
 // RangeKeys are the keys that an import into a range must keep.

@@ -1,0 +1,87 @@
+package operations_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/server/operations"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func (f auditFixture) restartWithVersion(server *sim.Server, version wire.ProtocolVersion) {
+	outage := f.InjectServerFault(workload.ActionKill, server)
+	server.ProtocolVersion = version
+	outage.End()
+	f.RunFor(5 * time.Second)
+}
+
+func (f auditFixture) listRanges(server *sim.Server) (rangeIDs []wire.RangeID) {
+	for rangeID := range wire.RangeID(server.Node.Overlay.RangeCount()) {
+		if slices.Contains(f.LocateRange(rangeID).ListServers(), server.ID) {
+			rangeIDs = append(rangeIDs, rangeID)
+		}
+	}
+	return rangeIDs
+}
+
+// drainOutdatedServer drains server under protocol version 2.
+func (f auditFixture) drainOutdatedServer(server *sim.Server) {
+	f.restartWithVersion(server, wire.ProtocolVersion2)
+	server.Call(func() { require.NoError(f.t, server.Node.Operations.BeginDrain()) })
+	require.True(f.t, f.WaitUntil(func() bool { return server.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
+	f.RunFor(5 * time.Second)
+}
+
+func (f auditFixture) cancelOwnDrain(server *sim.Server) {
+	server.Call(func() {
+		server.Node.Operations.SetDraining(server.Name(), false, func(_ operations.ServerStatus, err error) { require.NoError(f.t, err) })
+	})
+	f.RunFor(20 * time.Second)
+}
+
+func (f auditFixture) storeVersion3Command(rangeID wire.RangeID) (result error) {
+	command, err := proto.Marshal(&wire.DirectoryCommand{FormatVersion: 1, MinorVersion: 3})
+	require.NoError(f.t, err)
+	f.callServer(func(server *sim.Server, finish func()) {
+		server.Node.Host.Store(rangeID, wire.ModuleDirectory, command, func(_ []byte, err error) {
+			result = err
+			finish()
+		})
+	})
+	return result
+}
+
+func TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion3(t *testing.T) {
+	f := startAuditFixture(t)
+	outdated := f.Servers[1]
+	rangeIDs := f.listRanges(outdated)
+	require.Greater(t, len(rangeIDs), 2)
+	f.drainOutdatedServer(outdated)
+	require.NoError(t, f.storeVersion3Command(rangeIDs[0]))
+	f.callServer(func(server *sim.Server, finish func()) {
+		server.Node.Controller.ExportRange(rangeIDs[1], func(_ []byte, err error) { // It creates the root key.
+			require.NoError(t, err)
+			finish()
+		})
+	})
+
+	f.cancelOwnDrain(outdated)
+	require.Equal(t, rangeIDs[2:], f.listRanges(outdated))
+
+	leaving := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return slices.Contains(f.listRanges(server), rangeIDs[0]) })]
+	f.DrainServer(leaving)
+	require.True(t, f.WaitUntil(func() bool { return leaving.IsRemoved }, time.Minute))
+	require.Len(t, f.LocateRange(rangeIDs[0]).ListVoters(), overlay.ReplicaCount)
+	require.NotContains(t, f.listRanges(outdated), rangeIDs[0])
+
+	f.restartWithVersion(outdated, wire.CurrentProtocolVersion)
+	f.RunFor(20 * time.Second)
+	require.Subset(t, f.listRanges(outdated), rangeIDs)
+}
