@@ -5,9 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/server/datadirectory"
@@ -51,8 +54,25 @@ func (s *server) prepareMarkers(disk *storage.PebbleDisk) (err error) {
 	if s.confirmationsMarker, err = disk.PrepareDependentMarker(path + ".confirmations"); err != nil {
 		return err
 	}
+	storedMembers, _ := datadirectory.LoadMembers(s.config.DataDirectory) // loadOverlayConfig reports the error.
+	if err = s.discardOutdatedConfirmations(storedMembers); err != nil {
+		return err
+	}
 	s.recordingMarker, err = disk.PrepareDependentMarker(path + ".recordings")
 	return err
+}
+
+// discardOutdatedConfirmations empties the failed store's confirmations unless storedMembers shows that the previous run had
+// protocol version 3. An earlier release opens the recording store without removing them.
+func (s *server) discardOutdatedConfirmations(storedMembers []datadirectory.Member) error {
+	wasUpgraded := slices.ContainsFunc(storedMembers, func(member datadirectory.Member) bool {
+		record := overlay.Member{BootID: member.BootID}
+		return member.Name == s.keys.credentials.Name && record.ProtocolVersion() >= wire.ProtocolVersion3
+	})
+	if wasUpgraded {
+		return nil
+	}
+	return os.WriteFile(s.confirmationsMarker.Path, nil, 0o600)
 }
 
 func (s *server) openAlarmDisk() storage.Store {

@@ -2,9 +2,11 @@ package recording
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/rpc"
 )
@@ -13,6 +15,8 @@ const (
 	maxHandoverCalls = 8
 	// A burst is handed over again only after minRepeatedHandoverFrames further frames, so that a talker cannot delay a stop forever.
 	minRepeatedHandoverFrames = 25
+	// No call to a replica starts after remoteHandoverPeriod, so that the local store is tried before a stop's timeout.
+	remoteHandoverPeriod = 2 * time.Second
 )
 
 // HandOverFrames reports whether this server can exit without losing unstored frames, whose talker may have crashed.
@@ -30,11 +34,13 @@ func (s *Service) HandOverFrames() (isFinished bool) {
 		}
 	}
 	s.isHandingOver = true
-	rpc.VisitWithLimit(maxHandoverCalls, sortByLastUse(pending), (*burst).handOverFrames, func() { s.isHandingOver = false })
+	deadline := s.getTime().Add(remoteHandoverPeriod)
+	handOverBurst := func(b *burst, finish func()) { b.handOverFrames(deadline, finish) }
+	rpc.VisitWithLimit(maxHandoverCalls, sortByLastUse(pending), handOverBurst, func() { s.isHandingOver = false })
 	return !s.isHandingOver
 }
 
-func (b *burst) handOverFrames(finish func()) {
+func (b *burst) handOverFrames(deadline clock.Time, finish func()) {
 	s := b.service
 	replicas := slices.DeleteFunc(s.listReplicas(b.group.id), func(server wire.ID) bool { return !s.isAvailable(server) })
 	b.handoverThreshold = b.info.PresentFrameCount + minRepeatedHandoverFrames
@@ -42,12 +48,12 @@ func (b *burst) handOverFrames(finish func()) {
 		finish()
 		return
 	}
-	s.sendFrames(&wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Audio: b.frames.acquireAudio()}, replicas, finish)
+	s.sendFrames(&wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Audio: b.frames.acquireAudio()}, replicas, deadline, finish)
 }
 
-// sendFrames tries one of replicas after the other, and then the local store, whose repair makes the second copy.
-func (s *Service) sendFrames(frames *wire.ArchiveCall_Copy, replicas []wire.ID, finish func()) {
-	if len(replicas) == 0 {
+// sendFrames tries one of replicas after the other until deadline, and then the local store, whose repair makes the second copy.
+func (s *Service) sendFrames(frames *wire.ArchiveCall_Copy, replicas []wire.ID, deadline clock.Time, finish func()) {
+	if len(replicas) == 0 || s.getTime() > deadline {
 		frames.Info.HasEnded, frames.IsUrgent = true, true
 		s.sendCopy(s.layers.Overlay.SelfID(), frames, func(wire.RecordingRefusal) { finish() })
 		return
@@ -56,7 +62,7 @@ func (s *Service) sendFrames(frames *wire.ArchiveCall_Copy, replicas []wire.ID, 
 		if result.Refusal == accepted {
 			finish()
 		} else {
-			s.sendFrames(frames, replicas[1:], finish)
+			s.sendFrames(frames, replicas[1:], deadline, finish)
 		}
 	})
 }

@@ -219,6 +219,22 @@ func (b *burst) needsStoring() bool {
 // settle runs when the talker has not uploaded the burst here in time. Unless it has done so at another server,
 // this one stores the frames of all servers.
 func (b *burst) settle() {
+	if b.retryCount == 0 {
+		b.gatherAndStore()
+		return
+	}
+	b.confirmExpiry(func(refusal wire.RecordingRefusal) {
+		switch {
+		case b.phase != phaseSettling:
+		case refusal == accepted && b.service.hasExpired(b.info):
+			b.phase = phaseSettled
+		default:
+			b.gatherAndStore()
+		}
+	})
+}
+
+func (b *burst) gatherAndStore() {
 	b.service.listBursts(newBurstKey(b.group.id, b.token, askIndexedStores), func(l *listing) {
 		switch {
 		case b.phase != phaseSettling:
@@ -310,7 +326,7 @@ func (b *burst) finishStoring(info *wire.BurstInfo, refusal wire.RecordingRefusa
 func (b *burst) retryStoring() {
 	s := b.service
 	hasCapacity := s.stats.MemoryBytes < maxMemoryBytes/2 && s.burstCount < maxBurstCount/2
-	if !b.isUploadAdmitted && hasCapacity && !s.hasExpired(b.info) {
+	if !b.isUploadAdmitted && hasCapacity {
 		b.mayBeOnlyCopy = true
 		b.awaitUpload()
 		b.retryCount++

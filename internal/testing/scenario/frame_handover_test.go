@@ -1,13 +1,16 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/testing/sim"
@@ -98,5 +101,39 @@ func TestRollingRestartKeepsTheFramesOfALargeGroupsTalkerThatCrashesLater(t *tes
 
 func TestCrashOfAReplicaKeepsTheFramesOfALargeGroupsTalkerThatCrashesLater(t *testing.T) {
 	f, press := restartReplicasAndCrashTalker(t, workload.ActionKill, time.Second)
+	f.requireFramesOfCrashedTalker(press)
+}
+
+func TestRaiseForADeletedGroupAppliesToFramesThatAwaitDiskSpace(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	f.changeGroup(directory.GroupChange{Retention: new(directory.NewRetention(time.Minute))})
+	f.crashTalker()
+	f.setStoresReadOnly(true)
+	f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete})
+	f.raiseRetention()
+	f.RunFor(2 * time.Minute)
+	f.setStoresReadOnly(false)
+	f.RunFor(time.Minute)
+	f.requireRaisedRetention(1)
+}
+
+func TestStopStoresTheFramesLocallyIfItsLinkIsTooSlowForThem(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, ServerLinkPacketsPerSecond: 10_000})
+	talker := f.members[0]
+	press := f.startTalking(talker)
+	f.RunFor(50 * time.Second)
+	f.InjectHandsetFault(workload.ActionKill, f.members...)
+	server := slices.MaxFunc(f.Servers, func(a, b *sim.Server) int {
+		return cmp.Compare(a.Node.Recordings.Stats().MemoryBytes, b.Node.Recordings.Stats().MemoryBytes)
+	})
+	server.PacketLimit.PacketsPerSecond = 20
+	restart := f.InjectServerFault(sim.ActionRestart, server)
+	f.requireWithin(6*time.Second, func() bool {
+		_, audio, _ := archive.New(server.Recordings).Read(wire.GroupID(f.group.Name), press.Token, 0)
+		return len(audio) > 0
+	})
+	server.PacketLimit.PacketsPerSecond = 0
+	f.requireWithin(9*time.Second, func() bool { return !server.IsRunning() })
+	restart.End()
 	f.requireFramesOfCrashedTalker(press)
 }
