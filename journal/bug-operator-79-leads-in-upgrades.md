@@ -14,4 +14,14 @@ the root key of the tickets, so replicas would differ.
 
 - **First attempt.** Comparing the version in the membership record refused an upgraded server too, because a drained one announces nothing. The server is now asked.
 - **Rejected.** Counting drained servers for the cluster version: before version 3, a removed server's record is the same, so it would block the upgrade forever.
-- **Limit.** A command that is sent to the earlier release's own URL runs only that release's code, and is not refused.
+
+## A cancellation at the earlier release's own URL
+
+- **Cause.** It runs only that release's code, and is not refused. A removed server that returns has the same effect.
+- **Fix.** A range knows whether it has state of version 3: a directory command or import of minor version 3, or a root key. Its leader then plans
+  the handoffs without the earlier servers that have no vote. The directory's snapshot has minor version 3 from then on, which `f440436` accepts.
+- **Rejected.** A cluster version that never falls: servers that missed the drain's end would disagree on it, and so on the placement.
+- **Test.** `TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion3`. With the tester's script and that URL, the real `f440436` got no replica, and 3 after its upgrade.
+- **Cost.** Until that upgrade, `status` shows those ranges in handoff. With three servers they keep two voters.
+- **Still open.** A command of version 3 from a server that has not learned of the return can commit after the returned server has a vote.
+  The leader cannot always refuse it, since it may be that server. `TestDelayedCommandOfVersion3ReachesNoOutdatedReplica` is expected to fail.

@@ -15,8 +15,8 @@ const (
 	maxHandoverCalls = 8
 	// A burst is handed over again only after minRepeatedHandoverFrames further frames, so that a talker cannot delay a stop forever.
 	minRepeatedHandoverFrames = 25
-	// No call to a replica starts after remoteHandoverPeriod, so that the local store is tried before a stop's timeout.
-	remoteHandoverPeriod = 2 * time.Second
+	// The local store gets the frames that no replica has accepted within remoteHandoverPeriod, before a stop times out.
+	remoteHandoverPeriod = 3 * time.Second
 )
 
 // HandOverFrames reports whether this server can exit without losing unstored frames, whose talker may have crashed.
@@ -48,21 +48,35 @@ func (b *burst) handOverFrames(deadline clock.Time, finish func()) {
 		finish()
 		return
 	}
-	s.sendFrames(&wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Audio: b.frames.acquireAudio()}, replicas, deadline, finish)
+	frames, isResolved := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Audio: b.frames.acquireAudio()}, false
+	resolveHandover := func(isAccepted bool) {
+		if isResolved {
+			return
+		}
+		if isResolved = true; isAccepted {
+			finish()
+			return
+		}
+		// The local store's repair makes the second copy.
+		local := &wire.ArchiveCall_Copy{Info: proto.CloneOf(frames.Info), Audio: frames.Audio, IsUrgent: true}
+		local.Info.HasEnded = true
+		s.sendCopy(s.layers.Overlay.SelfID(), local, func(wire.RecordingRefusal) { finish() })
+	}
+	s.env.Scheduler.AfterFunc(max(deadline.Sub(s.getTime()), 0), func() { resolveHandover(false) })
+	s.sendFrames(frames, replicas, deadline, resolveHandover)
 }
 
-// sendFrames tries one of replicas after the other until deadline, and then the local store, whose repair makes the second copy.
-func (s *Service) sendFrames(frames *wire.ArchiveCall_Copy, replicas []wire.ID, deadline clock.Time, finish func()) {
-	if len(replicas) == 0 || s.getTime() > deadline {
-		frames.Info.HasEnded, frames.IsUrgent = true, true
-		s.sendCopy(s.layers.Overlay.SelfID(), frames, func(wire.RecordingRefusal) { finish() })
+// sendFrames tries one of replicas after the other, and starts no call after deadline.
+func (s *Service) sendFrames(frames *wire.ArchiveCall_Copy, replicas []wire.ID, deadline clock.Time, done func(isAccepted bool)) {
+	if len(replicas) == 0 || s.getTime() >= deadline {
+		done(false)
 		return
 	}
 	s.call(replicas[0], &wire.ArchiveCall{Method: &wire.ArchiveCall_Handover{Handover: frames}}, func(result *wire.ArchiveResult) {
 		if result.Refusal == accepted {
-			finish()
+			done(true)
 		} else {
-			s.sendFrames(frames, replicas[1:], deadline, finish)
+			s.sendFrames(frames, replicas[1:], deadline, done)
 		}
 	})
 }

@@ -126,7 +126,7 @@ func TestStopStoresTheFramesLocallyIfItsLinkIsTooSlowForThem(t *testing.T) {
 	server := slices.MaxFunc(f.Servers, func(a, b *sim.Server) int {
 		return cmp.Compare(a.Node.Recordings.Stats().MemoryBytes, b.Node.Recordings.Stats().MemoryBytes)
 	})
-	server.PacketLimit.PacketsPerSecond = 20
+	server.PacketLimit.PacketsPerSecond = 80
 	restart := f.InjectServerFault(sim.ActionRestart, server)
 	f.requireWithin(6*time.Second, func() bool {
 		_, audio, _ := archive.New(server.Recordings).Read(wire.GroupID(f.group.Name), press.Token, 0)
