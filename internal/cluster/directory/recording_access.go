@@ -133,9 +133,10 @@ func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done fun
 	})
 }
 
-// MayHaveLostGroup reports whether the range of group was recovered or imported, or this overlay replaces another.
-func (s *Service) MayHaveLostGroup(group wire.ID) bool {
-	return s.overlay.LocateRange(s.findRange(group)).Generation > 0 || !s.serversValidFrom.IsZero()
+// GetLossTime returns when the range of group was last recovered or imported, or this overlay replaced another.
+func (s *Service) GetLossTime(group wire.ID) (lostAtMillis int64, mayBeLost bool) {
+	generation := s.overlay.LocateRange(s.findRange(group)).Generation // It is a Unix time.
+	return max(int64(generation)*1000, s.serversValidFrom.UnixMilli()), generation > 0 || !s.serversValidFrom.IsZero()
 }
 
 // FetchMembersAt reads the sorted names of those that were members of a group at groupVersion.

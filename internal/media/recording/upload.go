@@ -1,11 +1,11 @@
 package recording
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/floor/controller"
@@ -14,6 +14,9 @@ import (
 
 // maxMissingRunCount keeps an UploadReply within one datagram.
 const maxMissingRunCount = 64
+
+// restoreGracePeriod is how long after a loss a backup is awaited that may raise the retention of an expired ticket.
+const restoreGracePeriod = 7 * clock.Day
 
 func (s *Service) handleUploadFrames(session *transport.Session, message *wire.UploadFrames) {
 	b := s.findBurst(wire.ParseID(message.Group), message.Token)
@@ -48,6 +51,8 @@ func (s *Service) handleUploadRequest(session *transport.Session, request *wire.
 		proceed := func(refusal wire.RecordingRefusal) {
 			if b.info != nil {
 				refusal = b.checkUpload(session, request)
+			} else if s.mayRestoreTicketKey(request) {
+				refusal = unavailable
 			}
 			if !isRefused(refusal) {
 				b.continueUpload(session, request)
@@ -90,33 +95,23 @@ func (s *Service) authorizeUpload(
 					if refusal == notEntitled && s.useGroup(id).formerMembers[handset] {
 						refusal = accepted // checkUpload requires that it was the talker.
 					}
-					s.recheckTicket(request, refusal, done)
+					if (refusal != accepted || s.useGroup(id).isUnknownGroup) && s.mayRestoreTicketKey(request) {
+						refusal = unavailable
+					}
+					done(nil, refusal)
 				})
 			}
 		})
 	}
 }
 
-// recheckTicket follows the read of the group, whose outcome is refusal. A restore may still return the group together
-// with the secret of the ticket, or may have done so since the ticket's rejection.
-func (s *Service) recheckTicket(
-	request *wire.UploadRequest, refusal wire.RecordingRefusal, done func(*wire.BurstInfo, wire.RecordingRefusal),
-) {
-	id, unverified := wire.ParseID(request.Group), controller.ParseTicket(request.Ticket)
-	switch {
-	case !unverified.IsRecorded() || s.hasExpired(unverified) || !s.layers.Directory.MayHaveLostGroup(id):
-		done(nil, refusal)
-	case s.useGroup(id).isUnknownGroup:
-		done(nil, unavailable)
-	default:
-		s.verifyTicket(id, request.Ticket, func(definition *wire.BurstInfo, ticketRefusal wire.RecordingRefusal) {
-			if definition.GetToken() == request.Token {
-				done(definition, accepted)
-			} else {
-				done(nil, cmp.Or(ticketRefusal, refusal))
-			}
-		})
-	}
+// mayRestoreTicketKey reports whether a restore may still return the secret of a rejected ticket, or may have done so
+// since the rejection. The talker must then keep its burst.
+func (s *Service) mayRestoreTicketKey(request *wire.UploadRequest) bool {
+	lostAtMillis, mayBeLost := s.layers.Directory.GetLossTime(wire.ParseID(request.Group))
+	unverified := controller.ParseTicket(request.Ticket)
+	isLossRecent := s.getWallMillis() < lostAtMillis+restoreGracePeriod.Milliseconds()
+	return mayBeLost && unverified.IsRecorded() && (!s.hasExpired(unverified) || isLossRecent)
 }
 
 // verifyTicket passes the definition in ticket to done, or nil if the replicas do not accept it.
