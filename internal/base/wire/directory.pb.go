@@ -1023,11 +1023,13 @@ func (x *DefaultRetention) GetFormer() []*FormerRetention {
 
 // A replaced retention. It still applies to the bursts that started before its end. A list is ordered by that end.
 type FormerRetention struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RetentionS    int64                  `protobuf:"varint,1,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"` // 0 is off.
-	EndedAtMs     int64                  `protobuf:"varint,2,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RetentionS int64                  `protobuf:"varint,1,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"` // 0 is off.
+	EndedAtMs  int64                  `protobuf:"varint,2,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
+	// The overlay's retentions since the end of the previous element apply too. Set by an import, which cannot read them.
+	IncludesDefault bool `protobuf:"varint,3,opt,name=includes_default,json=includesDefault,proto3" json:"includes_default,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FormerRetention) Reset() {
@@ -1072,6 +1074,13 @@ func (x *FormerRetention) GetEndedAtMs() int64 {
 		return x.EndedAtMs
 	}
 	return 0
+}
+
+func (x *FormerRetention) GetIncludesDefault() bool {
+	if x != nil {
+		return x.IncludesDefault
+	}
+	return false
 }
 
 // Overrides what a handset's certificates say. The highest version wins.
@@ -4662,11 +4671,12 @@ const file_directory_proto_rawDesc = "" +
 	"\x10DefaultRetention\x12\x1b\n" +
 	"\tcurrent_s\x18\x01 \x01(\x03R\bcurrentS\x12\x1b\n" +
 	"\tlongest_s\x18\x02 \x01(\x03R\blongestS\x121\n" +
-	"\x06former\x18\x03 \x03(\v2\x19.ringtalk.FormerRetentionR\x06former\"R\n" +
+	"\x06former\x18\x03 \x03(\v2\x19.ringtalk.FormerRetentionR\x06former\"}\n" +
 	"\x0fFormerRetention\x12\x1f\n" +
 	"\vretention_s\x18\x01 \x01(\x03R\n" +
 	"retentionS\x12\x1e\n" +
-	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\"\x90\x03\n" +
+	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12)\n" +
+	"\x10includes_default\x18\x03 \x01(\bR\x0fincludesDefault\"\x90\x03\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +

@@ -90,3 +90,35 @@ func TestRestoreKeepsTheMembersOfLaterBursts(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreKeepsARaiseToTheOverlaysRetention(t *testing.T) {
+	for name, isIncident := range map[string]bool{"standing group": false, "incident that an earlier restore closed": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSimulation(t, 1, 0)
+			const retention = 90 * 24 * time.Hour
+			require.NoError(t, callDirectory(s, func(d *directory.Service, done func(error)) {
+				d.SetDefaultRetention("olivia", directory.NewRetention(retention), done)
+			}))
+			restoreWithoutGroup := s.backUpGroup("north")
+			s.changeGroups(directory.GroupChange{
+				Name: "north", IsIncident: isIncident, Members: directory.NewMembers("ann"), Retention: new(directory.NewRetention(time.Minute)),
+			})
+			version, restore := s.fetchVersion("north"), s.backUpGroup("north")
+			s.changeGroups(directory.GroupChange{Mode: directory.ModeUpdate, Name: "north", Retention: new(directory.RetentionDefault)})
+			if isIncident {
+				restoreWithoutGroup(true)
+			}
+			for range 2 {
+				restore(true)
+				access, err := callNode(s, func(n *node.Node, done func(directory.RecordingAccess, error)) {
+					n.Directory.FetchAccessHistory(wire.GroupID("north"), nil, done)
+				})
+				require.NoError(t, err)
+				earlierMillis := int64(version / 1000)
+				laterMillis := earlierMillis + time.Hour.Milliseconds()
+				assert.Equal(t, retention.Milliseconds(), access.ComputeExpiry(version, earlierMillis)-earlierMillis)
+				assert.Equal(t, time.Minute.Milliseconds(), access.ComputeExpiry(version, laterMillis)-laterMillis)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 const maxFormerRetentions = 16
 
 // retentionHistory lets a store apply a raise that was shortened before the store could write it. The ends of its
-// elements rise, and their retentions fall. It is immutable.
+// elements rise, and their retentions fall once includeDefault has resolved them. It is immutable.
 type retentionHistory []*wire.FormerRetention
 
 // addRetention returns h with a retention that ended at endedAtMillis. If h is full, the bursts of its second element
@@ -19,10 +20,13 @@ type retentionHistory []*wire.FormerRetention
 func (h retentionHistory) addRetention(retention time.Duration, endedAtMillis int64) retentionHistory {
 	added := &wire.FormerRetention{RetentionS: int64(retention / time.Second), EndedAtMs: max(endedAtMillis, h.getEndMillis())}
 	h = append(slices.DeleteFunc(slices.Clone(h), func(former *wire.FormerRetention) bool {
-		return former.RetentionS <= added.RetentionS
+		return former.RetentionS <= added.RetentionS && !former.IncludesDefault
 	}), added)
 	if len(h) > maxFormerRetentions {
-		h[1] = &wire.FormerRetention{RetentionS: h[0].RetentionS, EndedAtMs: h[1].EndedAtMs}
+		h[1] = &wire.FormerRetention{
+			RetentionS: max(h[0].RetentionS, h[1].RetentionS), EndedAtMs: h[1].EndedAtMs,
+			IncludesDefault: h[0].IncludesDefault || h[1].IncludesDefault,
+		}
 		return h[1:]
 	}
 	return h
@@ -35,14 +39,34 @@ func (h retentionHistory) getEndMillis() int64 {
 	return h[len(h)-1].EndedAtMs
 }
 
-// includeDefault returns the history h of a group with the overlay's retentions that the group has followed since.
-func (h retentionHistory) includeDefault(current Retention, setting *wire.DefaultRetention) retentionHistory {
+// includeDefault returns the history h of a group with the overlay's retentions that the group has followed.
+func (h retentionHistory) includeDefault(current Retention, setting *wire.DefaultRetention) (resolved retentionHistory) {
+	for _, former := range h {
+		var finalDefault time.Duration
+		if former.IncludesDefault {
+			resolved, finalDefault = resolved.addDefaultsBefore(setting, former.EndedAtMs)
+		}
+		resolved = resolved.addRetention(max(time.Duration(former.RetentionS)*time.Second, finalDefault), former.EndedAtMs)
+	}
+	if current == RetentionDefault {
+		resolved, _ = resolved.addDefaultsBefore(setting, math.MaxInt64)
+	}
+	return resolved
+}
+
+// addDefaultsBefore returns h with the overlay's retentions that ended between its end and endMillis, and the
+// overlay's retention at endMillis.
+func (h retentionHistory) addDefaultsBefore(setting *wire.DefaultRetention, endMillis int64) (retentionHistory, time.Duration) {
 	for _, former := range setting.GetFormer() {
-		if current == RetentionDefault && former.EndedAtMs > h.getEndMillis() {
-			h = h.addRetention(time.Duration(former.RetentionS)*time.Second, former.EndedAtMs)
+		retention := time.Duration(former.RetentionS) * time.Second
+		if former.EndedAtMs >= endMillis {
+			return h, retention
+		}
+		if former.EndedAtMs > h.getEndMillis() {
+			h = h.addRetention(retention, former.EndedAtMs)
 		}
 	}
-	return h
+	return h, resolveDefault(setting)
 }
 
 // findLongest returns the longest retention that ended after the grant of a burst, or zero.
@@ -73,6 +97,7 @@ func (g *Group) keepLaterRetentions(later *Group, importedAtMillis int64) {
 	}
 	if later.Retention != g.Retention {
 		g.formerRetentions = g.formerRetentions.addRetention(later.Retention.Resolve(0), importedAtMillis)
+		g.formerRetentions[len(g.formerRetentions)-1].IncludesDefault = later.Retention == RetentionDefault
 	}
 }
 
