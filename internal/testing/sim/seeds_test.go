@@ -51,6 +51,14 @@ func TestLinkSeedsPassAndCoverTheirFaults(t *testing.T) {
 	}
 }
 
+// The first three seeds showed seeds-6, and the others seeds-7.
+func TestFormerlyFailingSeedsPass(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1207370, 1217122, 1217514, 1100144, 1202987, 1213598} {
+		assert.NoError(t, RunSeed(seed, SeedOptions{}).Err, "reproduce with: ringtalk sim --seed %d --log", seed)
+	}
+}
+
 func TestSeedReproducesExecution(t *testing.T) {
 	for seed := range uint64(12) {
 		first, second := RunSeed(seed, SeedOptions{}), RunSeed(seed, SeedOptions{Output: Output{Log: io.Discard}})
