@@ -48,5 +48,5 @@ func TestStalledDiskDelaysNoAlarmOrSpeech(t *testing.T) {
 	console.acquireFloor()
 	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=9").StatusCode)
 	network.waitForAlarm(t, testGroup, false)
-	network.requireUplink(t, console)
+	network.requireCompleteUplink(t, console)
 }
