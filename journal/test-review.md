@@ -153,3 +153,26 @@ A model read each commit's removed lines, so also those of tests that were added
 The Go tests from 37183fc to ac55663 were run on 37183fc, except those that need a new interface. Seven pass there, and guard behavior that a fix could break; the others fail.
 Those of `client`, the CLI, `admin` and the gateways pass three runs on two shared cores, and the browser tests one run.
 The tests of fix-102, fix-103, fix-111 to fix-113, fix-115 and fix-116 were read before they landed, and not run. They keep every earlier assertion.
+
+## Changes from 86a9fcc to 7cda3fd
+
+A model that wrote none of them read each commit's removed lines. The checker and the workloads are unchanged.
+Each ID in the README's known issues has an expected failure without a skip, and the reverse; that was checked by search, not by a run.
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| `requireUplink`, `requireDownlink` (9b06395) | A frame may be missing if it is 300 ms old | **Looser:** they miss a stall of the gateway itself. Restored for `TestStalledDiskDelaysNoAlarmOrSpeech`, which passes five runs on two cores. Accepted for the tests without a fault |
+| `TestDeletionEndsMemberships…` (dc430fc) | A crash, a reboot and a wait of 5 s, instead of two paused servers | **The dropped case still fails,** in 4 of 97 runs: the request reports no majority and ends no membership. The probable cause is that the check of the caller selects only ranges of the paused servers. It is a known issue, without a deterministic test |
+| `known_issue_random_seed_test.go` | Deleted | **Looser.** All seven seeds pass, and six are now `TestFormerlyFailingSeedsPass`. The cause of 1214514 is open, and has a scripted expected failure |
+| The expected failure of K53 | Removed | Justified: seeds 1 to 40 pass. CI runs only seed 1, and the remaining failure on real processes has no test |
+| `TestPlanRefusesANewRow…` | An explicit role demotes the first operator | Accepted: the refusal contradicted access-2. A row without a role and a contractor's row are still refused |
+| `DrainServer`; `ActionPowerLoss` | Waits for `HasDeparted`; resets more lineages | Accepted: the real `is_drained` requires it too, and the new markers are lost in a reboot |
+| `alarms.test.ts` | Any `age`; no `removeUnlistedAlarms` | As strict: the field is new, the method is gone, and the assertions remain |
+| `rotation.test.ts` | The page's clock is 2 h slow | Accepted: a harder case with the same limits |
+| The expected failure of core-61 | Ten seeds, and 20 s instead of 60 | Stricter. The old case passes too |
+| Those of K75, media-1, fix-71, fix-100, fix-127 and fix-130 | Normal tests, and harder expected failures | As strict: the old seeds, rates and limits remain |
+| Those of fix-91, fix-110, fix-126, fix-131, clients-80, core-74, retention-1 and seeds-8 | Normal tests | As strict or stricter |
+| `TestSecondAttemptOfAnIncident…` | Another member | Accepted: the old one was revoked by the test's first part |
+| `reconnection.test.ts`, `frame_handover_test.go`, `upload_before_restore_test.go`; shared setup | More cases, or moved | As strict or stricter |
+| `.ci/run` | `go test -timeout 1h` | Accepted: it changes no test's own limit |
+| e588126 and a4de5b2, by the previous reviewer | Restored cases, K120's fixed range, three expected failures | Stricter |
