@@ -62,10 +62,13 @@ func TestAlarmOfDefaultHandsetIsRepeatedAfterRestart(t *testing.T) {
 	restarted.waitForAlarmState(t, client.AlarmShown)
 	require.NoError(t, console.AcknowledgeAlarm(alarms[0]))
 	require.Equal(t, "dana", restarted.waitForAlarmState(t, client.AlarmAcknowledged).AcknowledgedBy)
-	acknowledged := restarted.OwnAlarms()
 	_, err = restarted.PressForAlarm(testGroup)
 	require.NoError(t, err)
-	require.Equal(t, acknowledged, restarted.OwnAlarms(), "PressForAlarm raises no further alarm")
+	acknowledged := restarted.OwnAlarms()
+	require.Len(t, acknowledged, 1, "PressForAlarm raises no further alarm")
+	// AcknowledgedAt is that of the console's latest stored repetition, so it can change after a slow write.
+	require.Equal(t, []any{raised.ID, raised.Sequence, raised.PressCount, client.AlarmAcknowledged},
+		[]any{acknowledged[0].ID, acknowledged[0].Sequence, acknowledged[0].PressCount, acknowledged[0].State})
 	restarted.Close()
 	require.Equal(t, acknowledged, connectHandset(t.Context(), t, cluster, "alice", client.Config{}).OwnAlarms())
 }
