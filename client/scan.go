@@ -21,6 +21,9 @@ const (
 // whose end is lost stays in progress for much longer.
 const scanHangTime = 500 * time.Millisecond
 
+// minScanOutage exceeds the interval between two batches. A longer silence of all bursts is an outage of this handset.
+const minScanOutage = 200 * time.Millisecond
+
 // subscriber is the part of a handset that a scanner controls.
 type subscriber interface {
 	Join(group string) error
@@ -36,7 +39,7 @@ type scannedGroup struct {
 	hasOpenPress bool
 	// burst is the EventBurstStarted of the burst in progress, or nil.
 	burst *Event
-	// activeAt is when that burst started or last had a frame.
+	// activeAt is when that burst started or last had a frame, plus the handset's outages since then.
 	activeAt time.Time
 }
 
@@ -46,6 +49,8 @@ type scanner struct {
 	onEvent    func(Event)
 	onFrame    func(Frame)
 	getTime    func() time.Time
+	// activeAt is the latest activeAt of any group.
+	activeAt time.Time
 
 	selection Selection
 	// priorityOrder caches selection.listGroups().
@@ -175,14 +180,22 @@ func (s *scanner) handleEvent(event Event) {
 	}
 	if event.Type == EventBurstStarted {
 		group.burst, group.activeAt = &event, s.getTime()
+		s.activeAt = group.activeAt
 	} else if event.Type == EventBurstEnded && group.burst != nil && group.burst.Token == event.Token {
 		group.burst = nil
 	}
 }
 
 func (s *scanner) handleFrame(frame Frame) {
+	now := s.getTime()
+	if outage := now.Sub(s.activeAt); outage > minScanOutage {
+		for _, group := range s.groups {
+			group.activeAt = group.activeAt.Add(outage)
+		}
+	}
+	s.activeAt = now
 	if group := s.groups[frame.Group]; group != nil {
-		group.activeAt = s.getTime()
+		group.activeAt = now
 	}
 	if s.isAudible(frame.Group) {
 		s.onFrame(frame)

@@ -84,6 +84,18 @@ func TestBurstWhoseEndIsLostMutesOtherGroupsOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestEmergencyStillMutesOtherGroupsAfterAnOutageOfTheListener(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "a", Scanned: []string{"b"}})
+	f.startBurst("a", PriorityNormal)
+	f.startBurst("b", PriorityEmergency)
+	f.now = f.now.Add(700 * time.Millisecond)
+	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += 20 * time.Millisecond {
+		f.handleFrame(Frame{Group: "a", Token: 1})
+		require.Equal(t, elapsed >= scanHangTime, f.isAudible("a"), "%v after the outage", elapsed)
+		f.now = f.now.Add(20 * time.Millisecond)
+	}
+}
+
 func TestMixesAudioDisablesScan(t *testing.T) {
 	f := newScanFixture(t, Selection{Selected: "a", Scanned: []string{"b"}, MixesAudio: true})
 	f.startBurst("a", PriorityEmergency)

@@ -5,4 +5,6 @@
 - **Fix.** A burst mutes others only for 500 ms after its latest frame. Pages get the same through their gateway.
 - **Test.** `TestBurstWhoseEndIsLostMutesOtherGroupsOnlyBriefly`. The tester's script now plays 200 of 200 frames with each trigger.
 - **Cost.** A group of lower priority is audible during a longer pause of a burst.
+- **Regression,** found by an independent tester (a model) of the media. After the listener's own outage of 0.7 s, ordinary frames played inside an emergency burst.
+  A silence of all bursts now does not count. `TestEmergencyStillMutesOtherGroupsAfterAnOutageOfTheListener` failed before.
 - **Rejected, not built.** Repeating the end for longer, which would not cover a talker that has crashed.
