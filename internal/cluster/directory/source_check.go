@@ -170,6 +170,18 @@ func (s *state) findSelection(check *wire.SourceCheck) *wire.MemberSelection {
 	return nil
 }
 
+// SourceCheckError is the error of a change of Incident that has applied, but that a lapse in transit may undo for Handsets.
+type SourceCheckError struct {
+	Incident string
+	Handsets []string
+}
+
+func (e *SourceCheckError) Error() string {
+	return fmt.Sprintf("the change of incident %q is in effect, but the groups or tags of %s could not be read, "+
+		"so an earlier change of those may still lower or remove it; repeat the change when every range has a majority",
+		e.Incident, formatNames("member", e.Handsets))
+}
+
 // reportFailedChecks sets the error of each applied change that concerns the incident of one of checks.
 func (p *batchPart) reportFailedChecks(checks []*wire.SourceCheck) {
 	handsetsByIncident := map[string][]string{}
@@ -179,9 +191,7 @@ func (p *batchPart) reportFailedChecks(checks []*wire.SourceCheck) {
 	for index, change := range p.changes {
 		incident := change.GetGroup().GetGroup().GetName()
 		if handsets := handsetsByIncident[incident]; len(handsets) > 0 && p.outcomes[index].Err == nil {
-			p.outcomes[index].Err = fmt.Errorf("the change of incident %q is in effect, but the groups or tags of %s could not be read, "+
-				"so an earlier change of those may still lower or remove it; repeat the change when every range has a majority",
-				incident, formatNames("member", handsets))
+			p.outcomes[index].Err = &SourceCheckError{Incident: incident, Handsets: handsets}
 		}
 	}
 }

@@ -79,7 +79,9 @@ func TestRestrictionAppliesUnconfirmedWhileTheMembersGroupHasNoMajority(t *testi
 	outage := s.InjectServerFault(workload.ActionKill, majority...)
 	ann, dee := directory.MemberSpec{Name: "ann", MaxPriority: 2}, directory.MemberSpec{Name: "dee", MaxPriority: 2}
 	require.NoError(t, s.addStormMember("", ann), "north still permits priority 3")
-	require.ErrorContains(t, s.addStormMember("first", dee), "is in effect")
+	err := s.addStormMember("first", dee)
+	require.ErrorContains(t, err, "is in effect")
+	assert.Equal(t, &directory.SourceCheckError{Incident: "storm", Handsets: []string{"dee"}}, err)
 	assert.Contains(t, s.fetchMembers("storm"), dee)
 
 	outage.End()

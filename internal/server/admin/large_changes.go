@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -73,16 +74,33 @@ func (h *Handler) applyLargeChange(r *request, change directory.GroupChange) err
 	if err != nil {
 		return err
 	}
+	service := r.getDirectory()
+	return applyParts(parts, func(part directory.GroupChange) error {
+		outcomes, err := awaitValue(r, func(done func([]directory.Outcome)) {
+			service.ChangeGroups(r.caller.Name, []directory.GroupChange{part}, done)
+		})
+		return cmp.Or(err, directory.FindError(outcomes))
+	})
+}
+
+// applyParts stops at the first of parts that may not have applied. It merges the failed source checks of all parts into one error.
+func applyParts(parts []directory.GroupChange, applyPart func(directory.GroupChange) error) error {
+	var uncheckedHandsets []string
 	for index, part := range parts {
-		_, err := takeResult(applyChanges(r, r.getDirectory().ChangeGroups, []directory.GroupChange{part}))
-		if err != nil && index > 0 {
+		err := applyPart(part)
+		if checkErr, isApplied := errors.AsType[*directory.SourceCheckError](err); isApplied {
+			uncheckedHandsets = append(uncheckedHandsets, checkErr.Handsets...)
+		} else if err != nil && index > 0 {
 			failure := httpapi.NewError(http.StatusServiceUnavailable,
-				"group %q has only %d of the %d parts of the change; repeat it, with mode merge instead of create: %v", change.Name, index, len(parts), err)
+				"group %q has only %d of the %d parts of the change; repeat it, with mode merge instead of create: %v", part.Name, index, len(parts), err)
 			failure.Reason = convertError(err).Reason
 			return failure
 		} else if err != nil {
 			return err
 		}
+	}
+	if len(uncheckedHandsets) > 0 {
+		return &directory.SourceCheckError{Incident: parts[0].Name, Handsets: uncheckedHandsets}
 	}
 	return nil
 }
