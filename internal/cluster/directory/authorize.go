@@ -134,22 +134,29 @@ func (s *Service) RefreshRevocation(handset string, done func(error)) {
 }
 
 // selectRefreshRanges prefers ranges whose voters are all alive, because a live voter that has rebooted may not vote.
+// A server that has just failed still counts as alive, so it also avoids ranges that all share two voters.
 func (s *Service) selectRefreshRanges() []wire.RangeID {
 	rangeCount := s.overlay.RangeCount()
 	rangeIDs, offset := []wire.RangeID{revocationRange}, s.env.Random.IntN(rangeCount)
-	var degraded []wire.RangeID
+	sharedVoters := s.overlay.LocateRange(revocationRange).ListVoters()
+	var overlapping, degraded []wire.RangeID
 	isDown := func(server wire.ID) bool { return !s.overlay.IsAlive(server) }
 	for index := 0; index < rangeCount && len(rangeIDs) < refreshRangeCount; index++ {
 		rangeID := wire.RangeID((offset + index) % rangeCount)
-		switch voters := s.overlay.LocateRange(rangeID).ListVoters(); {
-		case !s.isMajorityAlive(voters):
+		voters := s.overlay.LocateRange(rangeID).ListVoters()
+		isNotVoter := func(server wire.ID) bool { return !slices.Contains(voters, server) }
+		switch {
+		case rangeID == revocationRange || !s.isMajorityAlive(voters):
 		case slices.ContainsFunc(voters, isDown):
 			degraded = append(degraded, rangeID)
+		case len(sharedVoters) > 1 && !slices.ContainsFunc(sharedVoters, isNotVoter):
+			overlapping = append(overlapping, rangeID)
 		default:
-			rangeIDs = append(rangeIDs, rangeID)
+			rangeIDs, sharedVoters = append(rangeIDs, rangeID), slices.DeleteFunc(sharedVoters, isNotVoter)
 		}
 	}
-	return append(rangeIDs, degraded[:min(len(degraded), refreshRangeCount-len(rangeIDs))]...)
+	rangeIDs = slices.Concat(rangeIDs, overlapping, degraded)
+	return rangeIDs[:min(len(rangeIDs), refreshRangeCount)]
 }
 
 func (s *Service) fetchRevocation(rangeID wire.RangeID, name string, done func(error)) {

@@ -1,10 +1,12 @@
 package directory_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
@@ -60,4 +62,30 @@ func TestRevocationFailsWhileAnotherRangeServesBeyondAPartition(t *testing.T) {
 	partition.End()
 	s.requireRevoked(revocation.Name, 5*time.Second)
 	require.NoError(t, s.changeHandsets(revocation))
+}
+
+// The paused servers still count as alive when RefreshRevocation selects its ranges, from a random offset.
+func TestRefreshRevocationSucceedsJustAfterTwoServersArePaused(t *testing.T) {
+	const refreshCount = 200
+	for serverCount, siteCount := range map[int]int{4: 1, 6: 3} {
+		for survivorIndex := range 3 {
+			cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: serverCount, SiteCount: siteCount, RangeCount: 128})
+			require.NoError(t, err)
+			s := &simulation{Cluster: cluster, t: t}
+			s.RunFor(2 * time.Second)
+			replicas, _ := s.listReplicas(0)
+			s.InjectServerFault(workload.ActionPause, slices.Delete(replicas, survivorIndex, survivorIndex+1)...)
+			errs := callDirectory(s, func(d *directory.Service, done func([]error)) {
+				var results []error
+				for range refreshCount {
+					d.RefreshRevocation("olivia", func(err error) {
+						if results = append(results, err); len(results) == refreshCount {
+							done(results)
+						}
+					})
+				}
+			})
+			assert.NoError(t, errors.Join(errs...), "serverCount %d, survivorIndex %d", serverCount, survivorIndex)
+		}
+	}
 }

@@ -126,27 +126,50 @@ func (f *directoryFixture) killTwoServers(names []string) (survivor *admin.Clien
 }
 
 func TestDeletionEndsMembershipsAlthoughRangeZeroDoesNotAnswer(t *testing.T) {
+	checkDeletionWithoutRangeZero(t, func(f *directoryFixture, killed []string) *admin.Client {
+		survivor := f.killTwoServers(killed)
+		// A replica that has rebooted is alive, but does not vote while another is down.
+		rebooted := f.cluster.GetServer(killed[1])
+		require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(rebooted.ConfigPath), "run")))
+		require.NoError(t, rebooted.Start())
+		time.Sleep(5 * time.Second)
+		return survivor
+	})
+}
+
+func TestDeletionEndsMembershipsJustAfterTwoServersArePaused(t *testing.T) {
+	checkDeletionWithoutRangeZero(t, func(f *directoryFixture, paused []string) (survivor *admin.Client) {
+		require.Len(t, paused, 2)
+		for _, server := range f.cluster.Servers() {
+			if slices.Contains(paused, server.Name) {
+				require.NoError(t, server.Pause())
+				t.Cleanup(func() { assert.NoError(t, server.Resume()) })
+			} else {
+				survivor = server.Admin
+			}
+		}
+		return survivor
+	})
+}
+
+// checkDeletionWithoutRangeZero passes two voters of range 0 to injectFault, which returns another server's client.
+func checkDeletionWithoutRangeZero(t *testing.T, injectFault func(f *directoryFixture, names []string) *admin.Client) {
 	f := startDirectoryFixture(t, localcluster.Config{ServerCount: 6, RangeCount: 8})
-	var killed []string
+	var failed []string
 	votersByGroup := map[string][]string{}
 	for index := range 40 {
 		group := fmt.Sprint("lines-", index)
 		rangeID, voters := f.putAndLocateGroup(group, "stolen")
 		if votersByGroup[group] = voters; rangeID == 0 {
-			killed = voters[:2]
+			failed = voters[:2]
 		}
 	}
-	isKilled := func(name string) bool { return slices.Contains(killed, name) }
+	isFailed := func(name string) bool { return slices.Contains(failed, name) }
 	maps.DeleteFunc(votersByGroup, func(_ string, voters []string) bool {
-		return len(slices.DeleteFunc(slices.Clone(voters), isKilled)) < 2
+		return len(slices.DeleteFunc(slices.Clone(voters), isFailed)) < 2
 	})
 	require.NotEmpty(t, votersByGroup)
-	survivor := f.killTwoServers(killed)
-	// A replica that has rebooted is alive, but does not vote while another is down.
-	rebooted := f.cluster.GetServer(killed[1])
-	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(rebooted.ConfigPath), "run")))
-	require.NoError(t, rebooted.Start())
-	time.Sleep(5 * time.Second)
+	survivor := injectFault(f, failed)
 	require.Error(t, survivor.Call(t.Context(), http.MethodDelete, "/v1/handsets/stolen", nil, nil))
 	assert.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(votersByGroup)), func(name string) bool {
 		group, err := survivor.GetGroup(t.Context(), name)

@@ -20,9 +20,11 @@ func runFaultDuringSurge(t *testing.T, seed uint64, injectFault func(*surgeFixtu
 	return f.checkHistory()
 }
 
+func killSecondServer(f *surgeFixture) { f.InjectServerFault(workload.ActionKill, f.Servers[1]) }
+
 func TestServerFailureDuringASurgeOnLimitedLinksBreaksNoPromise(t *testing.T) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
-		report := runFaultDuringSurge(t, seed, func(f *surgeFixture) { f.InjectServerFault(workload.ActionKill, f.Servers[1]) })
+		report := runFaultDuringSurge(t, seed, killSecondServer)
 		require.Zero(t, report.CountViolations(), report.FormatSummary())
 	})
 }
