@@ -162,7 +162,7 @@ Each ID in the README's known issues has an expected failure without a skip, and
 | Test or model | Change | Verdict |
 |---|---|---|
 | `requireUplink`, `requireDownlink` (9b06395) | A frame may be missing if it is 300 ms old | **Looser:** they miss a stall of the gateway itself. Restored for `TestStalledDiskDelaysNoAlarmOrSpeech`, which passes five runs on two cores. Accepted for the tests without a fault |
-| `TestDeletionEndsMemberships…` (dc430fc) | A crash, a reboot and a wait of 5 s, instead of two paused servers | **The dropped case still fails,** in 4 of 97 runs: the request reports no majority and ends no membership. The probable cause is that the check of the caller selects only ranges of the paused servers. It is a known issue, without a deterministic test |
+| `TestDeletionEndsMemberships…` (dc430fc) | A crash, a reboot and a wait of 5 s, instead of two paused servers | **The dropped case still fails,** in 4 of 97 runs: the request reports no majority and ends no membership. The probable cause is that the check of the caller selects only ranges of the paused servers. Since then it is fixed and restored: [delete-1](bug-delete-1-caller-check-after-a-pause.md) |
 | `known_issue_random_seed_test.go` | Deleted | **Looser.** All seven seeds pass, and six are now `TestFormerlyFailingSeedsPass`. The cause of 1214514 is open, and has a scripted expected failure |
 | The expected failure of K53 | Removed | Justified: seeds 1 to 40 pass. CI runs only seed 1, and the remaining failure on real processes has no test |
 | `TestPlanRefusesANewRow…` | An explicit role demotes the first operator | Accepted: the refusal contradicted access-2. A row without a role and a contractor's row are still refused |
