@@ -199,7 +199,24 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 	if spare, _ := selectServer(candidates, child.id, primary.ID, isThirdSite); isThirdSite(spare.Site) {
 		return []overlay.Member{primary, standby, spare}
 	}
-	return []overlay.Member{primary, standby}
+	parents := []overlay.Member{primary, standby}
+	if child.hasSilentParent {
+		return t.appendSpare(parents, candidates, child)
+	}
+	return parents
+}
+
+// appendSpare adds another of the candidates to parents, or else a live replica, if there is one.
+func (t *stream) appendSpare(parents, candidates []overlay.Member, child *subscriber) []overlay.Member {
+	for _, servers := range [][]overlay.Member{candidates, t.layout.replicas[:t.layout.liveCount]} {
+		unassigned := slices.DeleteFunc(slices.Clone(servers), func(server overlay.Member) bool {
+			return slices.ContainsFunc(parents, func(parent overlay.Member) bool { return parent.ID == server.ID })
+		})
+		if spare, isFound := selectServer(unassigned, child.id, wire.ID{}, func(site string) bool { return site == child.site }); isFound {
+			return append(parents, spare)
+		}
+	}
+	return parents
 }
 
 // listReplicas orders the replicas for a talker in site. Those that probably have a majority come

@@ -97,7 +97,7 @@ func (t *stream) refreshRole() {
 		isBurstAtRisk, isPlannedStop := t.isActive() && !current.isExtensionOf(t.layout), t.isPlannedStop(current)
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
-			needsNotice := isUrgent || child.useHomeServer || hasLostReplica && child.isServer ||
+			needsNotice := isUrgent || child.useHomeServer || child.hasSilentParent || hasLostReplica && child.isServer ||
 				current.mayBeCutOff && child.id == t.burst.talker && !t.buffer.HasEnded()
 			if needsNotice && child.routeFingerprint != 0 &&
 				child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
