@@ -712,9 +712,10 @@ type HandsetRecord struct {
 	SuccessorAccess *Revocation `protobuf:"bytes,27,opt,name=successor_access,json=successorAccess,proto3" json:"successor_access,omitempty"`
 	// The unused code, valid until code_expires_at_ms, of a handset that an import has left undefined. Only an import
 	// that defines the handset again makes it usable.
-	SuspendedCodeHash []byte `protobuf:"bytes,28,opt,name=suspended_code_hash,json=suspendedCodeHash,proto3" json:"suspended_code_hash,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	SuspendedCodeHash   []byte `protobuf:"bytes,28,opt,name=suspended_code_hash,json=suspendedCodeHash,proto3" json:"suspended_code_hash,omitempty"`
+	MinRenewedIssuedAtS int64  `protobuf:"varint,29,opt,name=min_renewed_issued_at_s,json=minRenewedIssuedAtS,proto3" json:"min_renewed_issued_at_s,omitempty"` // The earliest issue date of a certificate that was renewed since the enrollment, or 0.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HandsetRecord) Reset() {
@@ -906,6 +907,13 @@ func (x *HandsetRecord) GetSuspendedCodeHash() []byte {
 		return x.SuspendedCodeHash
 	}
 	return nil
+}
+
+func (x *HandsetRecord) GetMinRenewedIssuedAtS() int64 {
+	if x != nil {
+		return x.MinRenewedIssuedAtS
+	}
+	return 0
 }
 
 type FormerName struct {
@@ -4635,7 +4643,7 @@ const file_directory_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
 	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\x12\x1b\n" +
 	"\tis_repair\x18\x1e \x01(\bR\bisRepair\x12\"\n" +
-	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\x97\a\n" +
+	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\xcd\a\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4663,7 +4671,8 @@ const file_directory_proto_rawDesc = "" +
 	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\x129\n" +
 	"\rformer_access\x18\x1a \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12?\n" +
 	"\x10successor_access\x18\x1b \x01(\v2\x14.ringtalk.RevocationR\x0fsuccessorAccess\x12.\n" +
-	"\x13suspended_code_hash\x18\x1c \x01(\fR\x11suspendedCodeHash\"U\n" +
+	"\x13suspended_code_hash\x18\x1c \x01(\fR\x11suspendedCodeHash\x124\n" +
+	"\x17min_renewed_issued_at_s\x18\x1d \x01(\x03R\x13minRenewedIssuedAtS\"U\n" +
 	"\n" +
 	"FormerName\x12!\n" +
 	"\fdisplay_name\x18\x01 \x01(\tR\vdisplayName\x12$\n" +

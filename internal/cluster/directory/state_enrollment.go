@@ -69,6 +69,7 @@ func (t *transaction) enrollHandset(record *wire.HandsetRecord) {
 		record.LastIssuedAtS = t.timeMillis / 1000
 	}
 	record.IsEnrolled, record.EnrolledAtS, record.AccessVersion = true, record.LastIssuedAtS, t.version
+	record.MinRenewedIssuedAtS = 0
 	t.touchProfile(record)
 	t.recordAudit(enrollAction, record.Name, details...)
 }
@@ -101,6 +102,9 @@ func (t *transaction) renewCertificate(renewal *wire.CertificateRenewal) *Error 
 		t.recordAudit("handset.renew", record.Name, t.revokeEarlierCertificates(record))
 	} else {
 		t.recordAudit("handset.renew", record.Name)
+	}
+	if t.minorVersion >= accessMinorVersion {
+		record.MinRenewedIssuedAtS = min(cmp.Or(record.MinRenewedIssuedAtS, renewal.IssuedAtS), renewal.IssuedAtS)
 	}
 	if record.EnrolledAtS == 0 {
 		record.EnrolledAtS = renewal.IssuedAtS

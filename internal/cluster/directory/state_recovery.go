@@ -30,6 +30,13 @@ func (s *state) keepLaterAccess(previous *state) {
 				keepUnusedCode(merged, later, isDeletedSince(restored, later))
 			}
 		}
+		if s.isImport {
+			merged.MinRenewedIssuedAtS = later.MinRenewedIssuedAtS
+			// No issue date separates such a certificate from the valid one. KeepFirstOperator must not lock out its caller.
+			if hasRenewedRevokedCertificate(later, restored) && later.Name != FirstOperatorName {
+				merged.IsRevoked = true
+			}
+		}
 		if proto.Equal(merged, restored) {
 			continue
 		}
@@ -47,6 +54,14 @@ func (s *state) keepLaterAccess(previous *state) {
 			s.outbox.add(revocationRange, outboxEntry{revocation: newRevocation(merged)})
 		}
 	}
+}
+
+// hasRenewedRevokedCertificate reports whether later lacked a revocation that restored has, and so approved the
+// renewal of a revoked certificate with an issue date that restored accepts.
+func hasRenewedRevokedCertificate(later, restored *wire.HandsetRecord) bool {
+	validFrom := restored.MinIssuedAtS
+	lacksRevocation := later.MinIssuedAtS < validFrom || later.MinIssuedAtS > validFrom && later.EnrolledAtS < restored.EnrolledAtS
+	return lacksRevocation && later.MinRenewedIssuedAtS != 0 && later.MinRenewedIssuedAtS < validFrom && later.LastIssuedAtS >= validFrom
 }
 
 // isDeletedSince accepts nil.

@@ -1,0 +1,12 @@
+# fix-142: a replaced device that renewed between two restores kept its access
+
+- **Found by** an independent tester (a model) of the directory.
+- **Shown.** New servers got an older backup, a replaced device renewed its certificate, and the latest backup followed. The device still talked and read the audit log.
+- **Cause.** A replacement is stored as the earliest valid issue date, and the renewed certificate is later than that.
+- **Fix.** The record's `min_renewed_issued_at_s` has the earliest issue date of a renewed certificate. An import that brings the revocation of that certificate
+  revokes the handset, unless its date also covers the renewals.
+- **Rejected.** Comparing only `enrolled_at_s` needs no field, but also revokes the handset whenever the replacement has renewed.
+- **Test.** `TestRenewalBetweenTwoRestoresDoesNotUndoAReplacement`, which failed with the old import.
+- **Cost.** The replacement needs a new code too, since no earliest date refuses only the later certificate. So does a replacement that renews between the restores,
+  if its predecessor had renewed before the older backup. The fix needs protocol version 3.
+- **Open.** The first operator's name is exempt, because its revocation would lock out the restore itself.
