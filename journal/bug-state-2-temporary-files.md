@@ -7,3 +7,4 @@
 - **Tests:** `TestTemporaryFilesOfCrashedProcessesAreRemoved`, `TestTemporaryFileOfRunningProcessIsKept`.
 - **Cost:** One listing per directory and process. Files remain on systems without `flock`. So do those of `f440436`, whose names (`.NAME-DIGITS`) could be a user's.
 - **Rejected:** With one fixed name and no shared locks, a writer could rename another's incomplete file.
+- **Regression:** The longer temporary name exceeded 255 bytes for the longest names of an export (`TestLongestNamesFitAFileName`). It now omits the final name.
