@@ -212,7 +212,13 @@ func (r *Receiver) activateStandby(now clock.Time, sender *parent) {
 // answers, another one forwards the burst.
 func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
 	now, replica := r.env.Scheduler.Now(), r.findParent(wire.ParseID(hint.Replica))
-	if replica == nil || r.isPassive || !replica.isResponsive() {
+	if replica == nil || r.isPassive {
+		return
+	}
+	if !replica.isResponsive() {
+		if hint.Token > r.buffer.burst.Token {
+			r.ProbeParents() // The replica that should forward the burst may have failed.
+		}
 		return
 	}
 	// Repairs from other parents show nothing about this one.
