@@ -59,16 +59,20 @@ func TestSlowListenersOfBusyLimitedLinksLoseNoAudio(t *testing.T) {
 
 func TestRollingRestartOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
 	longestGaps := measureSeeds(t, 3, func(t *testing.T, seed uint64) float64 {
-		f, runCalls := startBusyLimitedLinks(t, seed, 2500, 25*time.Millisecond)
-		runCalls(3)
-		for _, server := range f.Servers {
-			f.InjectServerFault(sim.ActionRestart, server).EndAfter(time.Second)
-			runCalls(2)
-		}
-		f.RunFor(6 * time.Second)
-		return f.checkHistory().MaxGap.Planned
+		return measureGapOfRollingRestartOnLimitedLinks(t, seed, 2500, time.Second)
 	})
 	assert.LessOrEqual(t, slices.Max(longestGaps), 200.0, longestGaps)
+}
+
+func measureGapOfRollingRestartOnLimitedLinks(t *testing.T, seed uint64, packetRate int, downtime time.Duration) (longestMs float64) {
+	f, runCalls := startBusyLimitedLinks(t, seed, packetRate, 25*time.Millisecond)
+	runCalls(3)
+	for _, server := range f.Servers {
+		f.InjectServerFault(sim.ActionRestart, server).EndAfter(downtime)
+		runCalls(2)
+	}
+	f.RunFor(6 * time.Second)
+	return f.checkHistory().MaxGap.Planned
 }
 
 func TestJitterBetweenServersIsNoLowLinkLimit(t *testing.T) {

@@ -100,14 +100,20 @@ func (f *fixture) measureLongestPause(listener *sim.Handset, duration time.Durat
 // The listener's only bridge fails while the group is silent, so only the hint of the next burst reveals it.
 func TestCrashOfTheBridgingReplicaBetweenBurstsCostsUnderOneSecond(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond}, 3)
-		replicas := f.ListReplicas(f.group)
-		listener := f.findMemberInSite(replicas[1].Site())
-		f.CutAccess(replicas[0], []*sim.Handset{listener})
-		f.RunFor(time.Duration(13+2*seed) * time.Second)
-		f.InjectServerFault(workload.ActionKill, replicas[1])
-		f.RunFor(time.Second)
-		f.startTalking(f.findMemberInSite(replicas[0].Site()))
-		assert.LessOrEqual(t, f.measureLongestPause(listener, 3*time.Second), time.Second)
+		assert.LessOrEqual(t, measurePauseAfterBridgeCrash(t, time.Duration(13+2*seed)*time.Second), time.Second)
 	})
+}
+
+// measurePauseAfterBridgeCrash cuts a listener from the talker's replica, kills its bridging replica after cutDuration,
+// and returns the listener's longest pause in the first 3 s of the next burst.
+func measurePauseAfterBridgeCrash(t *testing.T, cutDuration time.Duration) time.Duration {
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond}, 3)
+	replicas := f.ListReplicas(f.group)
+	listener := f.findMemberInSite(replicas[1].Site())
+	f.CutAccess(replicas[0], []*sim.Handset{listener})
+	f.RunFor(cutDuration)
+	f.InjectServerFault(workload.ActionKill, replicas[1])
+	f.RunFor(time.Second)
+	f.startTalking(f.findMemberInSite(replicas[0].Site()))
+	return f.measureLongestPause(listener, 3*time.Second)
 }
