@@ -18,47 +18,50 @@ func TestRenewalBetweenTwoRestoresDoesNotUndoAReplacement(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStateFixture()
-			requestApproval := func(change *wire.DirectoryChange) *wire.CertificateApproval {
-				f.timeMillis += 5000
-				return f.apply(marshal(&wire.DirectoryCommand{
-					FormatVersion: formatVersion, MinorVersion: accessMinorVersion, TimeMs: f.timeMillis,
-					Changes: []*wire.DirectoryChange{change},
-				})).result.Approval
-			}
-			enrollAndBackUp := func(code string) (*wire.CertificateApproval, []byte) {
-				f.issueCode(code)
-				approval := requestApproval(newRedemption(code, code))
-				require.NotNil(t, approval)
-				return approval, marshal(&wire.DirectorySnapshot{FormatVersion: formatVersion, Version: f.version, Handsets: listByID(f.handsets)})
-			}
-			restoreBackup := func(backup []byte) {
-				restored, err := decodeSnapshot(backup, 1)
-				require.NoError(t, err)
-				restored.isImport = true
-				restored.keepLaterAccess(f.state)
-				f.state, restored.isImport = restored, false
-			}
-			renewed, olderBackup := enrollAndBackUp("first")
-			replacement, latestBackup := enrollAndBackUp("second")
+			renewed, olderBackup := f.enrollAndBackUp(t, "alice", "first")
+			replacement, latestBackup := f.enrollAndBackUp(t, "alice", "second")
 			if test.isReplacementRenewed {
 				renewed = replacement
 			}
 
 			f.state = newState(1)
-			restoreBackup(olderBackup)
+			f.importBackup(t, olderBackup)
 			renewal := newRenewal(renewed)
 			renewal.GetRenewal().RevokesEarlier = test.revokesEarlier
-			renewed = requestApproval(renewal)
+			renewed = f.requestApproval(renewal)
 			require.NotNil(t, renewed)
 			for _, backup := range [][]byte{olderBackup, latestBackup, latestBackup} {
-				restoreBackup(backup)
+				f.importBackup(t, backup)
 			}
-			assert.Equal(t, test.isReplacementRenewed, requestApproval(newRenewal(renewed)) != nil)
+			assert.Equal(t, test.isReplacementRenewed, f.requestApproval(newRenewal(renewed)) != nil)
 
-			enrolled, _ := enrollAndBackUp("third")
-			restoreBackup(latestBackup)
-			assert.NotNil(t, requestApproval(newRenewal(enrolled)))
-			assert.Nil(t, requestApproval(newRenewal(renewed)))
+			enrolled, _ := f.enrollAndBackUp(t, "alice", "third")
+			f.importBackup(t, latestBackup)
+			assert.NotNil(t, f.requestApproval(newRenewal(enrolled)))
+			assert.Nil(t, f.requestApproval(newRenewal(renewed)))
 		})
 	}
+}
+
+func (f *stateFixture) requestApproval(change *wire.DirectoryChange) *wire.CertificateApproval {
+	f.timeMillis += 5000
+	return f.apply(marshal(&wire.DirectoryCommand{
+		FormatVersion: formatVersion, MinorVersion: accessMinorVersion, TimeMs: f.timeMillis,
+		Changes: []*wire.DirectoryChange{change},
+	})).result.Approval
+}
+
+func (f *stateFixture) enrollAndBackUp(t *testing.T, name, code string) (*wire.CertificateApproval, []byte) {
+	f.issueCodeFor(name, code)
+	approval := f.requestApproval(newRedemption(code, code))
+	require.NotNil(t, approval)
+	return approval, marshal(&wire.DirectorySnapshot{FormatVersion: formatVersion, Version: f.version, Handsets: listByID(f.handsets)})
+}
+
+func (f *stateFixture) importBackup(t *testing.T, backup []byte) {
+	restored, err := decodeSnapshot(backup, 1)
+	require.NoError(t, err)
+	restored.isImport = true
+	restored.keepLaterAccess(f.state)
+	f.state, restored.isImport = restored, false
 }

@@ -43,8 +43,10 @@ func (f *stateFixture) getHandset() HandsetInfo {
 
 func (f *stateFixture) listOutbox() []*wire.DirectoryChange { return f.outbox[0].appendEntries(nil, 0) }
 
-func (f *stateFixture) issueCode(code string) {
-	change := HandsetChange{Name: "alice"}.encode()
+func (f *stateFixture) issueCode(code string) { f.issueCodeFor("alice", code) }
+
+func (f *stateFixture) issueCodeFor(name, code string) {
+	change := HandsetChange{Name: name}.encode()
 	change.GetHandset().CodeHash, change.GetHandset().CodeExpiresAtMs = []byte(code), f.timeMillis+CodeLifetime.Milliseconds()
 	f.applyChanges(change)
 }
