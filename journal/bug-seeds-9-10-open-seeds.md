@@ -9,6 +9,8 @@ The checker found these among the 20,000 seeds from 1,400,000 at commit `7cda3fd
 | seeds-9 | 1413000, 1400131, 1406400†, 1407883 | A site's crash, a pause of two servers, a site's isolation and a cut from one server cost 1.58, 1.44, 1.04 and 1.02 s |
 | seeds-9 | 1402611† | A burst of four frames is lost without a failure |
 
+seeds-10 may come from the simulator alone: its servers do not reload the file `revocations`, as real ones do. That is not verified.
+
 † These pass after the fixes of fix-170, fix-171 and delete-1, which may only have changed their executions. Trace them at `7cda3fd`.
 
 `TestRandomScenariosWithKnownFailuresPass` is expected to fail with the others.

@@ -11,20 +11,20 @@ import (
 )
 
 // A file with temporarySuffix is locked by its writer. One without a lock is left over from a crash.
-const temporarySuffix = ".ringtalk-tmp"
+// It is short because the longest file names of an export must stay within NAME_MAX.
+const temporarySuffix = ".rt-tmp"
 
 // cleanedDirectories is the set of directories that this process has listed. An export writes too many files for a listing per write.
 var cleanedDirectories sync.Map
 
-// createTemporaryFile returns a new file in the directory of path, whose own name may have the maximum length.
-// isLocked is false on a file system without locks.
+// createTemporaryFile returns a new file in the directory of path. isLocked is false on a file system without locks.
 func createTemporaryFile(path string) (file *os.File, isLocked bool, err error) {
 	directory := filepath.Dir(path)
 	if _, isCleaned := cleanedDirectories.LoadOrStore(directory, nil); !isCleaned {
 		removeAbandonedFiles(directory)
 	}
 	for {
-		if file, err = os.CreateTemp(directory, ".*"+temporarySuffix); err != nil {
+		if file, err = os.CreateTemp(directory, "."+filepath.Base(path)+"-*"+temporarySuffix); err != nil {
 			return nil, false, err
 		}
 		if lockErr := filelock.TryLock(file); !errors.Is(lockErr, filelock.ErrContended) {
