@@ -113,3 +113,36 @@ func requireStoredAfterOutage(t *testing.T, network *network, frames [][]byte) {
 		assert.Subset(collect, stored, frames)
 	}, 3*testTimeout, 10*client.FrameDuration)
 }
+
+func TestQueuedSpeechOfAWithdrawnAlarmPreemptsNoHolder(t *testing.T) {
+	network := startNetwork(t)
+	frames := createFrames("emergency", 100)
+	console := queueSpeechInOutage(t, network, frames)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=0").StatusCode)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+	network.stopGateway()
+	network.gateway.endListeners(errShutdown)
+	waitUntilDisconnected(t, network.gateway)
+	for _, server := range network.cluster.Servers() {
+		server.Kill() // This discards the emergency requests in its socket.
+		require.NoError(t, server.Start())
+	}
+	isAnswer := func(event client.Event) bool {
+		return event.Type == client.EventGranted || event.Type == client.EventRefused
+	}
+	for answer := (client.Event{}); answer.Type != client.EventGranted; answer = receiveMatch(t, network.native.events, isAnswer) {
+		_, err := network.native.Press(testGroup, client.PriorityNormal)
+		require.NoError(t, err)
+	}
+
+	restarted, err := Listen(network.gateway.config, network.gateway.logger)
+	require.NoError(t, err)
+	runGateway(t, restarted)
+	for range 150 {
+		require.NoError(t, network.native.SendFrame(testGroup, frames[0]), "the hold has ended")
+		time.Sleep(client.FrameDuration)
+	}
+	network.native.Release(testGroup)
+	require.Equal(t, client.ReasonReleased, network.native.waitForEvent(t, client.EventFloorEnded).Reason)
+	requireStoredAfterOutage(t, network, frames)
+}

@@ -53,6 +53,17 @@ func (p *Proxy) raiseAlarmUnlessPressed() {
 	}
 }
 
+// isAlarmWithdrawn reports whether the latest alarm in p.Group is withdrawn, which an earlier call may have done.
+func (p *Proxy) isAlarmWithdrawn() bool {
+	var latest client.Alarm
+	for _, own := range p.Handset.OwnAlarms() {
+		if own.Group == p.Group && own.Sequence >= latest.Sequence {
+			latest = own
+		}
+	}
+	return latest.IsWithdrawn
+}
+
 func (p *Proxy) withdrawAlarms() {
 	if p.Handset.WithdrawAlarms() != nil {
 		p.playTone(media.ToneRefused)

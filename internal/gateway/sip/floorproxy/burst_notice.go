@@ -72,7 +72,8 @@ func (p *Proxy) trackBurst(end client.Event) {
 		p.reportFinalFailure()
 	case end.FrameCount > 0:
 		a := &p.bursts
-		if index := slices.IndexFunc(a.unconfirmed, func(burst ownBurst) bool { return burst.token == 0 }); index >= 0 {
+		index := slices.IndexFunc(a.unconfirmed, func(burst ownBurst) bool { return burst.token == 0 })
+		if index >= 0 && !p.hasQueuedSpeech() {
 			a.unconfirmed[index].token = end.Token
 		} else {
 			a.unconfirmed = append(a.unconfirmed, ownBurst{token: end.Token, deadline: p.now + confirmationTimeout})

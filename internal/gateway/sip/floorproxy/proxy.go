@@ -36,6 +36,7 @@ type Handset interface {
 	Profile() client.Profile
 	RaiseAlarm(group string) (client.Alarm, error)
 	WithdrawAlarms() error
+	OwnAlarms() []client.Alarm
 	SendFrame(group string, payload []byte) error
 	SetBacklog(group string, firstSequence uint32, frames [][]byte) error
 }
@@ -50,6 +51,7 @@ const (
 	stateDraining  // The caller has released, and its last audio is being forwarded.
 	stateReleasing // The handset has released, and the event that ends the press is awaited.
 	stateRecording // The hold ended during a stall, whose audio is being read for the recording.
+	stateRetrying  // The press of the queued speech was refused, and is repeated after retryDelay.
 )
 
 // notifier reports floor events to the caller.
@@ -107,7 +109,8 @@ type Proxy struct {
 	refusedFrames [][]byte
 	// holdEnd is the EventFloorEnded that started stateRecording.
 	holdEnd client.Event
-	// deadline ends mediaTimeout in stateHolding, releaseDelay in stateDraining and BacklogReadTime in stateRecording.
+	// deadline ends mediaTimeout in stateHolding, releaseDelay in stateDraining, BacklogReadTime in stateRecording
+	// and retryDelay in stateRetrying.
 	deadline time.Duration
 	// maxBurstEnd is when the controller will revoke the hold.
 	maxBurstEnd time.Duration
@@ -170,6 +173,9 @@ func (p *Proxy) Tick() {
 	}
 	if p.state == stateRecording && p.now >= p.deadline {
 		p.finishRecording()
+	}
+	if p.state == stateRetrying && (p.now >= p.deadline || p.nextPriority == client.PriorityEmergency) {
+		p.finishPress("")
 	}
 	if p.state != stateHolding && p.state != stateDraining {
 		return
@@ -256,19 +262,27 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		p.refuseUnsupportedQueueing()
 	case event.Type == client.EventGranted && p.state == stateRequested:
 		p.state, p.queuePosition, p.burst = stateHolding, 0, client.Event{}
+		if p.nextUplink == nil {
+			p.nextInputEnd = 0 // That release belongs to an earlier request.
+		}
 		p.uplink, p.nextUplink = cmp.Or(p.nextUplink, media.NewUplink(p.session)), nil
 		p.deadline, p.maxBurstEnd = p.now+mediaTimeout, p.now+event.MaxBurst
 		p.permittedPriority = event.Priority
+		p.requeueExcessSpeech(event.MaxBurst)
 		p.declareBacklog(nil) // A stall can precede the first backlog.
 		if !p.uplink.IsEmpty() {
 			p.declareBacklog(p.uplink.ConvertBacklog())
 		}
 		if p.nextInputEnd != 0 {
 			p.state, p.deadline = stateDraining, p.nextInputEnd
-			p.nextPriority, p.deferredPriority = p.deferredPriority, 0
+			if p.nextUplink == nil {
+				p.nextPriority, p.deferredPriority = p.deferredPriority, 0
+			}
 		} else {
 			p.notifier.notifyGranted(p.permittedPriority, event.MaxBurst)
 		}
+	case event.Type == client.EventRefused && p.needsDelayedRetry(event.Reason):
+		p.delayRetry(event.Reason)
 	case event.IsBurstOpen && p.hasOpenBurst():
 		p.startRecording(event)
 	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
@@ -356,6 +370,9 @@ func (p *Proxy) releaseFloor() {
 func (p *Proxy) startPress(priority client.Priority, isDeferred bool) {
 	var request client.RequestID
 	var err error
+	if p.nextUplink != nil && p.nextInputEnd != 0 && p.isAlarmWithdrawn() {
+		priority = client.PriorityNormal
+	}
 	if isDeferred && priority == client.PriorityEmergency {
 		request, err = p.Handset.PressForAlarm(p.Group)
 	} else {

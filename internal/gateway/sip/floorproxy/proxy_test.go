@@ -35,6 +35,7 @@ type fixture struct {
 	sequence                           uint16
 	backlogLength, backlogAtFirstFrame int
 	priorityLimit, pressForAlarmCount  int
+	alarms                             []client.Alarm
 }
 
 func newFixture(session media.Session) *fixture {
@@ -61,6 +62,8 @@ func (f *fixture) PressForAlarm(group string) (client.RequestID, error) {
 func (f *fixture) Profile() client.Profile {
 	return client.Profile{Groups: []client.Membership{{Name: f.Group, PriorityLimit: f.priorityLimit}}}
 }
+
+func (f *fixture) OwnAlarms() []client.Alarm { return f.alarms }
 
 func (f *fixture) Release(string) { f.releaseCount++ }
 

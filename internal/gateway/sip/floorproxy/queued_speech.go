@@ -1,6 +1,8 @@
 package floorproxy
 
 import (
+	"time"
+
 	"ringtalk/client"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/gateway/sip/media"
@@ -8,6 +10,9 @@ import (
 
 // maxQueueingTime is how long a caller's audio is queued for the emergency hold that replaces its own.
 const maxQueueingTime = floor.MaxEmergencyBacklog
+
+// retryDelay paces the presses that are refused at once.
+const retryDelay = time.Second
 
 func (p *Proxy) hasQueuedSpeech() bool { return p.nextUplink != nil && !p.nextUplink.IsEmpty() }
 
@@ -64,6 +69,34 @@ func (p *Proxy) handleRefusal(reason client.Reason) {
 	}
 }
 
+// needsDelayedRetry reports whether the press of queued speech was refused only because it is no emergency.
+func (p *Proxy) needsDelayedRetry(reason client.Reason) bool {
+	return p.state == stateRequested && p.hasQueuedSpeech() && p.priority < client.PriorityEmergency &&
+		(reason == client.ReasonOverloaded || reason == client.ReasonQueueFull)
+}
+
+func (p *Proxy) delayRetry(reason client.Reason) {
+	p.state, p.queuePosition, p.nextPriority, p.deadline = stateRetrying, 0, p.priority, p.now+retryDelay
+	if p.deferredPriority != 0 {
+		p.notifier.notifyRefused(reason)
+		p.deferredPriority = 0
+	}
+}
+
+// requeueExcessSpeech leaves released speech beyond maxBurst for a further hold, unless this hold is an emergency.
+// The servers refuse a longer upload of any other.
+func (p *Proxy) requeueExcessSpeech(maxBurst time.Duration) {
+	if p.nextInputEnd == 0 || p.permittedPriority == client.PriorityEmergency {
+		return
+	}
+	frames, frameLimit := p.uplink.ConvertBacklog(), int(maxBurst/media.FrameDuration)
+	if frameLimit > 0 && len(frames) > frameLimit {
+		frames = p.uplink.ConvertAllPackets()
+		p.uplink = media.NewUplink(p.session, frames[:frameLimit:frameLimit]...)
+		p.nextUplink, p.nextDeadline, p.nextPriority = media.NewUplink(p.session, frames[frameLimit:]...), 0, p.priority
+	}
+}
+
 // PrepareEnd reports whether an ended call needs further ticks, because its audio waits for an emergency hold.
 func (p *Proxy) PrepareEnd() (needsTick bool) {
 	if p.nextUplink != nil {
@@ -72,14 +105,15 @@ func (p *Proxy) PrepareEnd() (needsTick bool) {
 	return p.nextUplink != nil
 }
 
-// ResumeQueuedSpeech requests an emergency hold for frames, which FlushAudio returned in an earlier call to the
+// ResumeQueuedSpeech requests a hold for frames, which FlushAudio returned in an earlier call to the
 // group. It must precede the caller's input.
 func (p *Proxy) ResumeQueuedSpeech(frames [][]byte) {
 	if len(frames) == 0 {
 		return
 	}
-	if p.startPress(client.PriorityEmergency, true); p.state == stateRequested {
-		p.nextUplink = media.NewUplink(p.session, frames...)
-		p.releaseFloor()
+	p.nextUplink = media.NewUplink(p.session, frames...)
+	p.releaseFloor()
+	if p.startPress(client.PriorityEmergency, true); p.state == stateIdle {
+		p.nextUplink = nil
 	}
 }

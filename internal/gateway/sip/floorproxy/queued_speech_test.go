@@ -1,6 +1,7 @@
 package floorproxy
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -114,4 +115,79 @@ func TestNormalRequestDoesNotInheritThePriorityOfQueuedSpeech(t *testing.T) {
 		f.reportPress(client.EventFloorEnded, client.ReasonReleased)
 		require.Equal(t, test.expectedPresses, f.presses, name)
 	}
+}
+
+func TestRequestBehindQueuedSpeechGetsItsOwnHold(t *testing.T) {
+	f := queueSpeech(phoneSession, 20)
+	f.HandleKey('#')
+	f.HandleKey('*')
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 2, Reason: client.ReasonReleased, FrameCount: 20})
+	f.frameCount, f.releaseCount = 0, 0
+	f.reportPress(client.EventGranted, "")
+	f.receiveAudio(3)
+	f.advanceTime(5 * media.FrameDuration)
+	require.Equal(t, []media.Tone{media.ToneGranted}, f.tones)
+	require.Equal(t, 3, f.frameCount)
+	require.Zero(t, f.releaseCount)
+}
+
+// queueWithdrawnSpeech is queueSpeech, after which the caller releases and withdraws in an outage.
+func queueWithdrawnSpeech(packetCount int) *fixture {
+	f := queueSpeech(phoneSession, packetCount)
+	f.HandleKey('#')
+	f.alarms = []client.Alarm{{Sequence: 1, IsWithdrawn: true}}
+	f.advanceTime(time.Second)
+	f.reportPress(client.EventRefused, client.ReasonNoQuorum)
+	return f
+}
+
+func TestSpeechOfAWithdrawnAlarmWaitsAsAnOrdinaryRequest(t *testing.T) {
+	f := queueWithdrawnSpeech(20)
+	for _, reason := range []client.Reason{client.ReasonOverloaded, client.ReasonQueueFull} {
+		pressCount := len(f.presses)
+		f.reportPress(client.EventRefused, reason)
+		require.Len(t, f.presses, pressCount)
+		f.advanceTime(retryDelay)
+	}
+	require.Equal(t, slices.Repeat([]client.Priority{client.PriorityNormal}, 3), f.presses[2:])
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	require.Equal(t, 20, f.frameCount)
+}
+
+func TestNewEmergencyOvertakesThePressOfWithdrawnSpeech(t *testing.T) {
+	for _, isRetrying := range []bool{false, true} {
+		f := queueWithdrawnSpeech(20)
+		if isRetrying {
+			f.reportPress(client.EventRefused, client.ReasonOverloaded)
+		}
+		f.HandleKey('9')
+		f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
+		require.Equal(t, 2, f.alarmCount)
+		if f.Tick(); !isRetrying {
+			f.reportPress(client.EventRefused, client.ReasonCancelled)
+		}
+		require.Equal(t, []client.Priority{client.PriorityNormal, client.PriorityEmergency}, f.presses[2:])
+		f.reportPress(client.EventGranted, "")
+		require.Equal(t, 20, f.backlogLength)
+		require.Contains(t, f.tones, media.ToneGranted)
+	}
+}
+
+func TestWithdrawnSpeechBeyondTheMaximumBurstTakesSeveralHolds(t *testing.T) {
+	f := queueWithdrawnSpeech(250)
+	f.HandleKey('*')
+	for _, frameCount := range []int{100, 100, 50} {
+		f.frameCount = 0
+		request := client.RequestID(len(f.presses))
+		f.HandleEvent(client.Event{Type: client.EventGranted, Request: request, Priority: client.PriorityNormal, MaxBurst: 2 * time.Second})
+		f.advanceTime(2 * time.Second)
+		require.Equal(t, frameCount, f.frameCount)
+		f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: request, Reason: client.ReasonReleased, FrameCount: frameCount})
+	}
+	require.NotContains(t, f.tones, media.ToneGranted)
+	f.reportPress(client.EventGranted, "")
+	require.Contains(t, f.tones, media.ToneGranted, "the caller's own request follows")
 }
