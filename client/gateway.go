@@ -59,7 +59,8 @@ func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Dur
 }
 
 // SetBacklog declares the frames of the hold in group, from firstSequence on, that are captured and wait for
-// SendFrame. If the hold ends first, the unsent ones are recorded, and count in its FrameCount. It retains frames.
+// SendFrame. If the hold ends first, the unsent ones are recorded, and count in its FrameCount. It retains frames,
+// and saves more than 0.5 s of them in Config.BurstStore.
 //
 // If a hold with a declared backlog, even an empty one, ends while its frames lag, EventFloorEnded has IsBurstOpen.
 // SetBacklog then still records frames, up to the hold's duration, until Release, Press or Leave completes the burst.

@@ -42,6 +42,9 @@ func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte
 			declared.observeFrame(c.getTime())
 		}
 		open.backlog = declared
+		if open.phase == phaseHolding {
+			h.recordings.SetBacklog(c.group, declared.listFramesFrom(c.sender.batch.FirstSequence))
+		}
 	} else if burst := c.openBurst; burst != nil {
 		for _, payload := range declared.listFramesFrom(uint32(burst.frameCount)) {
 			if burst.frameCount < burst.frameLimit {

@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"testing"
@@ -33,6 +34,7 @@ func deliverBacklog(gateway *Gateway, frames [][]byte) {
 func TestBacklogIsRecordedIfTheHoldEndsFirst(t *testing.T) {
 	for name, endHold := range map[string]func(*testing.T, *network, *caller){
 		"hang-up":     func(_ *testing.T, _ *network, console *caller) { console.sendRequest(sip.BYE, "") },
+		"replacement": func(t *testing.T, n *network, _ *caller) { connectCaller(t, n.gateway, testGroup) },
 		"pre-emption": func(t *testing.T, n *network, _ *caller) { n.native.acquireFloor(t, client.PriorityEmergency) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,4 +125,29 @@ func fetchCompleteRecording(t *testing.T, network *network, token uint64) [][]by
 		return recording.IsComplete
 	}, testTimeout, 10*client.FrameDuration)
 	return stored
+}
+
+func TestBacklogIsSavedWithItsBurst(t *testing.T) {
+	network := startNetwork(t)
+	connectCaller(t, network.gateway, testGroup).acquireFloor()
+	frames := createFrames("console", 400)
+	deliverBacklog(network.gateway, frames)
+	file := client.GetStateFile(network.gateway.handsets[testUser].credentials, ".bursts")
+	require.Eventually(t, func() bool {
+		saved, _ := file.Load()
+		return bytes.Contains(saved, frames[len(frames)-1])
+	}, testTimeout, client.FrameDuration, "a crash would lose the backlog")
+}
+
+func TestBacklogIsSentLiveAfterTheEndOfItsCall(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	console.acquireFloor()
+	frames := createFrames("console", 200)
+	deliverBacklog(network.gateway, frames)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+	lastFrames := frames[len(frames)/2:]
+	receiveMatch(t, network.native.frames, func(frame []byte) bool {
+		return slices.ContainsFunc(lastFrames, func(expected []byte) bool { return bytes.Equal(frame, expected) })
+	})
 }

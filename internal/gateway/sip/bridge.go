@@ -81,7 +81,7 @@ func (b *bridge) run(ctx context.Context) {
 	time.Sleep(time.Until(backlogDeadline)) // After a stall, a BYE can be handled before the audio that preceded it.
 }
 
-// stop waits until the caller's queued speech has its hold, or else returns that speech when ctx ends.
+// stop waits until the caller's queued speech is sent. When ctx ends, it returns the speech that has no hold yet.
 func (b *bridge) stop(ctx context.Context) (queuedSpeech [][]byte) {
 	for ticks := time.Tick(media.FrameDuration); b.prepareEnd() && ctx.Err() == nil; {
 		<-ticks

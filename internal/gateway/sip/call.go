@@ -46,7 +46,7 @@ type call struct {
 	// end cancels ctx with the reason for ending the call.
 	ctx context.Context
 	end context.CancelCauseFunc
-	// endListener cancels listenerContext, until whose end queued speech waits for its hold on a goroutine of background.
+	// endListener cancels listenerContext, until whose end queued speech is sent on a goroutine of background.
 	listenerContext context.Context
 	endListener     context.CancelCauseFunc
 	background      *sync.WaitGroup
@@ -157,7 +157,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 	return nil, context.Cause(c.ctx)
 }
 
-// leaveGroup detaches listener. While speech waits for an emergency hold, it does so in the background.
+// leaveGroup detaches listener. While speech waits to be sent, it does so in the background.
 func (c *call) leaveGroup(listener *groupListener) {
 	detach := func() {
 		defer c.endListener(nil)

@@ -43,6 +43,20 @@ func (c *Client) ObserveTalkGap(group wire.ID) {
 	}
 }
 
+// SetBacklog retains the captured frames that AddFrame will get next for the hold in group. No server has them, so
+// the burst is saved with them once they exceed saveInterval. That starts at once, because their source may drop its copy.
+func (c *Client) SetBacklog(group wire.ID, frames [][]byte) {
+	hold := c.findHold(group)
+	if hold == nil {
+		return
+	}
+	hold.backlog = frames
+	if !hold.isSaved && time.Duration(len(frames))*wire.FrameDuration > saveInterval {
+		hold.isSaved = true
+		c.saveUploads()
+	}
+}
+
 // HasUnconfirmedBursts is like IsBusy, but also counts the bursts in progress.
 func (c *Client) HasUnconfirmedBursts() bool { return c.IsBusy() || len(c.holds) > 0 }
 
@@ -59,7 +73,7 @@ func (c *Client) saveUploads() {
 	var versions []savedVersion
 	for _, u := range slices.Concat(c.uploads, c.holds) {
 		if u.isSaved = u.isAtRisk(); u.isSaved {
-			versions = append(versions, savedVersion{u, len(u.frameEnds), u.isFinal})
+			versions = append(versions, savedVersion{u, len(u.frameEnds) + len(u.backlog), u.isFinal})
 		} else {
 			c.scheduleSave()
 		}
@@ -90,6 +104,7 @@ func (u *upload) encode() *wire.SavedUpload {
 	for sequence := u.firstSequence; sequence < u.getEndSequence(); sequence++ {
 		saved.Frames = append(saved.Frames, u.getFrame(sequence))
 	}
+	saved.Frames = append(saved.Frames, u.backlog...)
 	saved.Checksum = new(computeChecksum(saved))
 	return saved
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
 )
 
 func TestDamagedStateKeepsExactlyItsIntactBursts(t *testing.T) {
@@ -26,4 +28,28 @@ func TestDamagedStateKeepsExactlyItsIntactBursts(t *testing.T) {
 		require.Equal(t, []byte("frame2"), restored.uploads[1].getFrame(0), name)
 	}
 	require.NoError(t, newFixture(t, Config{}).RestoreUploads(state))
+}
+
+func TestRestoredBurstIncludesTheBacklogOfItsHold(t *testing.T) {
+	var state []byte
+	f := newFixture(t, Config{Save: func(saved []byte) { state = saved }})
+	var frames [][]byte
+	for index := range 100 {
+		frames = append(frames, fmt.Append(nil, "frame", index))
+	}
+	group := wire.GroupID("north")
+	f.StartHold("north", 1, nil, 0)
+	f.SetBacklog(group, frames[:5])
+	require.Nil(t, state, "jitter causes no write")
+	f.SetBacklog(group, frames[:50])
+	require.NotNil(t, state)
+	f.SetBacklog(group, frames)
+	for _, frame := range frames[:10] {
+		f.AddFrame(group, frame)
+	}
+	f.advanceTime(2 * saveInterval)
+
+	restored := newFixture(t, Config{})
+	require.NoError(t, restored.RestoreUploads(state))
+	require.Equal(t, frames, restored.uploads[0].encode().Frames)
 }

@@ -35,7 +35,9 @@ type upload struct {
 	firstSequence uint32
 	audio         []byte
 	// frameEnds has the offset in audio that follows each frame.
-	frameEnds   []uint32
+	frameEnds []uint32
+	// backlog has the captured frames that follow audio, until the hold ends.
+	backlog     [][]byte
 	isFinal     bool
 	isTruncated bool
 	isTooLarge  bool
@@ -118,6 +120,7 @@ func (c *Client) AddFrame(group wire.ID, payload []byte) {
 	c.lastLiveAudio = c.getTime()
 	if hold := c.findHold(group); hold != nil {
 		hold.addFrame(payload)
+		hold.backlog = hold.backlog[min(1, len(hold.backlog)):]
 		c.scheduleSave()
 	}
 }
@@ -134,7 +137,7 @@ func (c *Client) MarkTruncated(group wire.ID) {
 func (c *Client) EndHold(group wire.ID, isFinal bool) {
 	if hold := c.findHold(group); hold != nil {
 		c.holds = slices.DeleteFunc(c.holds, func(other *upload) bool { return other == hold })
-		hold.isFinal = isFinal
+		hold.isFinal, hold.backlog = isFinal, nil
 		hold.start()
 	}
 }

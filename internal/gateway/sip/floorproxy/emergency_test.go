@@ -84,8 +84,8 @@ func TestSpeechAfterAHoldersEmergencyOutlastsAReleaseAndAnOutage(t *testing.T) {
 		beforeGrant(f)
 		f.advanceTime(time.Second)
 		f.reportPress(client.EventGranted, "")
-		require.False(t, f.PrepareEnd(), name)
 		f.advanceTime(time.Second)
+		require.False(t, f.PrepareEnd(), name)
 		require.GreaterOrEqual(t, f.frameCount, 20, name)
 		require.Equal(t, name == "outage", f.releaseCount == 1, name)
 	}

@@ -97,12 +97,13 @@ func (p *Proxy) requeueExcessSpeech(maxBurst time.Duration) {
 	}
 }
 
-// PrepareEnd reports whether an ended call needs further ticks, because its audio waits for an emergency hold.
+// PrepareEnd reports whether an ended call needs further ticks, because its audio waits for a hold or is a backlog.
 func (p *Proxy) PrepareEnd() (needsTick bool) {
-	if p.nextUplink != nil {
+	hasBacklog := p.state == stateHolding && p.uplink.HasBacklog() || p.state == stateDraining && !p.uplink.IsEmpty()
+	if p.nextUplink != nil || hasBacklog {
 		p.releaseFloor()
 	}
-	return p.nextUplink != nil
+	return p.nextUplink != nil || hasBacklog
 }
 
 // ResumeQueuedSpeech requests a hold for frames, which FlushAudio returned in an earlier call to the
