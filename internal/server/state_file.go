@@ -11,6 +11,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/transport"
 )
 
@@ -20,8 +21,6 @@ const (
 	minSessionSaveDelay     = 200 * time.Millisecond
 	sessionSaveDelay        = 2 * time.Second
 	sessionSaveDelayPerByte = 5 * time.Microsecond
-	// revocationSaveDelay combines the writes for the changes of a batch.
-	revocationSaveDelay = 100 * time.Millisecond
 	// saveRetryDelay separates the attempts to write a file on a full disk.
 	saveRetryDelay = time.Second
 )
@@ -133,7 +132,7 @@ func (s *server) watchSessions() *stateFile {
 func (s *server) watchRevocations() *stateFile {
 	service := s.node.Directory
 	file := s.openStateFile("revocations", service.RestoreRevocations, service.ExportRevocations)
-	service.OnRevocationChange(func() { file.scheduleSave(revocationSaveDelay) })
+	service.OnRevocationChange(func() { file.scheduleSave(directory.RevocationSaveDelay) })
 	s.node.Operations.SaveRevocations = file.saveNow
 	return file
 }

@@ -38,6 +38,9 @@ const (
 	maxRepairBatchSize       = 2000
 )
 
+// RevocationSaveDelay combines the writes of the stored list for the changes of a batch.
+const RevocationSaveDelay = 100 * time.Millisecond
+
 // ExportRevocations encodes this server's revocation list for RestoreRevocations.
 func (s *Service) ExportRevocations() []byte {
 	return marshal(encodeDifference(s.revocations.entries, s.revocations.revision, nil))
@@ -50,6 +53,8 @@ func (s *Service) RestoreRevocations(encoded []byte) error {
 		return err
 	}
 	s.revocations.mergeList(&list)
+	// The stored revision had its time to spread in the previous run.
+	s.endpoint.RaiseStamp(encodeStamp(s.revocations.revision))
 	s.revocations.provisionalUntil = s.env.Scheduler.Now().Add(storedListGracePeriod)
 	return nil
 }

@@ -14,8 +14,7 @@ import (
 func TestRandomScenariosWithKnownFailuresPass(t *testing.T) {
 	t.Parallel()
 	for bugID, seeds := range map[string][]uint64{
-		"seeds-9":  {1400131, 1407883, 1413000},
-		"seeds-10": {1416747},
+		"seeds-9": {1400131, 1407883, 1413000},
 	} {
 		var err error
 		for _, seed := range seeds {

@@ -115,6 +115,7 @@ func (s *Server) startNode() {
 	if s.sessionList != nil {
 		requireSuccess(s.Node.Endpoint.ReportLostSessions(s.sessionList))
 	}
+	s.watchRevocations(environment.Scheduler)
 	s.Attach(s.Node)
 }
 
