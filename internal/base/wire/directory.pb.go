@@ -1655,7 +1655,7 @@ func (x *SelectionLapse) GetIsDeletion() bool {
 	return false
 }
 
-// What the proposer of a restriction has read about the groups and tags of an incident's member.
+// What the proposer of a change by name has read about the groups and tags of an incident's member.
 type SourceCheck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incident      string                 `protobuf:"bytes,1,opt,name=incident,proto3" json:"incident,omitempty"`
@@ -2076,6 +2076,7 @@ type DirectoryCommand struct {
 	RequestId        uint64             `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                   // If not 0, the command is recorded as a DirectoryWrite.
 	DeletedHandsets  []string           `protobuf:"bytes,12,rep,name=deleted_handsets,json=deletedHandsets,proto3" json:"deleted_handsets,omitempty"`   // Conflict with their addition to a group.
 	SourceChecks     []*SourceCheck     `protobuf:"bytes,13,rep,name=source_checks,json=sourceChecks,proto3" json:"source_checks,omitempty"`            // Applied before the changes. From minor version 3.
+	FollowsLapses    bool               `protobuf:"varint,14,opt,name=follows_lapses,json=followsLapses,proto3" json:"follows_lapses,omitempty"`        // The proposer has awaited or read the lapses of all members that the changes name.
 	Repair           *Rollback          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`                                            // Its corrections and is_repaired are added to the Rollback of its generation.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2200,6 +2201,13 @@ func (x *DirectoryCommand) GetSourceChecks() []*SourceCheck {
 		return x.SourceChecks
 	}
 	return nil
+}
+
+func (x *DirectoryCommand) GetFollowsLapses() bool {
+	if x != nil {
+		return x.FollowsLapses
+	}
+	return false
 }
 
 func (x *DirectoryCommand) GetRepair() *Rollback {
@@ -2410,6 +2418,7 @@ type DirectoryResult struct {
 	RequestId     uint64         `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Version       uint64         `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	FailedChecks  []*SourceCheck `protobuf:"bytes,9,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"` // Of the members that still follow their groups and tags.
+	NeedsLapses   bool           `protobuf:"varint,10,opt,name=needs_lapses,json=needsLapses,proto3" json:"needs_lapses,omitempty"`  // Nothing was applied, because a lapse in transit could change the result. From minor version 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2505,6 +2514,13 @@ func (x *DirectoryResult) GetFailedChecks() []*SourceCheck {
 		return x.FailedChecks
 	}
 	return nil
+}
+
+func (x *DirectoryResult) GetNeedsLapses() bool {
+	if x != nil {
+		return x.NeedsLapses
+	}
+	return false
 }
 
 type AuditRecord struct {
@@ -4814,7 +4830,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x89\x05\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb0\x05\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -4830,7 +4846,8 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\v \x01(\x06R\trequestId\x12)\n" +
 	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\x12:\n" +
-	"\rsource_checks\x18\r \x03(\v2\x15.ringtalk.SourceCheckR\fsourceChecks\x12*\n" +
+	"\rsource_checks\x18\r \x03(\v2\x15.ringtalk.SourceCheckR\fsourceChecks\x12%\n" +
+	"\x0efollows_lapses\x18\x0e \x01(\bR\rfollowsLapses\x12*\n" +
 	"\x06repair\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\x06repair\"]\n" +
 	"\x0eDirectoryWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -4845,7 +4862,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x13CertificateApproval\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1e\n" +
-	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\x8f\x03\n" +
+	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\xb2\x03\n" +
 	"\x0fDirectoryResult\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x06R\voperationId\x123\n" +
 	"\bfailures\x18\x02 \x03(\v2\x17.ringtalk.ChangeFailureR\bfailures\x129\n" +
@@ -4856,7 +4873,9 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\x06R\trequestId\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12:\n" +
-	"\rfailed_checks\x18\t \x03(\v2\x15.ringtalk.SourceCheckR\ffailedChecks\"\xd3\x01\n" +
+	"\rfailed_checks\x18\t \x03(\v2\x15.ringtalk.SourceCheckR\ffailedChecks\x12!\n" +
+	"\fneeds_lapses\x18\n" +
+	" \x01(\bR\vneedsLapses\"\xd3\x01\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +

@@ -12,10 +12,10 @@ import (
 	"ringtalk/internal/cluster/rpc"
 )
 
-// If an outage keeps awaitLapses from finishing, the proposer reads the groups and tags of the restricted members itself,
+// If an outage keeps awaitLapses from finishing, the proposer reads the groups and tags of the named members itself,
 // and its command carries their lapses. If it cannot read those either, the change applies but is not confirmed.
 
-// sourceCheckTimeout bounds checkSources, so that no other range can block the restriction of an incident's member.
+// sourceCheckTimeout bounds checkSources, so that no other range can block a change of an incident's member.
 const sourceCheckTimeout = 1500 * time.Millisecond
 
 // sourceView is what the ranges have answered about some handsets.
@@ -27,15 +27,15 @@ type sourceView struct {
 	records        map[string]*wire.HandsetRecord
 }
 
-// checkSources passes to done a check for each handset of restrictedByGroup that may follow the groups and tags of an incident.
-func (s *Service) checkSources(groups []string, restrictedByGroup map[string][]string, done func([]*wire.SourceCheck)) {
+// checkSources passes to done a check for each handset of namesByGroup that may follow the groups and tags of an incident.
+func (s *Service) checkSources(groups []string, namesByGroup map[string][]string, done func([]*wire.SourceCheck)) {
 	view := sourceView{
 		rangeCount: s.overlay.RangeCount(), isAnswered: map[wire.RangeID]bool{},
 		standingGroups: map[string][]*wire.Assignment{}, records: map[string]*wire.HandsetRecord{},
 	}
 	var handsets []string
 	for _, group := range groups {
-		handsets = append(handsets, restrictedByGroup[group]...)
+		handsets = append(handsets, namesByGroup[group]...)
 	}
 	handsets = sortUnique(handsets)
 	// incidents lacks the groups whose range has not answered.
@@ -43,7 +43,7 @@ func (s *Service) checkSources(groups []string, restrictedByGroup map[string][]s
 	timeout := s.env.Scheduler.AfterFunc(sourceCheckTimeout, func() {
 		var checks []*wire.SourceCheck
 		for _, name := range groups {
-			for _, handset := range sortUnique(restrictedByGroup[name]) {
+			for _, handset := range sortUnique(namesByGroup[name]) {
 				if incident := incidents[name]; incident == nil {
 					checks = append(checks, &wire.SourceCheck{Incident: name, Handset: handset})
 				} else if incident.selections[wire.HandsetID(handset)] != nil {
@@ -146,9 +146,12 @@ func (v *sourceView) buildCheck(incident *Group, handset string) *wire.SourceChe
 	return check
 }
 
+type incidentMember struct{ incident, handset string }
+
 // applySourceChecks runs before the changes of a command. It returns the checks whose members a lapse in transit may lower.
 func (t *transaction) applySourceChecks(checks []*wire.SourceCheck) (failed []*wire.SourceCheck) {
 	defer func(actor string) { t.actor = actor }(t.actor)
+	t.isUnchecked = map[incidentMember]bool{}
 	for _, check := range checks {
 		isCurrent := check.Base != nil && proto.Equal(check.Base, t.findSelection(check))
 		if isCurrent && check.Lapse != nil {
@@ -157,6 +160,7 @@ func (t *transaction) applySourceChecks(checks []*wire.SourceCheck) (failed []*w
 		}
 		if !isCurrent {
 			failed = append(failed, check)
+			t.isUnchecked[incidentMember{check.Incident, check.Handset}] = true
 		}
 	}
 	return failed

@@ -81,6 +81,8 @@ type transaction struct {
 	result           *wire.DirectoryResult
 	changedGroups    []wire.ID
 	changedProfiles  map[wire.ID]struct{}
+	// isUnchecked has the members whose SourceCheck has failed.
+	isUnchecked map[incidentMember]bool
 }
 
 // apply executes an encoded DirectoryCommand. Each of its changes succeeds or fails by itself.
@@ -99,6 +101,9 @@ func (s *state) apply(encoded []byte) *transaction {
 		return t
 	}
 	if t.result.IsSuperseded = s.isSuperseded(command); t.result.IsSuperseded {
+		return t
+	}
+	if t.result.NeedsLapses = s.needsLapses(command); t.result.NeedsLapses {
 		return t
 	}
 	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion

@@ -45,8 +45,11 @@ func (t *transaction) planIncidentMember(
 	isRestriction := isLowered
 	if storesRestrictions && !change.IsDerived {
 		granted = incident.getGrantedPermissions(member.Name)
-		isRestriction = requestsRestriction(record) &&
-			!permitsMore(describeMember(member.encodeForAudit()), describeMember(granted))
+		// A lapse would undo a priority above the granted one, also that of a receive-only member.
+		exceedsGranted := permitsMore(describeMember(member.encodeForAudit()), describeMember(granted)) ||
+			int(record.MaxPriority) > describeMember(granted).MaxPriority
+		// An addition whose check has failed keeps the selection, so that its repetition finds the current permissions.
+		isRestriction = !exceedsGranted && (requestsRestriction(record) || t.isUnchecked[incidentMember{incident.Name, member.Name}])
 	}
 	switch {
 	case t.actor == lapseActor:

@@ -19,17 +19,18 @@ const maxRangeRequests = 64
 // one Outcome for each. Changes of the same group apply in order.
 func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]Outcome)) {
 	b := s.newBatch(actor, len(changes))
-	var validChanges []GroupChange
+	var validChanges []*wire.DirectoryChange
 	for index, change := range changes {
 		if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
-			validChanges = append(validChanges, change)
-			b.add(index, s.findRange(wire.GroupID(change.Name)), change.encodeForActor(actor))
+			encoded := change.encodeForActor(actor)
+			validChanges = append(validChanges, encoded)
+			b.add(index, s.findRange(wire.GroupID(change.Name)), encoded)
 			for _, observer := range s.submitObservers {
 				observer(change)
 			}
 		}
 	}
-	s.awaitLapses(validChanges, func(checks []*wire.SourceCheck) {
+	s.awaitLapses(validChanges, isRestrictionByName, func(checks []*wire.SourceCheck) {
 		for _, check := range checks {
 			part := b.parts[s.findRange(wire.GroupID(check.Incident))]
 			part.sourceChecks = append(part.sourceChecks, check)
@@ -178,7 +179,7 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 		OperationId: b.service.chooseOperationID(b.actor, part.changes), Actor: b.actor, Changes: part.changes,
 		KnownRevocations: part.knownRevocations, SourceChecks: part.sourceChecks,
 	}
-	b.service.storeInOrder(rangeID, command, func(result *wire.DirectoryResult, err error) {
+	b.service.storeAfterLapses(rangeID, command, func(result *wire.DirectoryResult, err error) {
 		for _, outcome := range part.outcomes {
 			outcome.approval = result.Approval
 			if err != nil {
