@@ -9,4 +9,12 @@
 - **Test.** `TestRenewalBetweenTwoRestoresDoesNotUndoAReplacement`, which failed with the old import.
 - **Cost.** The replacement needs a new code too, since no earliest date refuses only the later certificate. So does a replacement that renews between the restores,
   if its predecessor had renewed before the older backup. The fix needs protocol version 3.
-- **Open.** The first operator's name is exempt, because its revocation would lock out the restore itself.
+
+## The first operator
+
+- **Cause.** Its name was exempt, because a revocation would lock out the restore itself, and perhaps the last operator.
+- **Fix.** `restore` and the server refuse that import until `renew-operator`, a revocation or a new code has ended the renewed certificate.
+  `restore` also refuses at its start if the rule above would revoke its own caller.
+- **Tests.** `TestRestoreWaitsForTheRevocationOfARenewedDeviceOfTheFirstOperator` failed on the old code. Also `TestImportIsRefusedAfterAnOperatorHasRenewedARevokedCertificate`.
+- **Cost.** One more command in that case, one read per import of that range, and one more export per `restore --overwrite` of another operator.
+  The server's check precedes the import, so it misses a renewal between the two.

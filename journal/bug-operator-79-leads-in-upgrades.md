@@ -23,5 +23,11 @@ the root key of the tickets, so replicas would differ.
 - **Rejected.** A cluster version that never falls: servers that missed the drain's end would disagree on it, and so on the placement.
 - **Test.** `TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion3`. With the tester's script and that URL, the real `f440436` got no replica, and 3 after its upgrade.
 - **Cost.** Until that upgrade, `status` shows those ranges in handoff. With three servers they keep two voters.
-- **Still open.** A command of version 3 from a server that has not learned of the return can commit after the returned server has a vote.
-  The leader cannot always refuse it, since it may be that server. `TestDelayedCommandOfVersion3ReachesNoOutdatedReplica` is expected to fail.
+
+## A command from a server that has not learned of the return
+
+- **Cause.** Such a command of version 3 could commit after the returned server had a vote. The leader cannot always refuse it, since it may be that server.
+- **Fix.** A store or an import carries its sender's cluster version. The sender avoids the servers below it, and a replica neither proposes nor forwards it while its range has one.
+  A command that precedes the new learner in the log is applied first, so the learner is removed again. The API also refuses a snapshot that `restore` had prepared for version 3.
+- **Test.** `TestDelayedCommandOfVersion3ReachesNoOutdatedReplica` failed on the old code. It replaces the expected failure, whose sender already knew of the return. The API's refusal has no test.
+- **Cost.** Two bytes per request. Such a change fails after 5 s, and its repetition uses the earlier format. At the end of an upgrade, a change can wait until its leader has heard of the last server's version.

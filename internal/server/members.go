@@ -57,6 +57,7 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
+			CertificateIssuedAtS: member.CertificateIssuedAtS,
 		}
 		if member.Address != "" {
 			resolveInto(&config.Members[index].Address, member.Address)
@@ -134,6 +135,7 @@ func encodeMembers(members []overlay.Member) []byte {
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
+			CertificateIssuedAtS: member.CertificateIssuedAtS,
 		}
 		if member.Address.IsValid() {
 			stored[index].Address = member.Address.String()

@@ -38,11 +38,12 @@ type OverlayMember struct {
 	// Set by a watcher after the hold-down period. The member refutes it with a higher version.
 	IsReportedFailed bool `protobuf:"varint,8,opt,name=is_reported_failed,json=isReportedFailed,proto3" json:"is_reported_failed,omitempty"`
 	// The fields of overlay.Member, since protocol version 3.
-	LossNumber         uint64 `protobuf:"varint,9,opt,name=loss_number,json=lossNumber,proto3" json:"loss_number,omitempty"`
-	RepairedLossNumber uint64 `protobuf:"varint,10,opt,name=repaired_loss_number,json=repairedLossNumber,proto3" json:"repaired_loss_number,omitempty"`
-	AwaitsCopies       bool   `protobuf:"varint,11,opt,name=awaits_copies,json=awaitsCopies,proto3" json:"awaits_copies,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	LossNumber           uint64 `protobuf:"varint,9,opt,name=loss_number,json=lossNumber,proto3" json:"loss_number,omitempty"`
+	RepairedLossNumber   uint64 `protobuf:"varint,10,opt,name=repaired_loss_number,json=repairedLossNumber,proto3" json:"repaired_loss_number,omitempty"`
+	AwaitsCopies         bool   `protobuf:"varint,11,opt,name=awaits_copies,json=awaitsCopies,proto3" json:"awaits_copies,omitempty"`
+	CertificateIssuedAtS int64  `protobuf:"varint,12,opt,name=certificate_issued_at_s,json=certificateIssuedAtS,proto3" json:"certificate_issued_at_s,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OverlayMember) Reset() {
@@ -150,6 +151,13 @@ func (x *OverlayMember) GetAwaitsCopies() bool {
 		return x.AwaitsCopies
 	}
 	return false
+}
+
+func (x *OverlayMember) GetCertificateIssuedAtS() int64 {
+	if x != nil {
+		return x.CertificateIssuedAtS
+	}
+	return 0
 }
 
 // OverlayRange says where the replicas of one range are.
@@ -584,7 +592,7 @@ var File_overlay_proto protoreflect.FileDescriptor
 
 const file_overlay_proto_rawDesc = "" +
 	"\n" +
-	"\roverlay.proto\x12\bringtalk\"\xd2\x02\n" +
+	"\roverlay.proto\x12\bringtalk\"\x89\x03\n" +
 	"\rOverlayMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -598,7 +606,8 @@ const file_overlay_proto_rawDesc = "" +
 	"lossNumber\x120\n" +
 	"\x14repaired_loss_number\x18\n" +
 	" \x01(\x04R\x12repairedLossNumber\x12#\n" +
-	"\rawaits_copies\x18\v \x01(\bR\fawaitsCopies\"\xe2\x01\n" +
+	"\rawaits_copies\x18\v \x01(\bR\fawaitsCopies\x125\n" +
+	"\x17certificate_issued_at_s\x18\f \x01(\x03R\x14certificateIssuedAtS\"\xe2\x01\n" +
 	"\fOverlayRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\rR\arangeId\x12\x1e\n" +
 	"\n" +

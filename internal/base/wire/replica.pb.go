@@ -1295,8 +1295,10 @@ type RangeRequest struct {
 	// origin and origin_request_id name the call that a follower forwards, so that the leader executes it once.
 	Origin          []byte `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
 	OriginRequestId uint64 `protobuf:"fixed64,11,opt,name=origin_request_id,json=originRequestId,proto3" json:"origin_request_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// cluster_version is the one for which a store or an import was encoded, or 0 before protocol version 3.
+	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeRequest) Reset() {
@@ -1402,6 +1404,13 @@ func (x *RangeRequest) GetOrigin() []byte {
 func (x *RangeRequest) GetOriginRequestId() uint64 {
 	if x != nil {
 		return x.OriginRequestId
+	}
+	return 0
+}
+
+func (x *RangeRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1634,7 +1643,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa2\x03\n" +
 	"\fRangeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x19\n" +
@@ -1648,7 +1657,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x0eshould_forward\x18\t \x01(\bR\rshouldForward\x12\x16\n" +
 	"\x06origin\x18\n" +
 	" \x01(\fR\x06origin\x12*\n" +
-	"\x11origin_request_id\x18\v \x01(\x06R\x0foriginRequestId\"\x90\x01\n" +
+	"\x11origin_request_id\x18\v \x01(\x06R\x0foriginRequestId\x12'\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\x90\x01\n" +
 	"\rRangeResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +

@@ -50,18 +50,6 @@ func InspectSnapshot(exported []byte) (version uint64, needsCorrection bool, err
 	return restored.getCompleteVersion(), !restored.isImport, nil
 }
 
-// IsRevokedByImport reports whether the import of exported over current, a later export, revokes the present holder of
-// the name handset.
-func IsRevokedByImport(handset string, exported, current []byte) (bool, error) {
-	restored, _, err := decodeExported(exported)
-	if restored == nil {
-		return false, err
-	}
-	later, _, err := decodeExported(current)
-	id := wire.HandsetID(handset)
-	return later != nil && isDeletedSince(restored.handsets[id], later.handsets[id]), err
-}
-
 // KeepMembershipHistory adds to exported, after CorrectSnapshot, the membership intervals of current, a later export.
 // From wire.ProtocolVersion3 on, the replicas do that when they apply the import.
 func KeepMembershipHistory(exported, current []byte) ([]byte, error) {

@@ -65,3 +65,28 @@ func (f *stateFixture) importBackup(t *testing.T, backup []byte) {
 	restored.keepLaterAccess(f.state)
 	f.state, restored.isImport = restored, false
 }
+
+func TestImportIsRefusedAfterAnOperatorHasRenewedARevokedCertificate(t *testing.T) {
+	exportRange := func(state []byte) []byte {
+		return marshal(&wire.RangeSnapshot{Modules: []*wire.RangeModuleState{{Module: uint32(wire.ModuleDirectory), State: state}}})
+	}
+	for name, advice := range map[string]string{FirstOperatorName: "renew-operator", "boss": "restore as another operator"} {
+		f := newStateFixture()
+		replaced, olderBackup := f.enrollAndBackUp(t, name, "first")
+		_, latestBackup := f.enrollAndBackUp(t, name, "second")
+		checkImport := func() error { return CheckImport(name, exportRange(latestBackup), exportRange(f.encodeSnapshot())) }
+		require.NoError(t, checkImport())
+
+		f.state = newState(1)
+		f.importBackup(t, olderBackup)
+		require.NoError(t, checkImport())
+		renewed := f.requestApproval(newRenewal(replaced))
+		require.ErrorContains(t, checkImport(), advice)
+
+		enrolled, _ := f.enrollAndBackUp(t, name, "third")
+		require.NoError(t, checkImport())
+		f.importBackup(t, latestBackup)
+		assert.Nil(t, f.requestApproval(newRenewal(renewed)))
+		assert.NotNil(t, f.requestApproval(newRenewal(enrolled)))
+	}
+}

@@ -105,6 +105,10 @@ func (t *transaction) renewCertificate(renewal *wire.CertificateRenewal) *Error 
 	}
 	if t.minorVersion >= accessMinorVersion {
 		record.MinRenewedIssuedAtS = min(cmp.Or(record.MinRenewedIssuedAtS, renewal.IssuedAtS), renewal.IssuedAtS)
+		// That revokes every renewed certificate, and only the CA key gives the first operator its next one.
+		if renewal.RevokesEarlier && record.Name == FirstOperatorName {
+			record.MinRenewedIssuedAtS = 0
+		}
 	}
 	if record.EnrolledAtS == 0 {
 		record.EnrolledAtS = renewal.IssuedAtS

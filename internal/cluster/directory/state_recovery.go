@@ -32,7 +32,7 @@ func (s *state) keepLaterAccess(previous *state) {
 		}
 		if s.isImport {
 			merged.MinRenewedIssuedAtS = later.MinRenewedIssuedAtS
-			// No issue date separates such a certificate from the valid one. KeepFirstOperator must not lock out its caller.
+			// No issue date separates such a certificate from the valid one. For the first operator, see checkFirstOperator.
 			if hasRenewedRevokedCertificate(later, restored) && later.Name != FirstOperatorName {
 				merged.IsRevoked = true
 			}
@@ -57,8 +57,11 @@ func (s *state) keepLaterAccess(previous *state) {
 }
 
 // hasRenewedRevokedCertificate reports whether later lacked a revocation that restored has, and so approved the
-// renewal of a revoked certificate with an issue date that restored accepts.
+// renewal of a revoked certificate with an issue date that restored accepts. Either may be nil.
 func hasRenewedRevokedCertificate(later, restored *wire.HandsetRecord) bool {
+	if later == nil || restored == nil {
+		return false
+	}
 	validFrom := restored.MinIssuedAtS
 	lacksRevocation := later.MinIssuedAtS < validFrom || later.MinIssuedAtS > validFrom && later.EnrolledAtS < restored.EnrolledAtS
 	return lacksRevocation && later.MinRenewedIssuedAtS != 0 && later.MinRenewedIssuedAtS < validFrom && later.LastIssuedAtS >= validFrom

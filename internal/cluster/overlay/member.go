@@ -54,6 +54,9 @@ type Member struct {
 	RepairedLossNumber uint64
 	// AwaitsCopies says that the server has lost recordings which a peer has not replaced yet.
 	AwaitsCopies bool
+	// CertificateIssuedAtS dates, in Unix seconds, the certificate with which the server announced StateLeft.
+	// It is zero in other states, and if a server before protocol version 3 wrote or forwarded the record.
+	CertificateIssuedAtS int64
 }
 
 // isPlaceable reports whether the member should hold replicas.
@@ -72,6 +75,7 @@ func encodeMember(entry *memberEntry) *wire.OverlayMember {
 		Name: entry.Name, Site: entry.Site, Url: entry.URL, BootId: entry.BootID,
 		State: uint32(entry.State), Version: entry.Version, IsReportedFailed: entry.isReportedFailed(),
 		LossNumber: entry.LossNumber, RepairedLossNumber: entry.RepairedLossNumber, AwaitsCopies: entry.AwaitsCopies,
+		CertificateIssuedAtS: entry.CertificateIssuedAtS,
 	}
 	if entry.Address.IsValid() {
 		record.Address, _ = entry.Address.MarshalBinary() // It never fails.
@@ -84,6 +88,7 @@ func decodeMember(record *wire.OverlayMember) (member Member, isValid bool) {
 		ID: wire.ServerID(record.Name), Name: record.Name, Site: record.Site, URL: record.Url,
 		BootID: record.BootId, State: State(record.State), Version: record.Version,
 		LossNumber: record.LossNumber, RepairedLossNumber: record.RepairedLossNumber, AwaitsCopies: record.AwaitsCopies,
+		CertificateIssuedAtS: record.CertificateIssuedAtS,
 	}
 	if len(record.Address) > 0 && member.Address.UnmarshalBinary(record.Address) != nil {
 		return Member{}, false

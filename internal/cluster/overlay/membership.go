@@ -179,7 +179,7 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	entry := o.members[member.ID]
 	hash := hashMember(member, isReportedFailed)
 	if o.endpoint.ProtocolVersion() < wire.ProtocolVersion3 {
-		member.LossNumber, member.RepairedLossNumber, member.AwaitsCopies = 0, 0, false
+		member.LossNumber, member.RepairedLossNumber, member.AwaitsCopies, member.CertificateIssuedAtS = 0, 0, false, 0
 	}
 	switch {
 	case entry == nil && len(o.ring) >= MaxMemberCount:
@@ -227,6 +227,11 @@ func (o *Overlay) insertMember(id wire.ID) *memberEntry {
 }
 
 func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFailed bool) {
+	if entry == o.self {
+		if member.CertificateIssuedAtS = 0; member.State == StateLeft {
+			member.CertificateIssuedAtS = o.endpoint.Credentials().IssuedAt.Unix()
+		}
+	}
 	if entry.isPlaceable() != member.isPlaceable() || entry.Site != member.Site || entry.Address != member.Address {
 		o.invalidatePlacement()
 	}

@@ -59,6 +59,8 @@ func (h *Host) executeRequest(request *wire.RangeRequest, deadline clock.Time, r
 		h.rebuildRange(rangeID, request.Payload, func(err error) { respond(nil, err) })
 	case r == nil:
 		respond(nil, ErrNotLeader)
+	case r.hasOutdatedReplica(request):
+		respond(nil, errOutdatedReplica)
 	default:
 		if request.IsRetry {
 			r.SuspectLeader()

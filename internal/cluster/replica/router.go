@@ -77,6 +77,9 @@ func (h *Host) startCall(server wire.ID, call rangeCall, done func([]byte, error
 		h.deferCall(func() { done(nil, ErrInvalidRequest) })
 		return
 	}
+	if version := h.overlay.ClusterVersion(); server.IsZero() && isWrite(call.Request) && version >= wire.ProtocolVersion3 {
+		call.Request.ClusterVersion = uint32(version)
+	}
 	call.Router = &router{host: h, request: call.Request, fixedServer: server}
 	if isWrite(call.Request) {
 		call.Deadline = &call.Request.Deadline
@@ -89,7 +92,7 @@ func (h *Host) startCall(server wire.ID, call rangeCall, done func([]byte, error
 // forwardRequest makes one call to leader, which ends as soon as that refuses or is down. The original caller retries.
 func (h *Host) forwardRequest(leader wire.ID, request *wire.RangeRequest, deadline clock.Time, done func([]byte, error)) {
 	forwarded := newRequest(wire.RangeID(request.RangeId), request.Operation, wire.Module(request.Module), request.Payload)
-	forwarded.Origin, forwarded.OriginRequestId = request.Origin, request.RequestId
+	forwarded.Origin, forwarded.OriginRequestId, forwarded.ClusterVersion = request.Origin, request.RequestId, request.ClusterVersion
 	if forwarded.IsBackground = request.IsBackground; isWrite(request) {
 		forwarded.Deadline = int64(deadline)
 	}
@@ -138,12 +141,12 @@ func (r *router) SelectServer() wire.ID {
 	if !r.fixedServer.IsZero() {
 		return r.fixedServer
 	}
-	if h.overlay.IsAlive(preferred) {
+	isUnusable := func(server wire.ID) bool { return !h.overlay.IsAlive(server) || h.isOutdatedFor(r.request, server) }
+	if !isUnusable(preferred) {
 		return preferred
 	}
 	r.request.ShouldForward = r.request.ShouldForward || !preferred.IsZero()
-	isDown := func(server wire.ID) bool { return !h.overlay.IsAlive(server) }
-	candidates := slices.DeleteFunc(h.listPossibleReplicas(rangeID), isDown)
+	candidates := slices.DeleteFunc(h.listPossibleReplicas(rangeID), isUnusable)
 	if len(candidates) == 0 {
 		return h.selfID
 	}

@@ -103,28 +103,29 @@ func (b *Backup) checkTarget(
 		return fmt.Errorf("the clock of %s reads %s, before the backup's time %s; new tokens derive from it, so correct it first",
 			status.ReportedBy, status.Time.Format(time.RFC3339), b.CreatedAt.Format(time.RFC3339))
 	case options.Overwrites:
-		return b.checkCaller(ctx, client, options.Ranges)
+		return b.checkOperators(ctx, client, options.Ranges)
 	default:
 		return b.checkRangesAreEmpty(ctx, client, options.Ranges)
 	}
 }
 
-// checkCaller refuses a restore that would revoke its own operator, and so stop halfway.
-func (b *Backup) checkCaller(ctx context.Context, client *admin.Client, ranges []wire.RangeID) error {
-	name := client.GetName()
-	rangeID := wire.HandsetID(name).Range(b.RangeCount)
-	if !slices.Contains(ranges, rangeID) {
-		return nil
+// checkOperators refuses a restore that would stop halfway, at the range of its own operator or of the first one.
+func (b *Backup) checkOperators(ctx context.Context, client *admin.Client, ranges []wire.RangeID) error {
+	for _, name := range slices.Compact([]string{client.GetName(), directory.FirstOperatorName}) {
+		rangeID := wire.HandsetID(name).Range(b.RangeCount)
+		if !slices.Contains(ranges, rangeID) {
+			continue
+		}
+		exported, readErr := b.readEntry(formatSnapshotName(rangeID))
+		current, exportErr := client.ExportRange(ctx, rangeID)
+		if err := errors.Join(readErr, exportErr); err != nil {
+			return fmt.Errorf("range %d: %w", rangeID, err)
+		}
+		if err := directory.CheckImport(client.GetName(), exported, current); err != nil {
+			return err
+		}
 	}
-	exported, readErr := b.readEntry(formatSnapshotName(rangeID))
-	current, exportErr := client.ExportRange(ctx, rangeID)
-	if err := errors.Join(readErr, exportErr); err != nil {
-		return fmt.Errorf("range %d: %w", rangeID, err)
-	}
-	if isRevoked, err := directory.IsRevokedByImport(name, exported, current); !isRevoked {
-		return err
-	}
-	return fmt.Errorf("handset %q was deleted after the backup, so the restore would revoke it; restore as another operator", name)
+	return nil
 }
 
 func (b *Backup) checkRangesAreEmpty(ctx context.Context, client *admin.Client, ranges []wire.RangeID) error {

@@ -61,7 +61,7 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	}
 	snapshot, err := h.correctSnapshot(r, rangeID, snapshot)
 	if err == nil {
-		snapshot, err = h.keepFirstOperator(r, snapshot)
+		snapshot, err = h.keepFirstOperator(r, rangeID, snapshot)
 	}
 	if err == nil {
 		snapshot, err = h.keepTicketKeys(r, rangeID, snapshot)
@@ -80,12 +80,19 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	return noContent{}, err
 }
 
-func (h *Handler) keepFirstOperator(r *request, snapshot []byte) ([]byte, error) {
+func (h *Handler) keepFirstOperator(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
 	current, err := awaitValue(r, func(done func(*wire.Revocation)) { done(h.config.Directory.FindAccessEntry(r.caller)) })
 	if err != nil {
 		return nil, err
 	}
-	return directory.KeepFirstOperator(snapshot, r.caller, current, time.Now())
+	if snapshot, err = directory.KeepFirstOperator(snapshot, r.caller, current, time.Now()); err != nil {
+		return nil, err
+	}
+	later, err := await(r, func(done func(*wire.HandsetRecord, error)) { h.config.Directory.FetchFirstOperator(rangeID, done) })
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, directory.CheckFirstOperator(snapshot, later)
 }
 
 func (h *Handler) keepTicketKeys(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
@@ -105,7 +112,7 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	} else if !needsCorrection {
-		return snapshot, nil
+		return snapshot, h.requireVersion3(r)
 	}
 	options := directory.Import{Time: time.Now()}
 	history, err := awaitValue(r, func(done func(*directory.AccessHistory)) {
@@ -122,6 +129,17 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 		snapshot, _, err = history.CorrectSnapshot(snapshot, options)
 	}
 	return snapshot, err
+}
+
+// requireVersion3 refuses a snapshot that a client has corrected for wire.ProtocolVersion3, if a server of an earlier
+// version has returned since.
+func (h *Handler) requireVersion3(r *request) error {
+	version, err := awaitValue(r, func(done func(wire.ProtocolVersion)) { done(h.config.Operations.Overlay.ClusterVersion()) })
+	if err == nil && version < wire.ProtocolVersion3 {
+		return httpapi.NewError(http.StatusServiceUnavailable,
+			"the snapshot needs cluster version %d, but a server has protocol version %d", wire.ProtocolVersion3, version)
+	}
+	return err
 }
 
 func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {

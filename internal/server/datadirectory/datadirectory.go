@@ -33,9 +33,10 @@ type Member struct {
 	URL      string        `json:"url,omitempty"`
 	IsFailed bool          `json:"is_failed,omitempty"`
 	// Earlier releases ignore these.
-	LossNumber         uint64 `json:"loss_number,omitempty"`
-	RepairedLossNumber uint64 `json:"repaired_loss_number,omitempty"`
-	AwaitsCopies       bool   `json:"awaits_copies,omitempty"`
+	LossNumber           uint64 `json:"loss_number,omitempty"`
+	RepairedLossNumber   uint64 `json:"repaired_loss_number,omitempty"`
+	AwaitsCopies         bool   `json:"awaits_copies,omitempty"`
+	CertificateIssuedAtS int64  `json:"certificate_issued_at_s,omitempty"`
 }
 
 type membersFile struct {

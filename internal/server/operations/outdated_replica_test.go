@@ -46,11 +46,15 @@ func (f auditFixture) cancelOwnDrain(server *sim.Server) {
 	f.RunFor(20 * time.Second)
 }
 
-func (f auditFixture) storeVersion3Command(rangeID wire.RangeID) (result error) {
+func (f auditFixture) encodeVersion3Command() []byte {
 	command, err := proto.Marshal(&wire.DirectoryCommand{FormatVersion: 1, MinorVersion: 3})
 	require.NoError(f.t, err)
+	return command
+}
+
+func (f auditFixture) storeVersion3Command(rangeID wire.RangeID) (result error) {
 	f.callServer(func(server *sim.Server, finish func()) {
-		server.Node.Host.Store(rangeID, wire.ModuleDirectory, command, func(_ []byte, err error) {
+		server.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion3Command(), func(_ []byte, err error) {
 			result = err
 			finish()
 		})
@@ -84,4 +88,31 @@ func TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion3(t *testing.T) {
 	f.restartWithVersion(outdated, wire.CurrentProtocolVersion)
 	f.RunFor(20 * time.Second)
 	require.Subset(t, f.listRanges(outdated), rangeIDs)
+}
+
+func TestDelayedCommandOfVersion3ReachesNoOutdatedReplica(t *testing.T) {
+	f := startAuditFixture(t)
+	outdated, proposer := f.Servers[1], f.Servers[2]
+	f.drainOutdatedServer(outdated)
+	outage := f.InjectServerFault(sim.ActionDisconnect, proposer)
+	f.RunFor(5 * time.Second)
+	f.cancelOwnDrain(outdated)
+	rangeIDs, leaders := f.listRanges(outdated), map[bool]int{}
+	for _, rangeID := range rangeIDs {
+		leaders[f.LocateRange(rangeID).Leader == outdated.ID]++
+	}
+	require.Len(t, leaders, 2, "the outdated server leads some of its ranges, and follows in others")
+
+	var errs []error
+	proposer.Call(func() {
+		require.Equal(t, wire.ProtocolVersion3, proposer.Node.Overlay.ClusterVersion())
+		for _, rangeID := range rangeIDs {
+			proposer.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion3Command(), func(_ []byte, err error) { errs = append(errs, err) })
+		}
+	})
+	outage.End()
+	require.True(t, f.RunUntil(func() bool { return len(errs) == len(rangeIDs) }, time.Minute))
+	require.NotContains(t, errs, nil)
+	_, err := f.CreateGroup("north", false, nil)
+	require.NoError(t, err)
 }

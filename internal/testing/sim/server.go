@@ -34,6 +34,8 @@ type Server struct {
 	AuditDisk *storage.MemoryDisk
 	// ProtocolVersion is announced from the next start on. Zero means the latest.
 	ProtocolVersion wire.ProtocolVersion
+	// InitialState is announced at each start. The server process takes it from its stored membership table.
+	InitialState overlay.State
 	// ExtraDiskLatency is added to each write to Disk.
 	ExtraDiskLatency time.Duration
 
@@ -95,7 +97,7 @@ func (s *Server) startNode() {
 	s.Disk.Attach(environment.Scheduler, func() time.Duration { return drawLatency(s.Random()) + s.ExtraDiskLatency })
 	s.Recordings.Attach(environment.Scheduler, func() time.Duration { return drawLatency(recordingRandom) })
 	config := overlay.Config{
-		Name: s.Name(), Site: s.Site(), Address: s.Address(),
+		Name: s.Name(), Site: s.Site(), Address: s.Address(), State: s.InitialState,
 		RangeCount: cluster.config.RangeCount, Members: s.knownMembers, HoldDown: cluster.config.HoldDown,
 	}
 	if len(s.knownMembers) <= 1 {

@@ -1,0 +1,53 @@
+package operations_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/server/operations"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// restartRemovedServer removes a server, which then restarts and reaches only a peer that has missed the removal.
+func restartRemovedServer(t *testing.T, isDrained bool) (isStillRemoved bool) {
+	f := startAuditFixture(t)
+	removed, uninformed := f.Servers[1], f.Servers[2]
+	fetchRemovedServers := func() (servers map[string]time.Time) {
+		f.callServer(func(server *sim.Server, finish func()) {
+			server.Node.Operations.FetchStatus(func(status operations.ClusterStatus) {
+				servers = status.RemovedServers
+				finish()
+			})
+		})
+		return servers
+	}
+	if isDrained {
+		removed.Call(func() { require.NoError(t, removed.Node.Operations.BeginDrain()) })
+		require.True(t, f.WaitUntil(func() bool { return removed.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
+		removed.InitialState = overlay.StateLeft
+	}
+	f.RunFor(5 * time.Second)
+	outage := f.InjectServerFault(workload.ActionKill, removed, uninformed)
+	f.RunFor(5 * time.Second)
+	require.NoError(t, f.removeServer(f.Servers[0], removed))
+	f.RunFor(2 * time.Second)
+	require.Contains(t, fetchRemovedServers(), removed.Name())
+
+	pause := f.InjectServerFault(workload.ActionPause, append([]*sim.Server{f.Servers[0]}, f.Servers[3:]...)...)
+	outage.End()
+	f.RunFor(8 * time.Second)
+	f.InjectServerFault(workload.ActionKill, removed)
+	pause.End()
+	f.RunFor(15 * time.Second)
+	_, isStillRemoved = fetchRemovedServers()[removed.Name()]
+	return isStillRemoved
+}
+
+func TestDrainedAndRemovedServerStaysRemovedAfterItReachesAnUninformedPeer(t *testing.T) {
+	assert.True(t, restartRemovedServer(t, true))
+}
