@@ -231,7 +231,13 @@ func (r *registrar) findRecord(handsetID wire.ID) (*wire.HandsetRecord, *wire.Di
 		return nil, nil
 	}
 	record := local.handsets[handsetID]
-	return record, local.newRevision(record.GetProfileVersion())
+	revision := local.newRevision(record.GetProfileVersion())
+	// A running handset may have a profile from any generation of a replaced overlay. It would ignore a registrar of an
+	// earlier release after this revision.
+	if revision.Version > 0 && r.service.overlay.ClusterVersion() >= wire.ProtocolVersion3 {
+		revision.Generation = local.replica.TokenGeneration()
+	}
+	return record, revision
 }
 
 func (b *binding) hasAcknowledged(revision *wire.DirectoryRevision) bool {

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor"
+	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -48,4 +50,28 @@ func TestTokensOfAReplacementOverlayRiseInItsFirstGeneration(t *testing.T) {
 			f.requireWithin(time.Second, func() bool { return f.members[2].PlayedFrames > 0 })
 		})
 	}
+}
+
+func TestHandsetOfARestoredOverlayGetsTheProfileOfItsReplacement(t *testing.T) {
+	f := startSmallGroup(t)
+	member, server := f.members[0], f.Servers[0]
+	rangeID := wire.HandsetID(member.Name()).Range(server.Node.Overlay.RangeCount())
+	backup, err := awaitCall(f, server.Call, func(done func([]byte, error)) { server.Node.Host.ExportRange(rangeID, done) })
+	require.NoError(t, err)
+	_, err = awaitCall(f, server.Call, func(done func(bool, error)) {
+		server.Node.Host.ImportRange(rangeID, backup, func(err error) { done(true, err) })
+	})
+	require.NoError(t, err)
+	f.requireWithin(30*time.Second, func() bool { return member.Core.Profile().Generation > 0 })
+	f.RunFor(5 * time.Second)
+
+	f.InjectServerFault(workload.ActionRollback, f.Servers...).End() // They get the disks of a new overlay.
+	for _, server := range f.Servers {
+		server.Call(func() { server.Node.Host.SetReplacementTime(f.WallClock()) })
+	}
+	f.RunFor(time.Minute)
+	require.Len(t, member.Core.Profile().Groups, 1, "the profile must stay until the range has a record of the handset")
+	require.NoError(t, f.StoreGroups(&sim.Group{Name: "storm", IsIncident: true, Members: []string{member.Name()}}))
+	require.Zero(t, server.Node.Overlay.LocateRange(rangeID).Generation)
+	f.requireWithin(5*time.Second, func() bool { return len(member.Core.Profile().Incidents) == 1 })
 }
