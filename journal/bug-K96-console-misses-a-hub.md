@@ -35,3 +35,14 @@
 
 With up to 16 servers, each named all others to its consoles. `TestAlarmOfACutOffServerThatIsNoHubReachesTheConsoleWithoutItsSender` then passed. But a watched server exchanges alarms
 and keepalives like a hub: `TestAlarmTrafficOfServerThatIsNoHubIsBounded` measured 867 against its limit of 2, and larger rings gained nothing. The change was dropped.
+
+## A side of more than 8 servers, or of half of them
+
+- **Symptom.** In a ring of 30, a console that started while a site was cut off never got that site's alarms. Nor did any console get those of one cut-off server beside nine failed ones.
+- **Cause.** A server named no unreachable peer if it could not name all. It also omitted those whose last record was `stopping` or `draining`, such as a server that restarts into a partition.
+- **Fix.** It names a sample of four, which alternates between the sites and replaces one server every 2.5 s. One running server suffices for its side, whose hubs a Go console then keeps.
+  Samples displace no complete list: a Go console keeps them apart, and a page uses them only without one. A page rotates its four connections among more servers that answer.
+- **Tests.** `TestConsoleThatStartsDuringAPartitionSeesTheAlarmsOfALargeSide`, `TestConsoleFindsEachCutOffServerAmongManyFailedOnes` and `TestConsoleWatchesAServerThatIsCutOffSinceItsGracefulRestart`
+  failed before. `cut_off_servers.test.ts` covers the page, which also passed once with four real servers, one isolated and one killed.
+- **Cost.** The field `is_sample`. During such an outage a console dials one more server every 2.5 s, and a Go console watches up to 8 more. Consoles also dial a server that restarts.
+- **Still open.** The first alarm takes over 1 s, since the failure detector does. Among many failed servers of its site, a cut-off one waits for its turn in the sample.

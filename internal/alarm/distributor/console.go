@@ -1,6 +1,7 @@
 package distributor
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,12 @@ const watchLifetime = 15 * time.Second
 
 // deliveryDeadline is the limit of P6. A console may have no other server, so its feed has no backoff until then.
 const deliveryDeadline = time.Second
+
+// A sample of the unreachable servers has up to sampleSize of them, and replaces one per sampleInterval.
+const (
+	sampleSize     = 4
+	sampleInterval = 2500 * time.Millisecond
+)
 
 // consoleTable holds the dispatchers that watch the alarms through this server.
 type consoleTable struct {
@@ -107,25 +114,46 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 // selectServersToWatch returns a status that has only its two lists of servers.
 func (s *Service) selectServersToWatch() *wire.AlarmWatchStatus {
 	status := &wire.AlarmWatchStatus{Alternates: s.listAlternates(s.ring.IsAlive)}
-	for _, member := range s.ListUnreachableServers() {
+	members, isSample := s.ListUnreachableServers()
+	for _, member := range members {
 		status.UnreachableServers = append(status.UnreachableServers, describeServer(member))
 	}
+	status.IsSample = isSample
 	return status
 }
 
-// ListUnreachableServers returns the peers whose alarms a console must get directly.
-func (s *Service) ListUnreachableServers() (members []overlay.Member) {
+// ListUnreachableServers returns the peers whose alarms a console must get directly. It returns a sample if they are too
+// many, or most peers: this server may then be cut off itself, and its list must not displace that of the other side.
+func (s *Service) ListUnreachableServers() (members []overlay.Member, isSample bool) {
 	peers := s.ring.ListPeers()
-	unreachable := slices.DeleteFunc(slices.Clone(peers), s.ring.IsAlive)
-	// A server that has lost most of its peers is cut off itself.
-	if len(unreachable) <= min(alarm.MaxUnreachableServerCount, len(peers)/2) {
-		for _, id := range unreachable {
-			if member, _ := s.ring.GetMember(id); member.State == overlay.StateActive {
-				members = append(members, member)
-			}
+	for _, id := range peers {
+		if !s.ring.IsAlive(id) {
+			member, _ := s.ring.GetMember(id)
+			members = append(members, member)
 		}
 	}
-	return members
+	if len(members) <= min(alarm.MaxUnreachableServerCount, len(peers)/2) {
+		return members, false
+	}
+	return selectSample(members, uint64(s.getWallMillis()/sampleInterval.Milliseconds())), true
+}
+
+// selectSample returns the elements from firstIndex on of an endless sequence, which alternates between the sites and cycles
+// through the members of each. One running member suffices for its whole side of a partition, but others may have failed.
+func selectSample(members []overlay.Member, firstIndex uint64) (sample []overlay.Member) {
+	membersBySite := map[string][]overlay.Member{}
+	for _, member := range members {
+		membersBySite[member.Site] = append(membersBySite[member.Site], member)
+	}
+	sites := slices.Sorted(maps.Keys(membersBySite))
+	siteCount := uint64(len(sites))
+	for index := firstIndex; index < firstIndex+sampleSize; index++ {
+		candidates := membersBySite[sites[index%siteCount]]
+		if member := candidates[index/siteCount%uint64(len(candidates))]; !slices.Contains(sample, member) {
+			sample = append(sample, member)
+		}
+	}
+	return sample
 }
 
 func describeServer(member overlay.Member) *wire.AlarmServer {
@@ -136,7 +164,7 @@ func (t *consoleTable) sendWatchStatus(watcher *console, servers *wire.AlarmWatc
 	self := t.service.ring.Self()
 	watcher.session.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{
 		IsCurrent: watcher.feed.isCurrent(), IsLeaving: self.State == overlay.StateDraining, Site: self.Site,
-		Alternates: servers.GetAlternates(), UnreachableServers: servers.GetUnreachableServers(),
+		Alternates: servers.GetAlternates(), UnreachableServers: servers.GetUnreachableServers(), IsSample: servers.GetIsSample(),
 	})
 }
 

@@ -874,8 +874,10 @@ type AlarmWatchStatus struct {
 	Site      string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
 	// Sent with alternates: servers that this one does not reach. Their alarms may reach no hub.
 	UnreachableServers []*AlarmServer `protobuf:"bytes,6,rep,name=unreachable_servers,json=unreachableServers,proto3" json:"unreachable_servers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// unreachable_servers has only some of them, which change over time.
+	IsSample      bool `protobuf:"varint,7,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmWatchStatus) Reset() {
@@ -948,6 +950,13 @@ func (x *AlarmWatchStatus) GetUnreachableServers() []*AlarmServer {
 		return x.UnreachableServers
 	}
 	return nil
+}
+
+func (x *AlarmWatchStatus) GetIsSample() bool {
+	if x != nil {
+		return x.IsSample
+	}
+	return false
 }
 
 // SavedAlarms is what a handset keeps across restarts.
@@ -1095,7 +1104,7 @@ const file_alarm_proto_rawDesc = "" +
 	"\vAlarmServer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"\x82\x02\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\x9f\x02\n" +
 	"\x10AlarmWatchStatus\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x1d\n" +
@@ -1107,7 +1116,8 @@ const file_alarm_proto_rawDesc = "" +
 	"\n" +
 	"is_leaving\x18\x04 \x01(\bR\tisLeaving\x12\x12\n" +
 	"\x04site\x18\x05 \x01(\tR\x04site\x12F\n" +
-	"\x13unreachable_servers\x18\x06 \x03(\v2\x15.ringtalk.AlarmServerR\x12unreachableServers\"\xd4\x01\n" +
+	"\x13unreachable_servers\x18\x06 \x03(\v2\x15.ringtalk.AlarmServerR\x12unreachableServers\x12\x1b\n" +
+	"\tis_sample\x18\a \x01(\bR\bisSample\"\xd4\x01\n" +
 	"\vSavedAlarms\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12/\n" +

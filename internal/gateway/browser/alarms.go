@@ -12,6 +12,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/overlay"
 )
 
 const (
@@ -50,6 +51,7 @@ type console struct {
 	previewIndex          uint64
 	// unreachableServers are those that the page was last told to watch itself.
 	unreachableServers []Server
+	isSample           bool
 	// queriedAlarms has the acknowledged alarms that the page has asked for in this round.
 	queriedAlarms []alarm.Info
 }
@@ -178,9 +180,11 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]actio
 	for _, watcher := range consoles {
 		watcher.isReading = watcher.session.hasUnreadAlarmUpdate()
 	}
-	unreachableServers := []Server{}
+	unreachableServers, isSample := []Server{}, false
 	err := config.CallNode(func() {
-		for _, member := range config.Alarms.ListUnreachableServers() {
+		var members []overlay.Member
+		members, isSample = config.Alarms.ListUnreachableServers()
+		for _, member := range members {
 			if member.URL != "" {
 				unreachableServers = append(unreachableServers, Server{Name: member.Name, Site: member.Site, URL: member.URL})
 			}
@@ -197,7 +201,7 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]actio
 	})
 	for _, watcher := range consoles {
 		watcher.sendQueriedAlarms()
-		watcher.sendUnreachableServers(unreachableServers)
+		watcher.sendUnreachableServers(unreachableServers, isSample)
 		switch update, isAuthorized := updates[watcher.getStartIndex()], watcher.dispatcher.Load() != nil; {
 		case watcher.isReading:
 			if isAuthorized && update != nil {
@@ -252,10 +256,10 @@ func (c *console) authorize(node Node) bool {
 	return dispatcher != nil
 }
 
-func (c *console) sendUnreachableServers(servers []Server) {
-	if c.dispatcher.Load() != nil && !slices.Equal(servers, c.unreachableServers) {
-		c.unreachableServers = servers
-		c.session.page.sendMessage(gatewayMessage{"type": "unreachable_servers", "servers": servers})
+func (c *console) sendUnreachableServers(servers []Server, isSample bool) {
+	if c.dispatcher.Load() != nil && (!slices.Equal(servers, c.unreachableServers) || isSample != c.isSample) {
+		c.unreachableServers, c.isSample = servers, isSample
+		c.session.page.sendMessage(gatewayMessage{"type": "unreachable_servers", "servers": servers, "isSample": isSample})
 	}
 }
 

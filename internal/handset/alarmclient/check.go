@@ -16,8 +16,8 @@ const (
 	// An open alarm is checked checkDelay after its latest report, and then every checkInterval.
 	checkDelay    = 30 * time.Minute
 	checkInterval = 10 * time.Second
-	// The check of an acknowledged alarm is repeated for conflictCheckDuration after a server reports it as open.
-	conflictCheckDuration = time.Minute
+	// An acknowledged alarm is checked acknowledgedCheckCount times, since a check or its answer may be lost.
+	acknowledgedCheckCount = 6
 	// maxCheckCount bounds the alarms of one refresh.
 	maxCheckCount = 32
 )
@@ -36,10 +36,10 @@ func (c *Console) scheduleCheck(report *wire.AlarmRecord, wasAcknowledged bool) 
 		c.checkTimes[key] = now.Add(checkDelay)
 	case alarm.IsOpen(report):
 		c.checkTimes[key] = min(cmp.Or(c.checkTimes[key], now.Add(checkInterval)), now.Add(checkInterval))
-		c.checkEndTimes[key] = now.Add(conflictCheckDuration)
+		c.remainingCheckCounts[key] = acknowledgedCheckCount
 	case wasAcknowledged:
-	case len(c.unreachableServers) > 0:
-		c.checkTimes[key] = now.Add(checkInterval)
+	case len(c.unreachableServers)+len(c.sampledServers) > 0:
+		c.checkTimes[key], c.remainingCheckCounts[key] = now.Add(checkInterval), acknowledgedCheckCount
 	default:
 		c.cancelCheck(key)
 	}
@@ -47,7 +47,7 @@ func (c *Console) scheduleCheck(report *wire.AlarmRecord, wasAcknowledged bool) 
 
 func (c *Console) cancelCheck(key alarm.Key) {
 	delete(c.checkTimes, key)
-	delete(c.checkEndTimes, key)
+	delete(c.remainingCheckCounts, key)
 }
 
 // sendDueChecks asks every current server, because one may be cut off from the others.
@@ -67,8 +67,10 @@ func (c *Console) sendDueChecks() {
 	})
 	for _, key := range due[:min(len(due), maxCheckCount)] {
 		record := c.records[key]
-		if c.checkTimes[key] = now.Add(checkInterval); !alarm.IsOpen(record) && now >= c.checkEndTimes[key] {
-			c.cancelCheck(key)
+		if c.checkTimes[key] = now.Add(checkInterval); !alarm.IsOpen(record) {
+			if c.remainingCheckCounts[key]--; c.remainingCheckCounts[key] <= 0 {
+				c.cancelCheck(key)
+			}
 		}
 		for _, server := range c.servers {
 			if server.status.GetIsCurrent() && record != nil {

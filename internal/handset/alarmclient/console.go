@@ -34,8 +34,8 @@ type Console struct {
 	timer     *clock.Timer
 
 	servers []*watchedServer
-	// hubs and unreachableServers, which are watched alike, have the most recently named one last.
-	hubs, unreachableServers []knownHub
+	// These are watched alike, and have the most recently named one last. A sample displaces no unreachableServers.
+	hubs, unreachableServers, sampledServers []knownHub
 	// alternatesDueAt is when to ask for the hubs again.
 	alternatesDueAt clock.Time
 	// searchCount counts the attempts to find a server, while none answers.
@@ -47,8 +47,8 @@ type Console struct {
 	records map[alarm.Key]*wire.AlarmRecord
 	// checkTimes has the time of the next check of each alarm that needs one.
 	checkTimes map[alarm.Key]clock.Time
-	// checkEndTimes has the time until which the check of an acknowledged alarm is repeated.
-	checkEndTimes map[alarm.Key]clock.Time
+	// remainingCheckCounts says how often an acknowledged alarm is still checked.
+	remainingCheckCounts map[alarm.Key]int
 	// changed has the alarms that TakeChanges has not returned. isNotified means that onChange has run since.
 	changed    map[alarm.Key]struct{}
 	isNotified bool
@@ -68,7 +68,7 @@ func NewConsole(
 		env: env, pool: pool, onChange: onChange, runID: env.Random.Uint64() | 1, status: WatchConnecting,
 		records: map[alarm.Key]*wire.AlarmRecord{}, changed: map[alarm.Key]struct{}{},
 		exchanges: exchanges, actions: map[actionKey]*pendingAction{}, checkTimes: map[alarm.Key]clock.Time{},
-		checkEndTimes: map[alarm.Key]clock.Time{},
+		remainingCheckCounts: map[alarm.Key]int{},
 	}
 	c.timer = env.Scheduler.AfterFunc(0, c.refreshSubscriptions)
 	transport.HandleProto(endpoint, wire.KindAlarmUpdate, transport.FromServers, c.handleUpdate)

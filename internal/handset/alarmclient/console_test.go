@@ -139,3 +139,22 @@ func TestAcknowledgementWithoutAccessIsNotRepeatedAfterReadmission(t *testing.T)
 		})
 	}
 }
+
+func TestCheckOfAnAcknowledgementDuringAPartitionIsRepeated(t *testing.T) {
+	for _, outage := range []time.Duration{0, 5 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			f, checkCount := newConsoleFixture(t), 0
+			transport.HandleProto(f.server, wire.KindAlarmCheck, transport.FromHandsets, func(*transport.Session, *wire.AlarmRecord) { checkCount++ })
+			f.serverSession.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{
+				IsCurrent: true, UnreachableServers: []*wire.AlarmServer{{Id: wire.ServerID("west").Bytes()}},
+			})
+			f.sendUpdate(1)
+			f.sendUpdate(1, &wire.AlarmAcknowledgement{Dispatcher: "former", Sequence: 1, TimeMs: 1})
+			f.serverHost.SetDisconnected(true)
+			f.RunFor(outage)
+			f.serverHost.SetDisconnected(false)
+			f.RunFor(5 * time.Minute)
+			assert.Equal(t, 6, checkCount)
+		})
+	}
+}

@@ -88,7 +88,8 @@ func (c *Console) replaceServers() {
 	now := c.env.Scheduler.Now()
 	isExpired := func(hub knownHub) bool { return now.Sub(hub.listedAt) > hubLifetime }
 	c.hubs, c.unreachableServers = slices.DeleteFunc(c.hubs, isExpired), slices.DeleteFunc(c.unreachableServers, isExpired)
-	hubs := slices.Concat(c.hubs, c.unreachableServers)
+	c.sampledServers = slices.DeleteFunc(c.sampledServers, isExpired)
+	hubs := slices.Concat(c.hubs, c.unreachableServers, c.sampledServers)
 	primaryCount, hasPrimary := 0, map[string]bool{}
 	for _, server := range slices.Clone(c.servers) {
 		// A server that is being drained is watched until it stops.
@@ -204,7 +205,11 @@ func (c *Console) handleStatus(session *transport.Session, status *wire.AlarmWat
 	server.status, server.answeredAt, c.searchCount = status, c.env.Scheduler.Now(), 0
 	if server.unansweredSince = 0; c.timer.IsArmed() {
 		c.hubs = c.addHubs(c.hubs, status.Alternates, maxWatchedHubCount)
-		c.unreachableServers = c.addHubs(c.unreachableServers, status.UnreachableServers, alarm.MaxUnreachableServerCount)
+		unreachable := &c.unreachableServers
+		if status.IsSample {
+			unreachable = &c.sampledServers
+		}
+		*unreachable = c.addHubs(*unreachable, status.UnreachableServers, alarm.MaxUnreachableServerCount)
 	}
 	c.updateStatus()
 }

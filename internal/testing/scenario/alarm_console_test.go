@@ -10,6 +10,7 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -112,4 +113,77 @@ func TestAlarmWaitsForAServerThatItsSenderKnows(t *testing.T) {
 	f.requireOpenCount(2*time.Second, console, 1)
 	f.RunFor(5 * time.Second)
 	f.requirePromises()
+}
+
+func TestConsoleThatStartsDuringAPartitionSeesTheAlarmsOfALargeSide(t *testing.T) {
+	for name, isInSide := range map[string]func(f *fixture, server *sim.Server) bool{
+		"one site":     func(f *fixture, server *sim.Server) bool { return server.Site() == f.Servers[1].Site() },
+		"most servers": func(_ *fixture, server *sim.Server) bool { return !server.Node.Alarms.Stats().IsHub },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startLargeSites(t)
+			side := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return !isInSide(f, server) })
+			require.Greater(t, len(side), alarm.MaxUnreachableServerCount)
+			f.InjectServerFault(workload.ActionIsolate, side...)
+			f.RunFor(2 * time.Minute)
+			console := f.addConsoleThroughOtherServers(side)
+			for index, origin := range side {
+				raiseAtServer(origin)
+				f.requireOpenCount(time.Second, console, index+1)
+				f.RunFor(7 * time.Second)
+			}
+		})
+	}
+}
+
+func TestConsoleFindsEachCutOffServerAmongManyFailedOnes(t *testing.T) {
+	f := startLargeSites(t)
+	console := f.addConsole(0)
+	unwatched := f.listUnwatchedServers()
+	f.InjectServerFault(workload.ActionKill, unwatched[:9]...)
+	f.RunFor(2 * time.Minute)
+	for index, isolated := range unwatched[9:15] {
+		isolation := f.InjectServerFault(workload.ActionIsolate, isolated)
+		raiseAtServer(isolated)
+		f.requireOpenCount(2*time.Minute, console, index+1)
+		isolation.End()
+	}
+}
+
+func TestConsoleWatchesAServerThatIsCutOffSinceItsGracefulRestart(t *testing.T) {
+	f := startCluster(t, 15)
+	console := f.addConsole(0)
+	restarted := f.listUnwatchedServers()[0]
+	restarted.Call(restarted.Node.Operations.BeginStop)
+	f.requireWithin(10*time.Second, restarted.Node.Operations.IsHandedOver)
+	outage := f.InjectServerFault(workload.ActionKill, restarted)
+	f.InjectServerFault(workload.ActionIsolate, restarted)
+	outage.End()
+	f.RunFor(20 * time.Second)
+	raiseAtServer(restarted)
+	f.requireOpenCount(time.Second, console, 1)
+}
+
+// startLargeSites starts three sites of more than alarm.MaxUnreachableServerCount servers.
+func startLargeSites(t *testing.T) *fixture {
+	return startConfiguredCluster(t, sim.Config{ServerCount: 30, Acceleration: sim.Acceleration{StubsCryptography: true}})
+}
+
+func (f *fixture) listUnwatchedServers() []*sim.Server {
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return server.Node.Alarms.Stats().ConsoleCount > 0 })
+}
+
+// addConsoleThroughOtherServers starts a console that reaches excluded only once it watches other servers.
+func (f *fixture) addConsoleThroughOtherServers(excluded []*sim.Server) *sim.Dispatcher {
+	console := f.AddDispatcher("console", 0, 0)
+	var cuts []*sim.Fault
+	for _, server := range excluded {
+		cuts = append(cuts, f.CutAccess(server, []*sim.Handset{console.Handset}))
+	}
+	f.requireWithin(time.Minute, func() bool { return console.Status == alarmclient.WatchCurrent })
+	for _, cut := range cuts {
+		cut.End()
+	}
+	f.RunFor(5 * time.Second)
+	return console
 }

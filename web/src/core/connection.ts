@@ -88,7 +88,7 @@ export class Connection {
   receivedAt = readClock();
   mode: Mode = "standby";
   isAlarmWatchCurrent = false;
-  unreachableServers: Server[] = [];
+  unreachable: { servers: Server[]; isSample: boolean } = { servers: [], isSample: false };
   /** Whether the gateway's handset has a session with a server. */
   isAttached = false;
   isResponsive = true;
@@ -351,7 +351,7 @@ export class Connection {
         for (const alarm of message.alarms) this.alarms.set(getAlarmKey(alarm), alarm);
         break;
       case "unreachable_servers":
-        this.unreachableServers = message.servers;
+        this.unreachable = message;
         break;
       case "draining":
         this.isDraining = true;

@@ -1,6 +1,6 @@
 import { readClock } from "./clock";
 import { CallError, Connection, type ConnectionListener } from "./connection";
-import { CutOffServers } from "./cut_off_servers";
+import { CutOffServers, selectCutOffServers } from "./cut_off_servers";
 import type { Press } from "./press";
 import type { Call, PageMessage, Server } from "./protocol";
 import { RejectionError } from "./rejection";
@@ -84,9 +84,7 @@ export class ConnectionPool {
         this.attemptCounts.delete(connection.server.url);
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
-    const unreachableServers = this.connections
-      .flatMap((connection) => connection.unreachableServers)
-      .filter((server) => this.canDial(server));
+    const unreachableServers = selectCutOffServers(this.connections).filter((server) => this.canDial(server));
     this.cutOffServers.maintainConnections(unreachableServers, this.connections, elapsedTime);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
     const isAvailable = (connection: Connection) =>

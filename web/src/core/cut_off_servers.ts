@@ -7,6 +7,8 @@ import { sendProbe } from "./server_probe";
 const MAX_CONNECTION_COUNT = 4;
 /** A server is still watched while it passes its alarms on, or while the gateway that named it is replaced. */
 const WATCH_LIFETIME_MS = 10_000;
+/** Further servers that answer get a connection in rotation, since each may be cut off from the others. */
+const ROTATION_INTERVAL_MS = 10_000;
 const PING_INTERVAL_MS = 4000;
 const PROBE_INTERVAL_MS = 1000;
 const MAX_DIAL_BACKOFF_MS = 16_000;
@@ -20,10 +22,18 @@ interface Watch {
   connection?: Connection;
 }
 
+/** A gateway that sends a sample may be cut off itself, so another's complete list takes precedence. */
+export function selectCutOffServers(gateways: Pick<Connection, "unreachable">[]): Server[] {
+  const lists = gateways.map(({ unreachable }) => unreachable).filter(({ servers }) => servers.length > 0);
+  const completeLists = lists.filter(({ isSample }) => !isSample);
+  return (completeLists.length > 0 ? completeLists : lists).flatMap(({ servers }) => servers);
+}
+
 /** A console's connections to the servers that its gateways do not reach. They carry only alarms. */
 export class CutOffServers {
   private readonly watches = new Map<string, Watch>();
   private readonly listener: ConnectionListener;
+  private lastDialedAt = 0;
 
   constructor(page: ConnectionListener) {
     this.listener = {
@@ -68,12 +78,22 @@ export class CutOffServers {
         if (connection.isAlarmWatchCurrent) watch.dialCount = 0;
       } else if (now >= watch.nextProbeAt) {
         void probeServer(watch);
-      } else if (watch.hasAnsweredProbe && this.connections.length < MAX_CONNECTION_COUNT) {
+      } else if (watch.hasAnsweredProbe && this.acquireSlot(now)) {
+        this.lastDialedAt = now;
         watch.connection = new Connection(watch.server, this.listener, "");
         watch.hasAnsweredProbe = false;
         watch.nextProbeAt = now + Math.min(PROBE_INTERVAL_MS * 2 ** watch.dialCount++, MAX_DIAL_BACKOFF_MS);
       }
     }
+  }
+
+  /** At the limit it closes the oldest connection, whose server becomes the last in order when it is named again. */
+  private acquireSlot(now: number): boolean {
+    if (this.connections.length < MAX_CONNECTION_COUNT) return true;
+    const oldest = [...this.watches.values()].find(({ connection }) => connection && !connection.isClosed);
+    if (!oldest || now - this.lastDialedAt < ROTATION_INTERVAL_MS) return false;
+    oldest.connection?.close();
+    return this.watches.delete(oldest.server.name);
   }
 }
 

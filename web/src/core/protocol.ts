@@ -178,7 +178,7 @@ export type GatewayMessage =
   /** The dispatcher had no access at the time of the click. */
   | { type: "acknowledgement_refused"; alarm: Alarm }
   /** The gateway gets no alarms from these servers, so a console watches them itself. */
-  | { type: "unreachable_servers"; servers: Server[] }
+  | { type: "unreachable_servers"; servers: Server[]; isSample: boolean }
   | ({ type: "reply"; id: number } & Reply)
   /** "read_reply" with id returns the fragments of a message. */
   | { type: "large_message"; id: number }
