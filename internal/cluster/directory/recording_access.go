@@ -31,15 +31,17 @@ func (s *Service) FetchEnrollmentTime(handset string, done func(time.Time, error
 // versionInterval is the versions of a group from first to last, inclusively.
 type versionInterval struct{ first, last uint64 }
 
+func (i versionInterval) contains(version uint64) bool {
+	return i.first <= version && version <= i.last
+}
+
 // Entitlement is the versions of a group whose bursts a handset may fetch: those since it was last added to the
 // group, and likewise in each closed incident of that name of which it was a member at the close.
 type Entitlement []versionInterval
 
 // Contains reports whether the handset may fetch a burst that was granted at groupVersion.
 func (e Entitlement) Contains(groupVersion uint64) bool {
-	return slices.ContainsFunc(e, func(interval versionInterval) bool {
-		return interval.first <= groupVersion && groupVersion <= interval.last
-	})
+	return slices.ContainsFunc(e, func(interval versionInterval) bool { return interval.contains(groupVersion) })
 }
 
 // GetFirstVersion returns the lowest version that e contains. e must not be empty.
@@ -81,8 +83,15 @@ func (a RecordingAccess) GetRetention(groupVersion uint64) time.Duration {
 }
 
 // ComputeExpiry returns the end of the longest retention that a burst's incarnation has had since the grant.
+// A group that a restore has returned shares versions with the incarnations that ended after the backup, so each counts.
 func (a RecordingAccess) ComputeExpiry(groupVersion uint64, startedAtMillis int64) (expiresAtMillis int64) {
-	return a.findIncarnation(groupVersion).computeExpiry(groupVersion, startedAtMillis)
+	expiresAtMillis = a.findIncarnation(groupVersion).computeExpiry(groupVersion, startedAtMillis)
+	for _, incarnation := range a.retentions {
+		if incarnation.contains(groupVersion) {
+			expiresAtMillis = max(expiresAtMillis, incarnation.computeExpiry(groupVersion, startedAtMillis))
+		}
+	}
+	return expiresAtMillis
 }
 
 func (a RecordingAccess) findIncarnation(groupVersion uint64) (found incarnationRetention) {

@@ -166,3 +166,24 @@ func TestListsCountTheRangesThatLostAllReplicas(t *testing.T) {
 	assert.Positive(t, fetchStatus().UnlistedRangeCount)
 	assert.Positive(t, callDirectory(s, (*directory.Service).ListIncidents).UnansweredRangeCount)
 }
+
+func TestBurstOfARestoredGroupFollowsARaiseThatItsDeletedCopyDoesNot(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	s.putGroup("north", directory.NewMembers("ann")...)
+	restore := s.backUpGroup("north")
+	s.changeGroups(directory.GroupChange{Name: "north", Retention: new(directory.NewRetention(time.Minute))})
+	s.changeGroups(directory.GroupChange{Name: "north", Mode: directory.ModeDelete})
+	restore(true)
+	s.RunFor(5 * time.Second)
+	version, startedAt := s.fetchVersion("north"), s.WallClock()
+	const raisedRetention = 1000 * time.Hour
+	require.NoError(t, callDirectory(s, func(d *directory.Service, done func(error)) {
+		d.SetDefaultRetention("olivia", directory.NewRetention(raisedRetention), done)
+	}))
+	s.RunFor(time.Second)
+	access, err := callNode(s, func(n *node.Node, done func(directory.RecordingAccess, error)) {
+		n.Directory.FetchAccessHistory(wire.GroupID("north"), nil, done)
+	})
+	require.NoError(t, err)
+	assert.Equal(t, startedAt.Add(raisedRetention).UnixMilli(), access.ComputeExpiry(version, startedAt.UnixMilli()))
+}
