@@ -151,6 +151,22 @@ func TestRestoredOverlayKeepsTheHTTPSAuthority(t *testing.T) {
 	}
 }
 
+func TestServersOfAReplacementOverlayRequireProtocolVersion3(t *testing.T) {
+	const requirement = "min_protocol_version: 3"
+	lost := initializeExample(t)
+	assert.NotContains(t, string(readFile(t, lost.GetConfigPath("a"))), requirement)
+	created, err := InitializeWithAuthority(t.TempDir(), lost.Spec, filepath.Join(lost.Directory, authorityFileName))
+	require.NoError(t, err)
+	replacement, err := Open(created.Directory)
+	require.NoError(t, err)
+	require.NoError(t, replacement.EnrollServer(ServerSpec{Name: "a2", Site: "a", Address: "n2.talk.example.org:7400"}, nil))
+	for _, name := range []string{"a", "a2"} {
+		assert.Contains(t, string(readFile(t, replacement.GetConfigPath(name))), requirement)
+		_, err = serverconfig.Load(replacement.GetConfigPath(name))
+		assert.NoError(t, err)
+	}
+}
+
 func TestNoServerDirectoryHoldsTheAuthority(t *testing.T) {
 	overlay := initializeExample(t)
 	require.NoError(t, overlay.EnrollServer(ServerSpec{Name: "a2", Site: "a", Address: "n2.talk.example.org:7400"}, nil))

@@ -59,6 +59,8 @@ func InitializeWithAuthority(directory string, spec Spec, authorityPath string) 
 		return nil, err
 	}
 	spec.Options.ServersValidFrom = time.Now().Truncate(time.Millisecond).UTC()
+	// A leader of an earlier version would repeat the tokens of the earlier overlay.
+	spec.Options.MinProtocolVersion = wire.ProtocolVersion3
 	return initialize(directory, spec, authority, tlsAuthority)
 }
 

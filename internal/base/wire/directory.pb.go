@@ -78,7 +78,7 @@ func (x GroupChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Mode.Descriptor instead.
 func (GroupChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11, 0}
+	return file_directory_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type HandsetChange_Mode int32
@@ -136,7 +136,7 @@ func (x HandsetChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandsetChange_Mode.Descriptor instead.
 func (HandsetChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12, 0}
+	return file_directory_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type MemberRecord struct {
@@ -712,8 +712,9 @@ type HandsetRecord struct {
 	SuccessorAccess *Revocation `protobuf:"bytes,27,opt,name=successor_access,json=successorAccess,proto3" json:"successor_access,omitempty"`
 	// The unused code, valid until code_expires_at_ms, of a handset that an import has left undefined. Only an import
 	// that defines the handset again makes it usable.
-	SuspendedCodeHash   []byte `protobuf:"bytes,28,opt,name=suspended_code_hash,json=suspendedCodeHash,proto3" json:"suspended_code_hash,omitempty"`
-	MinRenewedIssuedAtS int64  `protobuf:"varint,29,opt,name=min_renewed_issued_at_s,json=minRenewedIssuedAtS,proto3" json:"min_renewed_issued_at_s,omitempty"` // The earliest issue date of a certificate that was renewed since the enrollment, or 0.
+	SuspendedCodeHash   []byte             `protobuf:"bytes,28,opt,name=suspended_code_hash,json=suspendedCodeHash,proto3" json:"suspended_code_hash,omitempty"`
+	MinRenewedIssuedAtS int64              `protobuf:"varint,29,opt,name=min_renewed_issued_at_s,json=minRenewedIssuedAtS,proto3" json:"min_renewed_issued_at_s,omitempty"` // The earliest issue date of a certificate that this overlay has renewed since the enrollment, or 0.
+	PrivilegeVersions   *PrivilegeVersions `protobuf:"bytes,40,opt,name=privilege_versions,json=privilegeVersions,proto3" json:"privilege_versions,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -916,6 +917,74 @@ func (x *HandsetRecord) GetMinRenewedIssuedAtS() int64 {
 	return 0
 }
 
+func (x *HandsetRecord) GetPrivilegeVersions() *PrivilegeVersions {
+	if x != nil {
+		return x.PrivilegeVersions
+	}
+	return nil
+}
+
+// When a handset's role and its expiry were last set. From minor version 3.
+type PrivilegeVersions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccessVersion uint64                 `protobuf:"varint,1,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"` // The message is outdated unless this is the record's.
+	RoleVersion   uint64                 `protobuf:"varint,2,opt,name=role_version,json=roleVersion,proto3" json:"role_version,omitempty"`
+	ExpiryVersion uint64                 `protobuf:"varint,3,opt,name=expiry_version,json=expiryVersion,proto3" json:"expiry_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrivilegeVersions) Reset() {
+	*x = PrivilegeVersions{}
+	mi := &file_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrivilegeVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrivilegeVersions) ProtoMessage() {}
+
+func (x *PrivilegeVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrivilegeVersions.ProtoReflect.Descriptor instead.
+func (*PrivilegeVersions) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PrivilegeVersions) GetAccessVersion() uint64 {
+	if x != nil {
+		return x.AccessVersion
+	}
+	return 0
+}
+
+func (x *PrivilegeVersions) GetRoleVersion() uint64 {
+	if x != nil {
+		return x.RoleVersion
+	}
+	return 0
+}
+
+func (x *PrivilegeVersions) GetExpiryVersion() uint64 {
+	if x != nil {
+		return x.ExpiryVersion
+	}
+	return 0
+}
+
 type FormerName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DisplayName   string                 `protobuf:"bytes,1,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
@@ -926,7 +995,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1007,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1020,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{6}
+	return file_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FormerName) GetDisplayName() string {
@@ -980,7 +1049,7 @@ type DefaultRetention struct {
 
 func (x *DefaultRetention) Reset() {
 	*x = DefaultRetention{}
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1061,7 @@ func (x *DefaultRetention) String() string {
 func (*DefaultRetention) ProtoMessage() {}
 
 func (x *DefaultRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1074,7 @@ func (x *DefaultRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefaultRetention.ProtoReflect.Descriptor instead.
 func (*DefaultRetention) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{7}
+	return file_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DefaultRetention) GetCurrentS() int64 {
@@ -1042,7 +1111,7 @@ type FormerRetention struct {
 
 func (x *FormerRetention) Reset() {
 	*x = FormerRetention{}
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1123,7 @@ func (x *FormerRetention) String() string {
 func (*FormerRetention) ProtoMessage() {}
 
 func (x *FormerRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1136,7 @@ func (x *FormerRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerRetention.ProtoReflect.Descriptor instead.
 func (*FormerRetention) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{8}
+	return file_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FormerRetention) GetRetentionS() int64 {
@@ -1110,7 +1179,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1191,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1204,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9}
+	return file_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Revocation) GetHandset() string {
@@ -1224,7 +1293,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1305,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1318,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10}
+	return file_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rollback) GetGeneration() uint64 {
@@ -1315,7 +1384,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1396,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1409,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11}
+	return file_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupChange) GetMode() GroupChange_Mode {
@@ -1402,7 +1471,7 @@ type HandsetChange struct {
 
 func (x *HandsetChange) Reset() {
 	*x = HandsetChange{}
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1483,7 @@ func (x *HandsetChange) String() string {
 func (*HandsetChange) ProtoMessage() {}
 
 func (x *HandsetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1496,7 @@ func (x *HandsetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetChange.ProtoReflect.Descriptor instead.
 func (*HandsetChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12}
+	return file_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HandsetChange) GetMode() HandsetChange_Mode {
@@ -1503,7 +1572,7 @@ type AssignmentChange struct {
 
 func (x *AssignmentChange) Reset() {
 	*x = AssignmentChange{}
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1584,7 @@ func (x *AssignmentChange) String() string {
 func (*AssignmentChange) ProtoMessage() {}
 
 func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1597,7 @@ func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentChange.ProtoReflect.Descriptor instead.
 func (*AssignmentChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13}
+	return file_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AssignmentChange) GetHandset() string {
@@ -1564,7 +1633,7 @@ type SelectionLapse struct {
 
 func (x *SelectionLapse) Reset() {
 	*x = SelectionLapse{}
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1645,7 @@ func (x *SelectionLapse) String() string {
 func (*SelectionLapse) ProtoMessage() {}
 
 func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1658,7 @@ func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectionLapse.ProtoReflect.Descriptor instead.
 func (*SelectionLapse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14}
+	return file_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SelectionLapse) GetIncident() string {
@@ -1668,7 +1737,7 @@ type SourceCheck struct {
 
 func (x *SourceCheck) Reset() {
 	*x = SourceCheck{}
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1749,7 @@ func (x *SourceCheck) String() string {
 func (*SourceCheck) ProtoMessage() {}
 
 func (x *SourceCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1762,7 @@ func (x *SourceCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCheck.ProtoReflect.Descriptor instead.
 func (*SourceCheck) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{15}
+	return file_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceCheck) GetIncident() string {
@@ -1734,7 +1803,7 @@ type CodeRedemption struct {
 
 func (x *CodeRedemption) Reset() {
 	*x = CodeRedemption{}
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1815,7 @@ func (x *CodeRedemption) String() string {
 func (*CodeRedemption) ProtoMessage() {}
 
 func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1828,7 @@ func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeRedemption.ProtoReflect.Descriptor instead.
 func (*CodeRedemption) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{16}
+	return file_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CodeRedemption) GetCodeHash() []byte {
@@ -1788,7 +1857,7 @@ type CertificateRenewal struct {
 
 func (x *CertificateRenewal) Reset() {
 	*x = CertificateRenewal{}
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1869,7 @@ func (x *CertificateRenewal) String() string {
 func (*CertificateRenewal) ProtoMessage() {}
 
 func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1882,7 @@ func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRenewal.ProtoReflect.Descriptor instead.
 func (*CertificateRenewal) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17}
+	return file_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CertificateRenewal) GetHandset() string {
@@ -1862,7 +1931,7 @@ type DirectoryChange struct {
 
 func (x *DirectoryChange) Reset() {
 	*x = DirectoryChange{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1943,7 @@ func (x *DirectoryChange) String() string {
 func (*DirectoryChange) ProtoMessage() {}
 
 func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1956,7 @@ func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChange.ProtoReflect.Descriptor instead.
 func (*DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DirectoryChange) GetChange() isDirectoryChange_Change {
@@ -2017,7 +2086,7 @@ type OutboxReceipt struct {
 
 func (x *OutboxReceipt) Reset() {
 	*x = OutboxReceipt{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2098,7 @@ func (x *OutboxReceipt) String() string {
 func (*OutboxReceipt) ProtoMessage() {}
 
 func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2111,7 @@ func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxReceipt.ProtoReflect.Descriptor instead.
 func (*OutboxReceipt) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutboxReceipt) GetDestination() uint32 {
@@ -2077,6 +2146,7 @@ type DirectoryCommand struct {
 	DeletedHandsets  []string           `protobuf:"bytes,12,rep,name=deleted_handsets,json=deletedHandsets,proto3" json:"deleted_handsets,omitempty"`   // Conflict with their addition to a group.
 	SourceChecks     []*SourceCheck     `protobuf:"bytes,13,rep,name=source_checks,json=sourceChecks,proto3" json:"source_checks,omitempty"`            // Applied before the changes. From minor version 3.
 	FollowsLapses    bool               `protobuf:"varint,14,opt,name=follows_lapses,json=followsLapses,proto3" json:"follows_lapses,omitempty"`        // The proposer has awaited or read the lapses of all members that the changes name.
+	ReplacesOverlay  bool               `protobuf:"varint,15,opt,name=replaces_overlay,json=replacesOverlay,proto3" json:"replaces_overlay,omitempty"`  // Certificates of a lost overlay are valid, and may have no record. From minor version 3.
 	Repair           *Rollback          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`                                            // Its corrections and is_repaired are added to the Rollback of its generation.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2084,7 +2154,7 @@ type DirectoryCommand struct {
 
 func (x *DirectoryCommand) Reset() {
 	*x = DirectoryCommand{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2166,7 @@ func (x *DirectoryCommand) String() string {
 func (*DirectoryCommand) ProtoMessage() {}
 
 func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2179,7 @@ func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCommand.ProtoReflect.Descriptor instead.
 func (*DirectoryCommand) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DirectoryCommand) GetFormatVersion() uint32 {
@@ -2210,6 +2280,13 @@ func (x *DirectoryCommand) GetFollowsLapses() bool {
 	return false
 }
 
+func (x *DirectoryCommand) GetReplacesOverlay() bool {
+	if x != nil {
+		return x.ReplacesOverlay
+	}
+	return false
+}
+
 func (x *DirectoryCommand) GetRepair() *Rollback {
 	if x != nil {
 		return x.Repair
@@ -2228,7 +2305,7 @@ type DirectoryWrite struct {
 
 func (x *DirectoryWrite) Reset() {
 	*x = DirectoryWrite{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2317,7 @@ func (x *DirectoryWrite) String() string {
 func (*DirectoryWrite) ProtoMessage() {}
 
 func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2330,7 @@ func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryWrite.ProtoReflect.Descriptor instead.
 func (*DirectoryWrite) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DirectoryWrite) GetVersion() uint64 {
@@ -2289,7 +2366,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2378,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2391,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -2357,7 +2434,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2446,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2459,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -2425,7 +2502,7 @@ type DirectoryResult struct {
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2514,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2527,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -2538,7 +2615,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2627,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2640,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -2626,7 +2703,7 @@ type MemberChanges struct {
 
 func (x *MemberChanges) Reset() {
 	*x = MemberChanges{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2715,7 @@ func (x *MemberChanges) String() string {
 func (*MemberChanges) ProtoMessage() {}
 
 func (x *MemberChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2728,7 @@ func (x *MemberChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
 func (*MemberChanges) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MemberChanges) GetAdded() []*MemberRecord {
@@ -2695,7 +2772,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2784,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2797,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -2888,7 +2965,7 @@ type DirectoryAnswer struct {
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2977,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2990,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -3002,7 +3079,7 @@ type RollbackQuery struct {
 
 func (x *RollbackQuery) Reset() {
 	*x = RollbackQuery{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3091,7 @@ func (x *RollbackQuery) String() string {
 func (*RollbackQuery) ProtoMessage() {}
 
 func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3104,7 @@ func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackQuery.ProtoReflect.Descriptor instead.
 func (*RollbackQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RollbackQuery) GetRanges() []uint32 {
@@ -3048,7 +3125,7 @@ type RollbackAnswer struct {
 
 func (x *RollbackAnswer) Reset() {
 	*x = RollbackAnswer{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3137,7 @@ func (x *RollbackAnswer) String() string {
 func (*RollbackAnswer) ProtoMessage() {}
 
 func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3150,7 @@ func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackAnswer.ProtoReflect.Descriptor instead.
 func (*RollbackAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RollbackAnswer) GetRollback() *Rollback {
@@ -3108,7 +3185,7 @@ type RecordingAccessQuery struct {
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3197,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3210,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -3180,7 +3257,7 @@ type RecordingAccessAnswer struct {
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3269,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3282,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -3324,7 +3401,7 @@ type DirectorySnapshot struct {
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3413,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3426,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -3482,7 +3559,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3571,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3584,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -3536,7 +3613,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3625,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3638,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -3597,7 +3674,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3686,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3699,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -3658,7 +3735,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3747,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3760,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{37}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -3719,7 +3796,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3808,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3821,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{38}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -3778,7 +3855,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3867,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3880,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -3834,7 +3911,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3923,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3936,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{40}
+	return file_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -3910,7 +3987,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +3999,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4012,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{41}
+	return file_directory_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -3980,7 +4057,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4069,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4082,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{42}
+	return file_directory_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -4053,7 +4130,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4142,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4155,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{43}
+	return file_directory_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -4105,7 +4182,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4194,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4207,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{44}
+	return file_directory_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -4158,7 +4235,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4247,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4260,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{45}
+	return file_directory_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -4217,7 +4294,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4306,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4350,7 @@ type Rollback_Correction struct {
 
 func (x *Rollback_Correction) Reset() {
 	*x = Rollback_Correction{}
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4362,7 @@ func (x *Rollback_Correction) String() string {
 func (*Rollback_Correction) ProtoMessage() {}
 
 func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4375,7 @@ func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Correction.ProtoReflect.Descriptor instead.
 func (*Rollback_Correction) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10, 0}
+	return file_directory_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Rollback_Correction) GetGroup() string {
@@ -4355,7 +4432,7 @@ type Rollback_Enrollment struct {
 
 func (x *Rollback_Enrollment) Reset() {
 	*x = Rollback_Enrollment{}
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4444,7 @@ func (x *Rollback_Enrollment) String() string {
 func (*Rollback_Enrollment) ProtoMessage() {}
 
 func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4457,7 @@ func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Enrollment.ProtoReflect.Descriptor instead.
 func (*Rollback_Enrollment) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10, 1}
+	return file_directory_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Rollback_Enrollment) GetHandset() string {
@@ -4424,7 +4501,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +4513,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +4526,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27, 0}
+	return file_directory_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -4498,7 +4575,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4587,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4600,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27, 1}
+	return file_directory_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -4556,7 +4633,7 @@ type DirectoryQuery_Outbox struct {
 
 func (x *DirectoryQuery_Outbox) Reset() {
 	*x = DirectoryQuery_Outbox{}
-	mi := &file_directory_proto_msgTypes[53]
+	mi := &file_directory_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4568,7 +4645,7 @@ func (x *DirectoryQuery_Outbox) String() string {
 func (*DirectoryQuery_Outbox) ProtoMessage() {}
 
 func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[53]
+	mi := &file_directory_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4581,7 +4658,7 @@ func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Outbox.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Outbox) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27, 2}
+	return file_directory_proto_rawDescGZIP(), []int{28, 2}
 }
 
 func (x *DirectoryQuery_Outbox) GetDestinations() []uint32 {
@@ -4659,7 +4736,7 @@ const file_directory_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
 	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\x12\x1b\n" +
 	"\tis_repair\x18\x1e \x01(\bR\bisRepair\x12\"\n" +
-	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\xcd\a\n" +
+	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\x99\b\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4688,7 +4765,12 @@ const file_directory_proto_rawDesc = "" +
 	"\rformer_access\x18\x1a \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12?\n" +
 	"\x10successor_access\x18\x1b \x01(\v2\x14.ringtalk.RevocationR\x0fsuccessorAccess\x12.\n" +
 	"\x13suspended_code_hash\x18\x1c \x01(\fR\x11suspendedCodeHash\x124\n" +
-	"\x17min_renewed_issued_at_s\x18\x1d \x01(\x03R\x13minRenewedIssuedAtS\"U\n" +
+	"\x17min_renewed_issued_at_s\x18\x1d \x01(\x03R\x13minRenewedIssuedAtS\x12J\n" +
+	"\x12privilege_versions\x18( \x01(\v2\x1b.ringtalk.PrivilegeVersionsR\x11privilegeVersions\"\x84\x01\n" +
+	"\x11PrivilegeVersions\x12%\n" +
+	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12!\n" +
+	"\frole_version\x18\x02 \x01(\x04R\vroleVersion\x12%\n" +
+	"\x0eexpiry_version\x18\x03 \x01(\x04R\rexpiryVersion\"U\n" +
 	"\n" +
 	"FormerName\x12!\n" +
 	"\fdisplay_name\x18\x01 \x01(\tR\vdisplayName\x12$\n" +
@@ -4830,7 +4912,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb0\x05\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdb\x05\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -4847,7 +4929,8 @@ const file_directory_proto_rawDesc = "" +
 	"request_id\x18\v \x01(\x06R\trequestId\x12)\n" +
 	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\x12:\n" +
 	"\rsource_checks\x18\r \x03(\v2\x15.ringtalk.SourceCheckR\fsourceChecks\x12%\n" +
-	"\x0efollows_lapses\x18\x0e \x01(\bR\rfollowsLapses\x12*\n" +
+	"\x0efollows_lapses\x18\x0e \x01(\bR\rfollowsLapses\x12)\n" +
+	"\x10replaces_overlay\x18\x0f \x01(\bR\x0freplacesOverlay\x12*\n" +
 	"\x06repair\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\x06repair\"]\n" +
 	"\x0eDirectoryWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -5049,7 +5132,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -5059,153 +5142,155 @@ var file_directory_proto_goTypes = []any{
 	(*GroupRecord)(nil),             // 5: ringtalk.GroupRecord
 	(*Assignment)(nil),              // 6: ringtalk.Assignment
 	(*HandsetRecord)(nil),           // 7: ringtalk.HandsetRecord
-	(*FormerName)(nil),              // 8: ringtalk.FormerName
-	(*DefaultRetention)(nil),        // 9: ringtalk.DefaultRetention
-	(*FormerRetention)(nil),         // 10: ringtalk.FormerRetention
-	(*Revocation)(nil),              // 11: ringtalk.Revocation
-	(*Rollback)(nil),                // 12: ringtalk.Rollback
-	(*GroupChange)(nil),             // 13: ringtalk.GroupChange
-	(*HandsetChange)(nil),           // 14: ringtalk.HandsetChange
-	(*AssignmentChange)(nil),        // 15: ringtalk.AssignmentChange
-	(*SelectionLapse)(nil),          // 16: ringtalk.SelectionLapse
-	(*SourceCheck)(nil),             // 17: ringtalk.SourceCheck
-	(*CodeRedemption)(nil),          // 18: ringtalk.CodeRedemption
-	(*CertificateRenewal)(nil),      // 19: ringtalk.CertificateRenewal
-	(*DirectoryChange)(nil),         // 20: ringtalk.DirectoryChange
-	(*OutboxReceipt)(nil),           // 21: ringtalk.OutboxReceipt
-	(*DirectoryCommand)(nil),        // 22: ringtalk.DirectoryCommand
-	(*DirectoryWrite)(nil),          // 23: ringtalk.DirectoryWrite
-	(*ChangeFailure)(nil),           // 24: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 25: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 26: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 27: ringtalk.AuditRecord
-	(*MemberChanges)(nil),           // 28: ringtalk.MemberChanges
-	(*DirectoryQuery)(nil),          // 29: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 30: ringtalk.DirectoryAnswer
-	(*RollbackQuery)(nil),           // 31: ringtalk.RollbackQuery
-	(*RollbackAnswer)(nil),          // 32: ringtalk.RollbackAnswer
-	(*RecordingAccessQuery)(nil),    // 33: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 34: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 35: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 36: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 37: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 38: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 39: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 40: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 41: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 42: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 43: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 44: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 45: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 46: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 47: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 48: ringtalk.MemberSelection.Group
-	(*Rollback_Correction)(nil),     // 49: ringtalk.Rollback.Correction
-	(*Rollback_Enrollment)(nil),     // 50: ringtalk.Rollback.Enrollment
-	nil,                             // 51: ringtalk.Rollback.Correction.RejoinedEntry
-	nil,                             // 52: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 53: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 54: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Outbox)(nil),   // 55: ringtalk.DirectoryQuery.Outbox
-	(*SearchQuery)(nil),             // 56: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 57: ringtalk.SearchAnswer
+	(*PrivilegeVersions)(nil),       // 8: ringtalk.PrivilegeVersions
+	(*FormerName)(nil),              // 9: ringtalk.FormerName
+	(*DefaultRetention)(nil),        // 10: ringtalk.DefaultRetention
+	(*FormerRetention)(nil),         // 11: ringtalk.FormerRetention
+	(*Revocation)(nil),              // 12: ringtalk.Revocation
+	(*Rollback)(nil),                // 13: ringtalk.Rollback
+	(*GroupChange)(nil),             // 14: ringtalk.GroupChange
+	(*HandsetChange)(nil),           // 15: ringtalk.HandsetChange
+	(*AssignmentChange)(nil),        // 16: ringtalk.AssignmentChange
+	(*SelectionLapse)(nil),          // 17: ringtalk.SelectionLapse
+	(*SourceCheck)(nil),             // 18: ringtalk.SourceCheck
+	(*CodeRedemption)(nil),          // 19: ringtalk.CodeRedemption
+	(*CertificateRenewal)(nil),      // 20: ringtalk.CertificateRenewal
+	(*DirectoryChange)(nil),         // 21: ringtalk.DirectoryChange
+	(*OutboxReceipt)(nil),           // 22: ringtalk.OutboxReceipt
+	(*DirectoryCommand)(nil),        // 23: ringtalk.DirectoryCommand
+	(*DirectoryWrite)(nil),          // 24: ringtalk.DirectoryWrite
+	(*ChangeFailure)(nil),           // 25: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 26: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 27: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 28: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 29: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 30: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 31: ringtalk.DirectoryAnswer
+	(*RollbackQuery)(nil),           // 32: ringtalk.RollbackQuery
+	(*RollbackAnswer)(nil),          // 33: ringtalk.RollbackAnswer
+	(*RecordingAccessQuery)(nil),    // 34: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 35: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 36: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 37: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 38: ringtalk.RegistrationRequest
+	(*QualityReport)(nil),           // 39: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 40: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 41: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 42: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 43: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 44: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 45: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 46: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 47: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 48: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 49: ringtalk.MemberSelection.Group
+	(*Rollback_Correction)(nil),     // 50: ringtalk.Rollback.Correction
+	(*Rollback_Enrollment)(nil),     // 51: ringtalk.Rollback.Enrollment
+	nil,                             // 52: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 53: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 54: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 55: ringtalk.DirectoryQuery.Handsets
+	(*DirectoryQuery_Outbox)(nil),   // 56: ringtalk.DirectoryQuery.Outbox
+	(*SearchQuery)(nil),             // 57: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 58: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
 	2,  // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
-	48, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	49, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,  // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
 	2,  // 4: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 5: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,  // 6: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
 	2,  // 7: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
-	10, // 8: ringtalk.GroupRecord.former_retentions:type_name -> ringtalk.FormerRetention
+	11, // 8: ringtalk.GroupRecord.former_retentions:type_name -> ringtalk.FormerRetention
 	3,  // 9: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
 	6,  // 10: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	8,  // 11: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	11, // 12: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
-	11, // 13: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
-	10, // 14: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
-	9,  // 15: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	11, // 16: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	49, // 17: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	50, // 18: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	0,  // 19: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 20: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	52, // 21: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 22: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 23: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 24: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	3,  // 25: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
-	16, // 26: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
-	13, // 27: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	14, // 28: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	15, // 29: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	11, // 30: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	18, // 31: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	19, // 32: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	16, // 33: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	20, // 34: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	21, // 35: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	11, // 36: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 37: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	36, // 38: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	17, // 39: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
-	12, // 40: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	24, // 41: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	25, // 42: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	11, // 43: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	17, // 44: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
-	28, // 45: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 46: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 47: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 48: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	53, // 49: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	54, // 50: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	55, // 51: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	33, // 52: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	31, // 53: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	56, // 54: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 55: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 56: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	11, // 57: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	34, // 58: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	57, // 59: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	32, // 60: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	12, // 61: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	15, // 62: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	15, // 63: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	34, // 64: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	10, // 65: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
-	5,  // 66: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 67: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	11, // 68: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	20, // 69: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	27, // 70: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	26, // 71: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 72: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	23, // 73: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 74: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	12, // 75: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	36, // 76: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	38, // 77: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	39, // 78: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	39, // 79: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	36, // 80: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 81: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	6,  // 82: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	41, // 83: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	42, // 84: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	36, // 85: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	36, // 86: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	11, // 87: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 88: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	51, // 89: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	9,  // 11: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	12, // 12: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
+	12, // 13: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
+	8,  // 14: ringtalk.HandsetRecord.privilege_versions:type_name -> ringtalk.PrivilegeVersions
+	11, // 15: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
+	10, // 16: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	12, // 17: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	50, // 18: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	51, // 19: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	0,  // 20: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 21: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	53, // 22: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 23: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 24: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 25: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	3,  // 26: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
+	17, // 27: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
+	14, // 28: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	15, // 29: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	16, // 30: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	12, // 31: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	19, // 32: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	20, // 33: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	17, // 34: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	21, // 35: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	22, // 36: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	12, // 37: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	10, // 38: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	37, // 39: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	18, // 40: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
+	13, // 41: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	25, // 42: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	26, // 43: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	12, // 44: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	18, // 45: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
+	29, // 46: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 47: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 48: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 49: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	54, // 50: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	55, // 51: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	56, // 52: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	34, // 53: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	32, // 54: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	57, // 55: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 56: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 57: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	12, // 58: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	35, // 59: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	58, // 60: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	33, // 61: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	13, // 62: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	16, // 63: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	16, // 64: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	35, // 65: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	11, // 66: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
+	5,  // 67: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 68: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	12, // 69: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	21, // 70: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	28, // 71: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	27, // 72: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 73: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	24, // 74: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 75: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	13, // 76: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	37, // 77: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	39, // 78: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	40, // 79: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	40, // 80: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	37, // 81: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 82: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	6,  // 83: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	42, // 84: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	43, // 85: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	37, // 86: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	37, // 87: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	12, // 88: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 89: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	52, // 90: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -5215,8 +5300,8 @@ func file_directory_proto_init() {
 	}
 	file_search_proto_init()
 	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[12].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[18].OneofWrappers = []any{
+	file_directory_proto_msgTypes[13].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[19].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
 		(*DirectoryChange_Assignment)(nil),
@@ -5225,7 +5310,7 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[27].OneofWrappers = []any{
+	file_directory_proto_msgTypes[28].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
@@ -5242,7 +5327,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,8 +40,8 @@ type membershipChange struct {
 // memberHistory summarizes the changes of one member.
 type memberHistory struct {
 	// named is the latest change that was no lapse.
-	latest, named membershipChange
-	addedVersion  uint64
+	latest, named                membershipChange
+	addedVersion, removedVersion uint64
 }
 
 // AccessCorrection takes from a rolled-back group the access that had ended since.
@@ -174,6 +174,8 @@ func (g *groupHistory) summarizeMember(handset string, endVersion uint64) (summa
 		}
 		if change.isAddition {
 			summary.addedVersion = max(summary.addedVersion, change.version)
+		} else if change.isRemoval {
+			summary.removedVersion = max(summary.removedVersion, change.version)
 		}
 	}
 	return summary
@@ -219,6 +221,7 @@ func (h *AccessHistory) summarizeMember(group *groupHistory, handset string, end
 		summary.latest = membershipChange{version: version, isRemoval: true}
 		summary.named = summary.latest
 	}
+	summary.removedVersion = max(summary.removedVersion, h.handsets.deletedVersions[handset])
 	return summary
 }
 
@@ -249,6 +252,12 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 	if history.findCreatedVersion(math.MaxUint64) > endVersion {
 		correction.closedVersion = endVersion
 	}
+	// Without a deletion, the name was free only because the group had been lost. Its members were not removed.
+	isDeletedBefore := func(version uint64) bool { return version > group.Version && version <= createdVersion }
+	isSubstituted := createdVersion > group.Version && !slices.ContainsFunc(history.deletions, isDeletedBefore)
+	if isSubstituted {
+		createdVersion = 0
+	}
 	for _, member := range group.Members {
 		summary := h.summarizeMember(history, member.Name, endVersion)
 		change := summary.latest
@@ -276,7 +285,7 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 		if change.isNamed && correction.lapsed[member.Name] != nil {
 			correction.named = append(correction.named, member.Name)
 		}
-		if summary.addedVersion > group.Version {
+		if summary.addedVersion > group.Version && (!isSubstituted || summary.removedVersion > group.Version) {
 			if correction.Rejoined == nil {
 				correction.Rejoined = map[string]uint64{}
 			}

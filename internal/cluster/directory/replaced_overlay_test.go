@@ -54,3 +54,25 @@ func TestEnrolledHandsetIsRenewedAfterItsOverlayHasRevokedEarlierServers(t *test
 	require.NoError(t, err)
 	assert.Equal(t, identity.RoleDispatcher, approval.Role)
 }
+
+func TestChangesBeforeTheRestoreApplyToCertificatesOfAReplacedOverlay(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	replacedAt := s.Servers[0].Node.Endpoint.Credentials().IssuedAt.Add(-time.Millisecond)
+	for _, server := range s.Servers {
+		server.Node.Directory.RevokeServersBefore(replacedAt)
+	}
+	newEarlierIdentity := func(name string) identity.Identity {
+		return identity.Identity{
+			ID: wire.HandsetID(name), Kind: identity.KindHandset, Name: name, Role: identity.RoleOperator, IssuedAt: replacedAt.Add(-time.Minute),
+		}
+	}
+	enrolled := s.enrollHandset("truck", "crew")
+	s.issueCode("olga", "crew")
+	s.issueCode("olivia", "")
+	s.RunFor(2 * time.Second)
+	service := s.Servers[1].Node.Directory
+	assert.NoError(t, service.Authorize(enrolled))
+	assert.ErrorIs(t, service.Authorize(newEarlierIdentity("truck")), identity.ErrRevoked)
+	assert.Equal(t, identity.RoleCrew, service.GetRole(newEarlierIdentity("olga")))
+	assert.Equal(t, identity.RoleOperator, service.GetRole(newEarlierIdentity("olivia")), "the caller does not demote itself")
+}

@@ -192,3 +192,18 @@ func TestRestoreKeepsTheRemovalOfAHandsetThatHadLeftAnIncident(t *testing.T) {
 	s.RunFor(time.Second)
 	assert.NotContains(t, s.fetchMemberNames("storm"), "ann")
 }
+
+func TestRestoreReturnsTheMembersOfALostGroupWhoseNameWasUsedAgain(t *testing.T) {
+	for _, isCorrectedBeforeImport := range []bool{true, false} {
+		s := startSimulation(t, 1, 0)
+		s.putGroup("south")
+		loseGroup := s.backUpForRestore("north", true)
+		s.putGroup("north", directory.NewMembers("ann", "bob", "cy")...)
+		restore := s.backUpForRestore("north", isCorrectedBeforeImport)
+		loseGroup()
+		s.putGroup("north", directory.NewMembers("ann", "cy")...)
+		s.removeGroupMember("north", "cy")
+		restore()
+		assert.Equal(t, []directory.MemberSpec{{Name: "ann", MaxPriority: 3}, {Name: "bob", MaxPriority: 3}}, s.fetchMembers("north"))
+	}
+}

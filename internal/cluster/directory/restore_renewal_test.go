@@ -90,3 +90,17 @@ func TestImportIsRefusedAfterAnOperatorHasRenewedARevokedCertificate(t *testing.
 		assert.NotNil(t, f.requestApproval(newRenewal(enrolled)))
 	}
 }
+
+func TestRenewalOfAReplacementBetweenTwoRestoresKeepsItsAccess(t *testing.T) {
+	f := newStateFixture()
+	replaced, _ := f.enrollAndBackUp(t, "alice", "first")
+	require.NotNil(t, f.requestApproval(newRenewal(replaced)))
+	olderBackup := f.encodeSnapshot()
+	replacement, latestBackup := f.enrollAndBackUp(t, "alice", "second")
+
+	f.state = newState(1)
+	f.importBackup(t, olderBackup)
+	renewed := f.requestApproval(newRenewal(replacement))
+	f.importBackup(t, latestBackup)
+	assert.NotNil(t, f.requestApproval(newRenewal(renewed)))
+}

@@ -81,6 +81,8 @@ type transaction struct {
 	result           *wire.DirectoryResult
 	changedGroups    []wire.ID
 	changedProfiles  map[wire.ID]struct{}
+	// mayLackRecords means that a handset can have a valid certificate of which its record does not know.
+	mayLackRecords bool
 	// isUnchecked has the members whose SourceCheck has failed.
 	isUnchecked map[incidentMember]bool
 }
@@ -109,6 +111,7 @@ func (s *state) apply(encoded []byte) *transaction {
 	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion
 	t.defaultRetention, s.isUpgraded = command.DefaultRetention, s.isUpgraded || command.MinorVersion >= minorVersion
 	s.requiresVersion3 = s.requiresVersion3 || command.MinorVersion >= accessMinorVersion
+	t.mayLackRecords = s.isRecovered || command.ReplacesOverlay
 	t.beginRollback()
 	for _, revocation := range command.KnownRevocations {
 		t.reconcileHandset(revocation)

@@ -61,9 +61,9 @@ func (t *transaction) redeemCode(redemption *wire.CodeRedemption) *Error {
 }
 
 func (t *transaction) enrollHandset(record *wire.HandsetRecord) {
+	defer t.trackPrivileges(record, nil)()
 	var details []string
-	// A recovered range may have lost the record of an earlier certificate.
-	if record.LastIssuedAtS != 0 || t.isRecovered && t.minorVersion > 0 || t.isCertified(record.Name) {
+	if record.LastIssuedAtS != 0 || t.mayLackRecords && t.minorVersion > 0 || t.isCertified(record.Name) {
 		details = append(details, t.revokeEarlierCertificates(record))
 	} else {
 		record.LastIssuedAtS = t.timeMillis / 1000
@@ -99,6 +99,7 @@ func (t *transaction) renewCertificate(renewal *wire.CertificateRenewal) *Error 
 	}
 	record.LastIssuedAtS = max(record.LastIssuedAtS, renewal.IssuedAtS, t.timeMillis/1000)
 	if renewal.RevokesEarlier {
+		defer t.trackPrivileges(record, nil)()
 		t.recordAudit("handset.renew", record.Name, t.revokeEarlierCertificates(record))
 	} else {
 		t.recordAudit("handset.renew", record.Name)

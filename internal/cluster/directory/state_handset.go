@@ -53,6 +53,7 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 		return newError(CodeNotFound, "handset %q does not exist", change.Name)
 	}
 	record := t.ensureHandset(change.Name)
+	defer t.trackPrivileges(record, change)()
 	t.keepFormerAccess(record)
 	// The change confirms the record's present role and expiry, so no import may raise them.
 	if record.SuccessorAccess != nil && change.Mode != wire.HandsetChange_MODE_REVOKE {
@@ -117,7 +118,8 @@ func (t *transaction) setDisplayName(record *wire.HandsetRecord, displayName str
 // changePrivileges applies the role and the expiry of change, and returns audit details.
 func (t *transaction) changePrivileges(record *wire.HandsetRecord, change *wire.HandsetChange) (details []string) {
 	isCertified, defaultRole := t.isCertified(record.Name), identity.RoleCrew.String()
-	if isCertified && (record.Name == FirstOperatorName || record.Name == t.actor) {
+	mayLackRecord := t.mayLackRecords && t.minorVersion >= accessMinorVersion
+	if isCertified && record.Name == FirstOperatorName || (isCertified || mayLackRecord) && record.Name == t.actor {
 		defaultRole = identity.RoleOperator.String()
 	}
 	if !record.IsDefined && !isCertified {
@@ -125,8 +127,7 @@ func (t *transaction) changePrivileges(record *wire.HandsetRecord, change *wire.
 	}
 	isPublished := false
 	if role := cmp.Or(change.Role, record.Role, defaultRole); role != record.Role {
-		// A recovered range may have lost the record of a certificate with another role.
-		record.Role, isPublished = role, record.IsDefined || isCertified || t.isRecovered && t.minorVersion >= accessMinorVersion
+		record.Role, isPublished = role, record.IsDefined || isCertified || mayLackRecord
 		if isPublished && !record.IsRevoked && role == identity.RoleCrew.String() {
 			record.RevokedAtMs = t.timeMillis
 		}

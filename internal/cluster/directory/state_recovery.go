@@ -14,6 +14,12 @@ import (
 // codes, roles, expiries and revocations of previous survive. A snapshot from the range's leader
 // already has them, so this changes only an imported one, equally on every replica.
 func (s *state) keepLaterAccess(previous *state) {
+	if s.isImport {
+		// A backup's renewals preceded its revocations, so they must not count as renewals of revoked certificates.
+		for id, restored := range s.handsets {
+			restored.MinRenewedIssuedAtS = previous.handsets[id].GetMinRenewedIssuedAtS()
+		}
+	}
 	for _, later := range listByID(previous.handsets) {
 		id := wire.HandsetID(later.Name)
 		restored := cmp.Or(s.handsets[id], &wire.HandsetRecord{Name: later.Name})
@@ -28,6 +34,9 @@ func (s *state) keepLaterAccess(previous *state) {
 				merged.AccessVersion = later.AccessVersion
 				keepSuccessorAccess(merged, later, isDeletedSince(restored, later))
 				keepUnusedCode(merged, later, isDeletedSince(restored, later))
+				if !isDeletedSince(restored, later) && later.SuccessorAccess == nil {
+					keepRestoredPrivileges(merged, restored, later)
+				}
 			}
 		}
 		if s.isImport {
@@ -46,7 +55,10 @@ func (s *state) keepLaterAccess(previous *state) {
 		merged.ProfileVersion = s.version
 		// Unchanged access keeps its AccessVersion, by which a later import tells whether its own code is still valid.
 		if !s.isImport || !proto.Equal(newRevocation(merged), newRevocation(later)) {
-			merged.AccessVersion = s.version
+			roleVersion, expiryVersion := getPrivilegeVersions(merged)
+			if merged.AccessVersion = s.version; s.isImport {
+				setPrivilegeVersions(merged, roleVersion, expiryVersion)
+			}
 		}
 		// The previous outbox is gone, and may have held the handset's revocation.
 		isRoleChanged := restored.Role != "" && merged.Role != restored.Role

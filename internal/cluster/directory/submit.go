@@ -230,7 +230,7 @@ func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
 		command.MinorVersion = minorVersion
 	}
 	if s.overlay.ClusterVersion() >= wire.ProtocolVersion3 {
-		command.MinorVersion = accessMinorVersion
+		command.MinorVersion, command.ReplacesOverlay = accessMinorVersion, !s.serversValidFrom.IsZero()
 	}
 	command.TimeMs, command.DefaultRetention = s.overlay.GetRingTime().UnixMilli(), s.getDefaultRetention()
 	return marshal(command)

@@ -115,6 +115,9 @@ func splitChange(change directory.GroupChange, current directory.GroupInfo) ([]d
 	}
 	var added []directory.MemberSpec
 	for _, member := range change.Members {
+		if change.Mode == directory.ModeReplace {
+			member.KeepsReceiveOnly, member.MaxPriority = false, cmp.Or(member.MaxPriority, directory.DefaultMaxPriority)
+		}
 		if _, isPlanned := isKept[member.Name]; !isPlanned {
 			isKept[member.Name], added = true, append(added, member)
 		}

@@ -34,3 +34,15 @@ func TestLargeChangeContinuesAfterAFailedSourceCheck(t *testing.T) {
 	require.ErrorContains(t, err, "only 2 of the 4 parts")
 	assert.NotContains(t, err.Error(), "is in effect")
 }
+
+func TestPartsOfAReplacementResetOmittedPermissions(t *testing.T) {
+	members := []directory.MemberSpec{{Name: "ann", KeepsReceiveOnly: true}, {Name: "bob", ReceiveOnly: true, MaxPriority: 1}}
+	for mode, expected := range map[directory.Mode][]directory.MemberSpec{
+		directory.ModeMerge:   members,
+		directory.ModeReplace: {{Name: "ann", MaxPriority: directory.DefaultMaxPriority}, members[1]},
+	} {
+		parts, err := splitChange(directory.GroupChange{Mode: mode, Name: "north", Members: members}, directory.GroupInfo{})
+		require.NoError(t, err)
+		assert.EqualValues(t, expected, parts[len(parts)-1].Members, mode)
+	}
+}

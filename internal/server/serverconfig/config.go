@@ -10,6 +10,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"ringtalk/internal/base/inputfile"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 )
 
@@ -62,6 +63,8 @@ type Options struct {
 	CertificateLifetime time.Duration `yaml:"certificate_lifetime,omitempty"`
 	// ServersValidFrom revokes the server certificates issued earlier: those of an overlay that this one replaces.
 	ServersValidFrom time.Time `yaml:"servers_valid_from,omitempty"`
+	// MinProtocolVersion keeps a release with a lower protocol version from starting. Those before version 3 refuse the key itself.
+	MinProtocolVersion wire.ProtocolVersion `yaml:"min_protocol_version,omitempty"`
 	// AuditRetention is how long this server keeps an audit entry. Zero means one year.
 	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
 	// RecordingRetention is this server's offer for the overlay's retention; see OfferDefaultRetention in directory.

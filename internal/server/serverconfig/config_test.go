@@ -44,6 +44,7 @@ func TestInvalidConfigurationNamesTheKey(t *testing.T) {
 		{"30s", "30", "cannot unmarshal"},
 		{"30s", "5ms", "expected at least 1s"},
 		{"hold_down: 30s", "bootstrap: [localhost:99999]", "bootstrap is"},
+		{"hold_down: 30s", "min_protocol_version: 99", "min_protocol_version is"},
 		{"hold_down: 30s", "log_level: loud", "log_level is"},
 		{"hold_down: 30s", "runtime_directory: /data/run", "outside data_directory"},
 		{`7400"}`, `7400", listen: "0.0.0.0:7400"}`, "https on an interface other than loopback"},

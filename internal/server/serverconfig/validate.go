@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/httpapi"
 )
@@ -48,6 +49,8 @@ func (c Config) Validate() error {
 			"debug, info, warn or error"),
 		checkValue(slices.Contains([]string{"", "json", "text"}, c.LogFormat), "log_format",
 			c.LogFormat, "json or text"),
+		checkValue(c.MinProtocolVersion <= wire.CurrentProtocolVersion, "min_protocol_version", int(c.MinProtocolVersion),
+			fmt.Sprintf("at most %d, which this release has; upgrade it", wire.CurrentProtocolVersion)),
 		c.HTTP.validate(),
 	}
 	for _, address := range c.Bootstrap {
