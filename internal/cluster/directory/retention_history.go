@@ -101,6 +101,14 @@ func (g *Group) keepLaterRetentions(later *Group, importedAtMillis int64) {
 	}
 }
 
+// keepLongerRetention is keepLaterRetentions that also raises the retention of g to that of closed, a copy of it.
+func (g *Group) keepLongerRetention(closed *Group, importedAtMillis int64) {
+	if current := g.Retention.Resolve(initialRetention); closed.Retention.Resolve(current) > current {
+		g.applyRetention(new(int64(closed.Retention)))
+	}
+	g.keepLaterRetentions(closed, importedAtMillis)
+}
+
 // ComputeExpiry is RecordingAccess.ComputeExpiry for a burst of group.
 func (s *Service) ComputeExpiry(group *Group, groupVersion uint64, startedAtMillis int64) (expiresAtMillis int64) {
 	history := group.formerRetentions.includeDefault(group.Retention, s.getDefaultRetention())

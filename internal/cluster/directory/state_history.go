@@ -191,6 +191,10 @@ func (s *state) keepLaterHistory(previous *state, importedAtMillis int64) {
 	for id, incarnations := range previous.closedGroups {
 		for _, closed := range incarnations {
 			isSame := func(known *Group) bool { return known.Version == closed.Version }
+			// A raise keeps the version, and previous may come from an older backup.
+			if index := slices.IndexFunc(s.closedGroups[id], isSame); index >= 0 && s.isImport {
+				closed.keepLongerRetention(s.closedGroups[id][index], importedAtMillis)
+			}
 			if s.isUpgraded {
 				s.closedGroups[id] = slices.DeleteFunc(s.closedGroups[id], isSame)
 				s.addClosedGroup(closed)
