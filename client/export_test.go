@@ -13,3 +13,15 @@ func (h *Handset) GetCertificateExpiry() (expiresAt time.Time) {
 	h.runOnLoop(func() { expiresAt = h.inline.core.Credentials().ExpiresAt })
 	return expiresAt
 }
+
+// RenewOnce sends one renewal request. It may be called once, and belongs to the loop's goroutine.
+func (h *InlineHandset) RenewOnce(done func(*Credentials, error)) (isSent bool) {
+	h.core.OnRenewal(func(response []byte, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(decodeRenewed(response, (*Credentials)(h.core.Credentials())))
+		}
+	})
+	return h.core.RequestRenewal(0)
+}

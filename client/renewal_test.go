@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -115,4 +117,50 @@ func TestRenewalOutlastsUnwritableStateDirectory(t *testing.T) {
 	}, eventTimeout, 10*time.Millisecond)
 	handset.Close()
 	require.True(t, connectWithCredentials(t, cluster, enrolled).GetCertificateExpiry().After(enrolled.ExpiresAt))
+}
+
+func TestSessionRenewalIsForwardedByAServerWithoutTheCAKey(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{})
+	current, forwarder := enrollWithCode(t, cluster, "alice"), cluster.Servers()[0]
+	forwarder.Kill()
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(forwarder.ConfigPath), "authority.key")))
+	config, err := os.ReadFile(forwarder.ConfigPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(forwarder.ConfigPath, regexp.MustCompile(`.*authority\.key.*`).ReplaceAll(config, nil), 0o600))
+	require.NoError(t, forwarder.Start())
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+
+	loop, err := client.StartLoop(client.LoopConfig{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, loop.Close()) })
+	var handset *client.InlineHandset
+	var renewed *client.Credentials
+	result := make(chan error, 1)
+	// At its first connection the handset has a session with no other server.
+	requestRenewal := sync.OnceFunc(func() {
+		handset.RenewOnce(func(credentials *client.Credentials, err error) {
+			renewed = credentials
+			result <- err
+		})
+	})
+	require.NoError(t, loop.Call(func() (err error) {
+		handset, err = loop.AddHandset(client.Config{
+			Credentials: current, Servers: cluster.ListAddressStrings()[:1], DisableFallback: true,
+			AlarmStore: &client.MemoryAlarmStore{},
+			OnEvent: func(event client.Event) {
+				if event.Type == client.EventConnected {
+					requestRenewal()
+				}
+			},
+		}, client.Link{})
+		return err
+	}))
+	select {
+	case err := <-result:
+		require.NoError(t, err)
+	case <-time.After(20 * time.Second):
+		require.Fail(t, "no server has answered the renewal")
+	}
+	require.NotEqual(t, current.Serial, renewed.Serial)
+	connectWithCredentials(t, cluster, renewed)
 }

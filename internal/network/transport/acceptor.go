@@ -215,6 +215,7 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 	s.address, s.candidate, s.handshakeNumber = h.remote.address, nil, handshakeNumber
 	s.installKeys(keys)
 	s.setPeer(peer, h.peerVersion)
+	s.peerCertificate = fields[confirmationFieldsSize:]
 	s.beginDatagram()
 	s.completeHandshake()
 }

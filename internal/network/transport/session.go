@@ -37,6 +37,8 @@ type Session struct {
 	previousKeys *sessionKeys
 	lastReceived clock.Time
 	peer         identity.Identity
+	// peerCertificate is nil for a dialed session.
+	peerCertificate []byte
 	// dialer is nil for an inbound session.
 	dialer *dialer
 	// expiryTimer checks for idleness and for expiry of the peer's certificate.
@@ -72,6 +74,9 @@ func (e *Endpoint) newSession(address netip.AddrPort) *Session {
 
 // Peer returns the identity verified by the latest handshake, or the zero Identity before the first.
 func (s *Session) Peer() identity.Identity { return s.peer }
+
+// PeerCertificate returns the encoded certificate of an inbound session's peer. The caller must not modify it.
+func (s *Session) PeerCertificate() []byte { return s.peerCertificate }
 
 // AcceptorInstanceID returns a value that changes when the accepting side restarts.
 func (s *Session) AcceptorInstanceID() uint64 {

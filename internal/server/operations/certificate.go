@@ -60,8 +60,7 @@ func (s *Service) handleRenewal(session *transport.Session, publicKey []byte) {
 		// The handset repeats its request.
 	default:
 		s.renewingHandsets[peer.ID] = true
-		approve := func(done func(directory.Approval, error)) { s.Directory.ApproveRenewal(peer, false, done) }
-		s.IssueCertificate(identity.PublicKey(publicKey), approve, func(issued httpapi.CertificateResponse, err error) {
+		sendResult := func(issued httpapi.CertificateResponse, err error) {
 			s.env.Scheduler.AfterFunc(renewalCooldown, func() { delete(s.renewingHandsets, peer.ID) })
 			if err != nil {
 				session.Send(wire.KindRenewalRefusal, []byte(err.Error()))
@@ -69,6 +68,18 @@ func (s *Service) handleRenewal(session *transport.Session, publicKey []byte) {
 			}
 			encoded, _ := json.Marshal(issued) // No field can fail.
 			session.Send(wire.KindRenewalResponse, encoded)
-		})
+		}
+		if _, err := s.confirmIssuer(struct{}{}); err != nil {
+			forwardToIssuer(s, sameKeyRenewalMethod, session.PeerCertificate(), sendResult)
+		} else {
+			s.renewCertificate(peer, identity.PublicKey(publicKey), sendResult)
+		}
 	}
+}
+
+func (s *Service) renewCertificate(
+	handset identity.Identity, publicKey identity.PublicKey, done func(httpapi.CertificateResponse, error),
+) {
+	approve := func(done func(directory.Approval, error)) { s.Directory.ApproveRenewal(handset, false, done) }
+	s.IssueCertificate(publicKey, approve, done)
 }

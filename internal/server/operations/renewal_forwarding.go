@@ -3,6 +3,7 @@ package operations
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -18,6 +18,9 @@ const (
 	// issuerMethod fails on a server that issues no certificates.
 	issuerMethod  method[struct{}, struct{}]                         = "certificate_issuer"
 	renewalMethod method[SignedRenewal, httpapi.CertificateResponse] = "certificate_renewal"
+	// sameKeyRenewalMethod takes a handset's encoded certificate. It needs no signature, because only that
+	// certificate's private key can use the result.
+	sameKeyRenewalMethod method[[]byte, httpapi.CertificateResponse] = "same_key_renewal"
 
 	issuerListLifetime        = 10 * time.Second
 	maxForwardingAttemptCount = 3
@@ -33,27 +36,34 @@ type SignedRenewal struct {
 type issuerList struct {
 	servers   []wire.ID
 	expiresAt clock.Time
-	// waiters share the round of calls in progress. The HTTP API bounds their number.
+	// waiters share the round of calls in progress. The HTTP API and maxRenewalCount bound their number.
 	waiters []func()
 }
 
 // ForwardRenewal has another server issue the certificate, for a server without the CA key.
 func (s *Service) ForwardRenewal(renewal SignedRenewal, done func(httpapi.CertificateResponse, error)) {
-	s.refreshIssuers(func() {
-		if servers := s.issuers.servers; len(servers) > 0 {
-			s.sendRenewal(servers[:min(len(servers), maxForwardingAttemptCount)], renewal, done)
-		} else {
-			done(httpapi.CertificateResponse{}, errors.New("no server with the CA key answers"))
-		}
-	})
+	forwardToIssuer(s, renewalMethod, renewal, done)
 }
 
-func (s *Service) sendRenewal(servers []wire.ID, renewal SignedRenewal, done func(httpapi.CertificateResponse, error)) {
-	renewalMethod.call(s, servers[0], renewal, func(issued httpapi.CertificateResponse, err error) {
-		if err != nil && len(servers) > 1 {
-			s.sendRenewal(servers[1:], renewal, done)
+func forwardToIssuer[Argument any](
+	s *Service, m method[Argument, httpapi.CertificateResponse], argument Argument,
+	done func(httpapi.CertificateResponse, error),
+) {
+	var sendRenewal func(servers []wire.ID)
+	sendRenewal = func(servers []wire.ID) {
+		m.call(s, servers[0], argument, func(issued httpapi.CertificateResponse, err error) {
+			if err != nil && len(servers) > 1 {
+				sendRenewal(servers[1:])
+			} else {
+				done(issued, err)
+			}
+		})
+	}
+	s.refreshIssuers(func() {
+		if servers := s.issuers.servers; len(servers) > 0 {
+			sendRenewal(servers[:min(len(servers), maxForwardingAttemptCount)])
 		} else {
-			done(issued, err)
+			done(httpapi.CertificateResponse{}, errors.New("no server with the CA key answers"))
 		}
 	})
 }
@@ -99,8 +109,31 @@ func (s *Service) serveForwardedRenewal(renewal SignedRenewal, done func(httpapi
 		done(httpapi.CertificateResponse{}, err)
 		return
 	}
-	approve := func(done func(directory.Approval, error)) { s.Directory.ApproveRenewal(handset, false, done) }
-	s.IssueCertificate(publicKey, approve, done)
+	s.renewCertificate(handset, publicKey, done)
+}
+
+func (s *Service) serveSameKeyRenewal(encodedCertificate []byte, done func(httpapi.CertificateResponse, error)) {
+	certificate, err := verifyHandsetCertificate(encodedCertificate, s.Endpoint.Credentials(), s.env.WallClock())
+	if err == nil {
+		err = s.Directory.Authorize(certificate.Identity)
+	}
+	if err != nil {
+		done(httpapi.CertificateResponse{}, err)
+		return
+	}
+	s.renewCertificate(certificate.Identity, certificate.PublicKey, done)
+}
+
+// verifyHandsetCertificate refuses a delegation, whose key belongs to a gateway.
+func verifyHandsetCertificate(encoded []byte, verifier *identity.Credentials, now time.Time) (identity.Certificate, error) {
+	certificate, err := identity.ParseCertificate(encoded)
+	if err != nil {
+		return certificate, err
+	}
+	if certificate.IsServer() || certificate.IsDelegated {
+		return certificate, fmt.Errorf("the certificate of %q is not a handset's own", certificate.Name)
+	}
+	return certificate, verifier.VerifyPeer(certificate, now)
 }
 
 // verifyRequest does not trust the forwarding server, which could otherwise obtain any handset's certificate.

@@ -57,3 +57,32 @@ func TestForwardedRenewalNeedsTheHandsetsOwnSignature(t *testing.T) {
 		require.Error(t, err, name)
 	}
 }
+
+func TestSameKeyRenewalNeedsAValidHandsetCertificate(t *testing.T) {
+	issueCredentials := func(authority *identity.Authority, kind identity.Kind) *identity.Credentials {
+		credentials, err := authority.Issue(rand.Reader, time.Now(), identity.Request{Name: "alice", Kind: kind})
+		require.NoError(t, err)
+		return credentials
+	}
+	authority, err := identity.NewAuthority(rand.Reader)
+	require.NoError(t, err)
+	otherAuthority, err := identity.NewAuthority(rand.Reader)
+	require.NoError(t, err)
+	handset, server := issueCredentials(authority, identity.KindHandset), issueCredentials(authority, identity.KindServer)
+	valid := handset.Certificate.Marshal()
+	certificate, err := verifyHandsetCertificate(valid, server, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, handset.PublicKey, certificate.PublicKey)
+
+	_, err = verifyHandsetCertificate(valid, server, handset.ExpiresAt.Add(time.Second))
+	require.ErrorIs(t, err, identity.ErrExpired)
+	for name, invalid := range map[string][]byte{
+		"replaced public key": bytes.Replace(valid, handset.PublicKey[:], server.PublicKey[:], 1),
+		"server certificate":  server.Certificate.Marshal(),
+		"other overlay":       issueCredentials(otherAuthority, identity.KindHandset).Certificate.Marshal(),
+		"empty":               nil,
+	} {
+		_, err := verifyHandsetCertificate(invalid, server, time.Now())
+		require.Error(t, err, name)
+	}
+}

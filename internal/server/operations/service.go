@@ -72,6 +72,7 @@ func New(env machine.Environment, layers Layers) *Service {
 	shareMethod.registerWithCaller(s, s.supplyShare)
 	issuerMethod.register(s, s.confirmIssuer)
 	renewalMethod.registerAsync(s, s.serveForwardedRenewal)
+	sameKeyRenewalMethod.registerAsync(s, s.serveSameKeyRenewal)
 	drainMethod.registerAsync(s, s.setLocalDraining)
 	storeDepartureMethod.registerWithCaller(s, s.storeDeparture)
 	s.renewingHandsets = map[wire.ID]bool{}
