@@ -129,3 +129,18 @@ test("a holder that may not pre-empt keeps the floor when it raises an alarm", a
   await holder.keepTalking(25);
   expect(await cluster.showGroup("Limited")).toMatchObject({ token: 1, holder: { handset: "Truck 8" } });
 });
+
+test("Emergency requests the floor again while Talk is still down after a refusal", async () => {
+  const [talker] = await fixture.signInPair("Pedal", "Pedal 1", "Pedal 2");
+  await talker.enterDeadZone();
+  await talker.page.keyboard.down("Space");
+  await talker.pressButton("Emergency");
+  await talker.waitForText(".display", "Alarm only");
+  await talker.page.mouse.up();
+  await talker.setCoverage(true);
+  await talker.waitForText(".display", "Floor is free");
+  await talker.pressButton("Emergency");
+  await expect.poll(() => talker.isMicrophoneOpen()).toBe(true);
+  await talker.page.mouse.up();
+  await talker.releaseTalkKey();
+});

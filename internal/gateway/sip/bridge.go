@@ -101,6 +101,18 @@ func (b *bridge) listQueuedSpeech() (frames [][]byte) {
 	return frames
 }
 
+// resumeQueuedSpeech takes over the speech that waits for listener, if the bridge can request a hold for it now.
+func (b *bridge) resumeQueuedSpeech(listener *groupListener) {
+	b.updateState(func() {
+		if !b.proxy.IsIdle() {
+			return
+		}
+		if frames := b.account.takeQueuedSpeech(listener); !b.proxy.ResumeQueuedSpeech(frames) {
+			b.account.returnQueuedSpeech(listener, frames)
+		}
+	})
+}
+
 func (b *bridge) closeSockets() {
 	b.audio.socket.Close()
 	b.control.socket.Close()

@@ -118,6 +118,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 		group: c.group, onFrame: c.bridge.handleFrame, listQueuedSpeech: c.bridge.listQueuedSpeech,
 		isEmergency: c.isEmergency, isRestored: c.isRestored,
 	}
+	listener.resumeQueuedSpeech = func() { c.bridge.resumeQueuedSpeech(listener) }
 	listener.cancel = func(cause error) {
 		c.end(cause)
 		c.endListener(cause)
@@ -138,7 +139,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 	c.bridge.setHandset(callHandset{handset, c.account, getAlarmGroup(c.group)})
 	c.announceAlarm(handset)
 	err = handset.Join(c.group)
-	c.bridge.updateState(func() { c.bridge.proxy.ResumeQueuedSpeech(listener.queuedSpeech) })
+	listener.resumeQueuedSpeech()
 	if c.isEmergency {
 		// The call is answered without waiting for a server, and hears the group once it is admitted.
 		return listener, nil // The group may be empty or invalid.
@@ -161,11 +162,11 @@ func (c *call) joinGroup() (*groupListener, error) {
 func (c *call) leaveGroup(listener *groupListener) {
 	detach := func() {
 		defer c.endListener(nil)
-		listener.queuedSpeech = c.bridge.stop(c.listenerContext)
-		cause := context.Cause(c.listenerContext)
-		if len(listener.queuedSpeech) > 0 && !errors.Is(cause, errReplaced) && !errors.Is(cause, errShutdown) {
-			c.logger.Warn("speech after an emergency request is not stored", "frame_count", len(listener.queuedSpeech), "reason", cause)
-			listener.queuedSpeech = nil
+		frames := c.bridge.stop(c.listenerContext)
+		if cause := context.Cause(c.listenerContext); cause == nil || errors.Is(cause, errReplaced) || errors.Is(cause, errShutdown) {
+			c.account.returnQueuedSpeech(listener, frames)
+		} else if len(frames) > 0 {
+			c.logger.Warn("speech after an emergency request is not stored", "frame_count", len(frames), "reason", cause)
 		}
 		c.account.detachListener(listener)
 	}

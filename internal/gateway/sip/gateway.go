@@ -16,6 +16,7 @@ import (
 
 	"github.com/emiago/sipgo"
 	"github.com/emiago/sipgo/sip"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"ringtalk/client"
@@ -90,17 +91,11 @@ func (g *Gateway) Address() netip.AddrPort {
 
 // Run serves calls until ctx ends. It then ends every call with a BYE and closes the socket.
 func (g *Gateway) Run(ctx context.Context) (err error) {
-	g.activeCalls.Go(func() {
-		for _, account := range g.handsets {
-			if g.callContext.Err() == nil {
-				account.resumeSavedState()
-			}
-		}
-	})
+	g.activeCalls.Go(g.resumeAccounts)
 	for _, account := range g.handsets {
 		g.activeCalls.Go(func() { account.renewWhileIdle(g.callContext) })
+		g.activeCalls.Go(func() { g.maintainQueuedSpeech(account) })
 	}
-	g.activeCalls.Go(g.maintainQueuedSpeech)
 	stopped := make(chan error, 1)
 	g.startReader(stopped)
 	select {
@@ -121,6 +116,22 @@ func (g *Gateway) Run(ctx context.Context) (err error) {
 	}
 	stopping.Wait()
 	return err
+}
+
+// resumeAccounts is concurrent, because each account without saved state takes about 40 ms to connect and close.
+func (g *Gateway) resumeAccounts() {
+	const maxConcurrentAccounts = 64
+	var resumptions errgroup.Group
+	resumptions.SetLimit(maxConcurrentAccounts)
+	for _, account := range g.handsets {
+		resumptions.Go(func() error {
+			if g.callContext.Err() == nil {
+				account.resumeSavedState()
+			}
+			return nil
+		})
+	}
+	_ = resumptions.Wait() // No function returns an error.
 }
 
 func (g *Gateway) loadAccounts() error {

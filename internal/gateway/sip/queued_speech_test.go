@@ -2,6 +2,11 @@ package sip
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,8 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/testing/clustertest"
 )
 
 // queueSpeechInOutage pauses every server, and returns a former holder whose frames wait for its emergency hold.
@@ -144,5 +152,51 @@ func TestQueuedSpeechOfAWithdrawnAlarmPreemptsNoHolder(t *testing.T) {
 	}
 	network.native.Release(testGroup)
 	require.Equal(t, client.ReasonReleased, network.native.waitForEvent(t, client.EventFloorEnded).Reason)
+	requireStoredAfterOutage(t, network, frames)
+}
+
+func TestSpeechThatIsRestoredDuringACallIsSentInThatCall(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	console.acquireFloor()
+	frames, account := createFrames("emergency", 20), network.gateway.handsets[testUser]
+	account.mutex.Lock()
+	account.connection.queuedSpeech[testGroup] = frames // As loadSpeech does.
+	account.mutex.Unlock()
+	console.sendFrames(createFrames("normal", 75))
+	console.sendFloorMessage(mcptt.FloorRelease)
+	requireStoredAfterOutage(t, network, frames)
+}
+
+func TestBusyAccountDelaysNoSavedStateOfAnother(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	require.NoError(t, cluster.PutGroup(t.Context(), testGroup, testUser, nativeUser))
+	network := &network{cluster: cluster, native: connectNativeHandset(t, cluster)}
+	config := Config{Listen: netip.MustParseAddrPort("127.0.0.1:0"), Servers: cluster.ListAddressStrings()}
+	names := []string{testUser}
+	for index := range 30 {
+		names = append(names, fmt.Sprint("busy-", index))
+	}
+	for _, name := range names {
+		credentials, err := cluster.IssueHandset(name, identity.RoleCrew)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "credentials")
+		require.NoError(t, credentials.Save(path))
+		config.Accounts = append(config.Accounts, Account{CredentialsFile: path, Password: testPassword})
+	}
+	gateway, err := Listen(config, slog.Default())
+	require.NoError(t, err)
+	frames := createFrames("emergency", 20)
+	content, err := json.Marshal(savedSpeech{speechFileVersion, map[string][][]byte{testGroup: frames}})
+	require.NoError(t, err)
+	require.NoError(t, gateway.handsets[testUser].getSpeechPath().Save(content))
+	for name, account := range gateway.handsets {
+		if name != testUser {
+			account.mutex.Lock()
+			defer account.mutex.Unlock()
+		}
+	}
+	runGateway(t, gateway)
 	requireStoredAfterOutage(t, network, frames)
 }

@@ -48,15 +48,36 @@ func decodeSpeech(content []byte) (map[string][][]byte, error) {
 }
 
 // maintainQueuedSpeech saves the queued speech and sends that of an earlier run, until the shutdown starts.
-func (g *Gateway) maintainQueuedSpeech() {
+func (g *Gateway) maintainQueuedSpeech(account *sharedHandset) {
 	for isRunning := true; isRunning; isRunning = clock.Sleep(g.callContext, speechSaveInterval) {
-		for _, account := range g.handsets {
-			account.syncSpeechFile()
-			detached, _ := account.listSpeechSources()
-			for group := range detached {
+		account.syncSpeechFile()
+		detached, listeners := account.listSpeechSources()
+		for group := range detached {
+			isCall := func(listener *groupListener) bool { return listener.group == group && group != renewalGroup }
+			if index := slices.IndexFunc(listeners, isCall); index >= 0 {
+				listeners[index].resumeQueuedSpeech()
+			} else {
 				g.sendRestoredSpeech(account, group)
 			}
 		}
+	}
+}
+
+// takeQueuedSpeech removes the speech that waits for a listener of that group.
+func (s *sharedHandset) takeQueuedSpeech(listener *groupListener) [][]byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frames := listener.connection.queuedSpeech[listener.group]
+	delete(listener.connection.queuedSpeech, listener.group)
+	return frames
+}
+
+// returnQueuedSpeech leaves frames for a later takeQueuedSpeech.
+func (s *sharedHandset) returnQueuedSpeech(listener *groupListener, frames [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queued := listener.connection.queuedSpeech; len(frames) > 0 {
+		queued[listener.group] = slices.Concat(queued[listener.group], frames)
 	}
 }
 

@@ -31,10 +31,10 @@ type groupListener struct {
 	cancel context.CancelCauseFunc
 	// isEmergency means that an earlier refusal of the certificate, which may be outdated, does not apply.
 	isEmergency bool
-	// queuedSpeech has the frames that wait for an emergency hold. detachListener passes them to the group's next listener.
-	queuedSpeech [][]byte
-	// listQueuedSpeech, unless it is nil, returns those frames while the listener is attached.
-	listQueuedSpeech func() [][]byte
+	// listQueuedSpeech returns the listener's frames that wait for an emergency hold. resumeQueuedSpeech takes those
+	// of handsetConnection.queuedSpeech, unless a press is open. Both are nil for renewalGroup.
+	listQueuedSpeech   func() [][]byte
+	resumeQueuedSpeech func()
 	// isRestored means that the listener must not replace another.
 	isRestored bool
 
@@ -46,7 +46,7 @@ type groupListener struct {
 type handsetConnection struct {
 	handset   *client.Handset
 	listeners map[string]*groupListener
-	// queuedSpeech has each group's groupListener.queuedSpeech between two of its listeners.
+	// queuedSpeech has each group's frames that wait for an emergency hold, and that no listener has.
 	queuedSpeech map[string][][]byte
 	// refusal is why the servers refuse the handset's certificate, or nil.
 	refusal error
@@ -104,8 +104,6 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 	}
 	listener.connection, listener.detached = s.connection, make(chan struct{})
 	s.connection.listeners[listener.group] = listener
-	listener.queuedSpeech = s.connection.queuedSpeech[listener.group]
-	delete(s.connection.queuedSpeech, listener.group)
 	return s.connection.handset, nil
 }
 
@@ -117,9 +115,6 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	connection := listener.connection
 	connection.handset.Leave(listener.group)
 	delete(connection.listeners, listener.group)
-	if len(listener.queuedSpeech) > 0 {
-		connection.queuedSpeech[listener.group] = slices.Concat(connection.queuedSpeech[listener.group], listener.queuedSpeech)
-	}
 	s.closeIfUnused()
 }
 

@@ -50,7 +50,7 @@ export class Transmitter {
   pressButton(control: string, group: string, priority: Priority): void {
     const wasButtonDown = this.isButtonDown;
     this.heldControls.add(control);
-    if (wasButtonDown && this.press && priority <= this.press.priority) return;
+    if (wasButtonDown && this.press?.isOpen && priority <= this.press.priority) return;
     this.microphone.flushCapture(() => this.startPress(group, priority));
   }
 

@@ -106,15 +106,19 @@ func (p *Proxy) PrepareEnd() (needsTick bool) {
 	return p.nextUplink != nil || hasBacklog
 }
 
-// ResumeQueuedSpeech requests a hold for frames, which FlushAudio returned in an earlier call to the
-// group. It must precede the caller's input.
-func (p *Proxy) ResumeQueuedSpeech(frames [][]byte) {
+// IsIdle reports whether no press is open.
+func (p *Proxy) IsIdle() bool { return p.state == stateIdle }
+
+// ResumeQueuedSpeech requests a hold for frames, which FlushAudio returned in an earlier call to the group.
+// It requires IsIdle, and reports whether it has retained frames.
+func (p *Proxy) ResumeQueuedSpeech(frames [][]byte) (isRequested bool) {
 	if len(frames) == 0 {
-		return
+		return false
 	}
-	p.nextUplink = media.NewUplink(p.session, frames...)
+	p.nextUplink, p.nextDeadline = media.NewUplink(p.session, frames...), 0
 	p.releaseFloor()
-	if p.startPress(client.PriorityEmergency, true); p.state == stateIdle {
+	if p.startPress(client.PriorityEmergency, true); p.IsIdle() {
 		p.nextUplink = nil
 	}
+	return !p.IsIdle()
 }
