@@ -71,6 +71,14 @@ type Archive struct {
 	unwrittenBytes int
 	droppedCount   int
 	flushTimer     *clock.Timer
+
+	// imports holds the unfinished calls of Import. Unless it is empty, one job stores a prefix of it.
+	imports []pendingImport
+}
+
+type pendingImport struct {
+	records []*wire.AuditRecord
+	done    func(error)
 }
 
 // Open returns the archive in config.Table. notifyArrival runs after it has stored new records.
@@ -154,9 +162,32 @@ func (a *Archive) storeRecords(records []*wire.AuditRecord, done func(error)) {
 		func(_ struct{}, err error) { done(err) })
 }
 
-// Import stores entries that an archive returned, and then calls done.
+// Import stores entries that an archive returned, and then calls done. The calls that arrive during one
+// commit share the next, so that their duration does not grow with their number on a slow disk.
 func (a *Archive) Import(entries []Entry, done func(error)) {
-	a.storeRecords(encodeEntries(entries), done)
+	if len(a.imports) == MaxPendingJobs {
+		done(errBusy)
+		return
+	}
+	if a.imports = append(a.imports, pendingImport{encodeEntries(entries), done}); len(a.imports) == 1 {
+		a.storeImports()
+	}
+}
+
+func (a *Archive) storeImports() {
+	batch := a.imports
+	var records []*wire.AuditRecord
+	for _, pending := range batch {
+		records = append(records, pending.records...)
+	}
+	a.storeRecords(records, func(err error) {
+		if a.imports = slices.Clone(a.imports[len(batch):]); len(a.imports) > 0 {
+			a.storeImports()
+		}
+		for _, pending := range batch {
+			pending.done(err)
+		}
+	})
 }
 
 // ReadPage returns the newest entries that filter selects, among them those appended before the call.

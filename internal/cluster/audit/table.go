@@ -109,7 +109,7 @@ func openTable(disk storage.Table) (*table, error) {
 
 // storeRecords commits batch together with the records that are new.
 func (t *table) storeRecords(batch *storage.Batch, records []*wire.AuditRecord, now time.Time) error {
-	arrival := t.lastArrival
+	arrival, isAdded := t.lastArrival, map[string]bool{}
 	for _, record := range records {
 		key := computeKey(record)
 		stored, err := t.Get(joinKey(recordPrefix, key))
@@ -117,7 +117,8 @@ func (t *table) storeRecords(batch *storage.Batch, records []*wire.AuditRecord, 
 		if err = cmp.Or(err, encodingErr); err != nil {
 			return err
 		}
-		if stored == nil {
+		if stored == nil && !isAdded[string(key)] {
+			isAdded[string(key)] = true
 			arrival = max(arrival+1, uint64(max(now.UnixMicro(), 0)))
 			batch.Put(joinKey(recordPrefix, key), encoded)
 			batch.Put(joinKey(targetPrefix, hashFields(record.Target), key), key)
