@@ -61,16 +61,22 @@ func TestAlarmOfDefaultHandsetIsRepeatedAfterRestart(t *testing.T) {
 	require.NoError(t, console.MarkAlarmShown(alarms[0]))
 	restarted.waitForAlarmState(t, client.AlarmShown)
 	require.NoError(t, console.AcknowledgeAlarm(alarms[0]))
-	require.Equal(t, "dana", restarted.waitForAlarmState(t, client.AlarmAcknowledged).AcknowledgedBy)
+	acknowledged := restarted.waitForAlarmState(t, client.AlarmAcknowledged)
+	require.Equal(t, "dana", acknowledged.AcknowledgedBy)
+	requireUnchanged := func(handset *testHandset) {
+		t.Helper()
+		own := handset.OwnAlarms()
+		require.Len(t, own, 1)
+		// AcknowledgedAt is that of the console's latest stored repetition, so it can advance after a slow write.
+		require.WithinRange(t, own[0].AcknowledgedAt, acknowledged.AcknowledgedAt, time.Now())
+		acknowledged.AcknowledgedAt = own[0].AcknowledgedAt
+		require.Equal(t, acknowledged, own[0])
+	}
 	_, err = restarted.PressForAlarm(testGroup)
 	require.NoError(t, err)
-	acknowledged := restarted.OwnAlarms()
-	require.Len(t, acknowledged, 1, "PressForAlarm raises no further alarm")
-	// AcknowledgedAt is that of the console's latest stored repetition, so it can change after a slow write.
-	require.Equal(t, []any{raised.ID, raised.Sequence, raised.PressCount, client.AlarmAcknowledged},
-		[]any{acknowledged[0].ID, acknowledged[0].Sequence, acknowledged[0].PressCount, acknowledged[0].State})
+	requireUnchanged(restarted)
 	restarted.Close()
-	require.Equal(t, acknowledged, connectHandset(t.Context(), t, cluster, "alice", client.Config{}).OwnAlarms())
+	requireUnchanged(connectHandset(t.Context(), t, cluster, "alice", client.Config{}))
 }
 
 func TestAlarmIsSentDespiteFailingStore(t *testing.T) {
