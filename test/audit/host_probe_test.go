@@ -11,10 +11,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/clustertest"
 )
 
 const (
-	probeInterval = 2 * time.Millisecond
 	// A host is slow if a timer or a synchronous write takes longer than these, even once.
 	maxTimerLateness = 50 * time.Millisecond
 	maxSyncDuration  = 100 * time.Millisecond
@@ -27,25 +28,21 @@ func startHostProbe(t *testing.T) (stop func() (isSlow bool)) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	t.Cleanup(func() { group.Wait(); assert.NoError(t, file.Close()) })
-	measureLongest := func(longest *time.Duration, pause time.Duration, operation func()) {
-		for ; ctx.Err() == nil; time.Sleep(pause) {
-			start := time.Now()
-			operation()
-			*longest = max(*longest, time.Since(start))
-		}
-	}
-	var longestSleep, longestSync time.Duration
-	group.Go(func() { measureLongest(&longestSleep, 0, func() { time.Sleep(probeInterval) }) })
+	timerProbe := clustertest.StartTimerProbe(t)
+	var longestSync time.Duration
 	group.Go(func() {
-		measureLongest(&longestSync, maxSyncDuration, func() {
+		for ; ctx.Err() == nil; time.Sleep(maxSyncDuration) {
+			start := time.Now()
 			_, err := file.WriteString("probe")
 			assert.NoError(t, errors.Join(err, file.Sync()))
-		})
+			longestSync = max(longestSync, time.Since(start))
+		}
 	})
 	return func() bool {
 		cancel()
 		group.Wait()
-		t.Logf("host: timers up to %v late, synchronous writes up to %v", longestSleep-probeInterval, longestSync)
-		return longestSleep-probeInterval > maxTimerLateness || longestSync > maxSyncDuration
+		longestStall := timerProbe.FindLongestStall()
+		t.Logf("host: timers up to %v late, synchronous writes up to %v", longestStall, longestSync)
+		return longestStall > maxTimerLateness || longestSync > maxSyncDuration
 	}
 }
