@@ -99,10 +99,7 @@ func testMethodsFromCallbacks(t *testing.T, cluster *localcluster.Cluster) {
 	listener.waitForEvent(t, client.EventJoined)
 
 	talker := connectHandset(t.Context(), t, cluster, "talker", client.Config{})
-	request, err := talker.Press(testGroup, client.PriorityNormal)
-	require.NoError(t, err)
-	grant := talker.waitForEvent(t, client.EventGranted)
-	require.Equal(t, request, grant.Request)
+	grant := clustertest.AcquireFloor(t, talker.Handset, testGroup, talker.events)
 	require.Eventually(t, func() bool {
 		return assert.NoError(t, talker.SendFrame(testGroup, []byte("audio"))) && len(frames) > 0
 	}, eventTimeout, client.FrameDuration)
@@ -123,8 +120,7 @@ func testErrors(t *testing.T, cluster *localcluster.Cluster) {
 	require.ErrorIs(t, pressButton("other", client.PriorityNormal), client.ErrNotJoined)
 	require.ErrorIs(t, pressButton(testGroup, 0), client.ErrInvalidPriority)
 	require.ErrorIs(t, handset.SendFrame(testGroup, nil), client.ErrNotHolder)
-	require.NoError(t, pressButton(testGroup, client.PriorityNormal))
-	handset.waitForEvent(t, client.EventGranted)
+	clustertest.AcquireFloor(t, handset.Handset, testGroup, handset.events)
 	require.ErrorIs(t, pressButton(testGroup, client.PriorityNormal), client.ErrAlreadyPressed)
 	require.ErrorIs(t, handset.SendFrame(testGroup, make([]byte, 401)), client.ErrFrameTooLarge)
 	handset.Close()
@@ -135,9 +131,7 @@ func testCancellation(t *testing.T, cluster *localcluster.Cluster) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	handset := connectHandset(ctx, t, cluster, "talker", client.Config{})
-	_, err := handset.Press(testGroup, client.PriorityNormal)
-	require.NoError(t, err)
-	handset.waitForEvent(t, client.EventGranted)
+	clustertest.AcquireFloor(t, handset.Handset, testGroup, handset.events)
 	cancel()
 	require.NoError(t, receiveValue(t, handset.runErr))
 	require.Equal(t, client.ReasonOffline, handset.waitForEvent(t, client.EventFloorEnded).Reason)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/testing/clustertest"
 )
 
 func TestDamagedRecordingIndexIsReportedAndTheDrainEnds(t *testing.T) {
@@ -23,16 +24,13 @@ func TestDamagedRecordingIndexIsReportedAndTheDrainEnds(t *testing.T) {
 	}
 	storedCount := 0
 	for index := range groupCount {
-		name, granted := fmt.Sprint("crew-", index), make(chan struct{}, 1)
+		name, ownEvents := fmt.Sprint("crew-", index), make(chan client.Event, 100)
 		handset := s.connectHandset(name, func(event client.Event) {
-			if events <- event; event.Type == client.EventGranted {
-				granted <- struct{}{}
-			}
+			events <- event
+			ownEvents <- event
 		})
 		require.NoError(t, handset.Join(name))
-		_, err := handset.Press(name, client.PriorityNormal)
-		require.NoError(t, err)
-		s.waitUntil("the floor is granted", func() bool { return len(granted) > 0 })
+		clustertest.AcquireFloor(t, handset, name, ownEvents)
 		require.NoError(t, handset.SendFrame(name, []byte(name)))
 		handset.Release(name)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -19,6 +20,19 @@ import (
 func runCommand(t *testing.T, name string, arguments ...string) {
 	output, err := exec.Command(name, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+// measureStartDuration returns the time until each server has opened its stores. It does not wait for their readiness.
+func measureStartDuration(t *testing.T, urls []string) time.Duration {
+	start := time.Now()
+	for _, url := range urls {
+		require.Eventually(t, func() bool {
+			response, err := http.Get(url + "/healthz")
+			return err == nil && response.Body.Close() == nil
+		}, time.Minute, 20*time.Millisecond, "%s/healthz does not answer", url)
+	}
+	t.Logf("the servers started within %v", time.Since(start))
+	return time.Since(start)
 }
 
 // subsecondRules have limits that a slow test host can exceed by itself. Only if the test measures such a
@@ -51,6 +65,8 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 		controlServers([]string{server}, "start")
 		t.Cleanup(func() { controlServers([]string{server}, "kill") })
 	}
+	// If the servers take seconds to start, the load must still outlast their restart and the recovery timeout.
+	config.Duration += 2 * measureStartDuration(t, config.URLs).Truncate(time.Second)
 
 	var output bytes.Buffer
 	finished := make(chan error, 1)
@@ -62,10 +78,13 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	}
 	stopHostProbe := startHostProbe(t)
 	var faultLines bytes.Buffer
+	recordFault := func(severity, name string, start, end time.Time) {
+		fmt.Fprintf(&faultLines, "%.3f %.3f %s %s\n", float64(start.UnixMilli())/1e3, float64(end.UnixMilli())/1e3, severity, name)
+	}
 	injectFault := func(severity, name string, inject func()) {
 		start := time.Now()
 		inject()
-		fmt.Fprintf(&faultLines, "%.3f %.3f %s %s\n", float64(start.UnixMilli())/1e3, float64(time.Now().UnixMilli())/1e3, severity, name)
+		recordFault(severity, name, start, time.Now())
 	}
 	injectFault("failure", "pause", func() { controlServers([]string{"a"}, "pause", "copy-disk", "resume") })
 	time.Sleep(3 * time.Second)
@@ -81,8 +100,13 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 		time.Sleep(3 * time.Second)
 	})
 	injectFault("quorum_loss", "restart", func() { controlServers(config.Sites, "start") })
+	launchedAt := time.Now()
+	runningAt := launchedAt.Add(measureStartDuration(t, config.URLs))
 	require.NoError(t, <-finished)
 	isHostSlow := stopHostProbe()
+	if isHostSlow { // The recovery timeout counts from the return of a majority, which a slow disk delays by seconds.
+		recordFault("quorum_loss", "slow_start", launchedAt, runningAt)
+	}
 
 	entries, err := record.ReadEntries(&output)
 	require.NoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pion/opus"
 	"github.com/stretchr/testify/require"
@@ -76,8 +77,10 @@ func countToneFrames(samples []int16, sampleRate int, frequency float64) (count 
 	return count
 }
 
-// sendTone talks for two seconds, in fullband Opus as a browser does.
+// sendTone talks for two seconds, in fullband Opus as a browser does. It repeats the burst if the host stalled for
+// a quarter of that time, because late frames expire.
 func (n *nativeHandset) sendTone(t *testing.T) {
+	const maxBurstCount, maxHostStall = 3, 500 * time.Millisecond
 	encoder, err := opus.NewEncoder()
 	require.NoError(t, err)
 	samples, err := binary.Append(nil, binary.LittleEndian, synthesizeSine(nativeFrequency, 48000, 960))
@@ -89,9 +92,16 @@ func (n *nativeHandset) sendTone(t *testing.T) {
 		require.NoError(t, err)
 		frames[index] = frame[:size]
 	}
-	n.acquireFloor(t, client.PriorityNormal)
-	n.sendFrames(t, frames)
-	n.Release(testGroup)
+	probe := clustertest.StartTimerProbe(t)
+	defer probe.Stop()
+	for range maxBurstCount {
+		clustertest.AcquireFloor(t, n.Handset, testGroup, n.events)
+		start := time.Now()
+		n.sendFrames(t, frames)
+		if n.Release(testGroup); probe.SumStalls(start) < maxHostStall {
+			return
+		}
+	}
 }
 
 // requirePhoneTone checks that one second of the phone's sine wave arrives as 20 ms Opus frames.

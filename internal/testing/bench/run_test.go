@@ -159,11 +159,20 @@ func TestCancellationEndsTheRunWithAnError(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
+// measureSetUpTimeout returns 15 s, or more on a host that starts servers slowly. The hosts of a run must agree
+// on its start time before their set-up, which makes over 100 consecutive synchronous writes.
+func measureSetUpTimeout(t *testing.T) time.Duration {
+	start := time.Now()
+	clustertest.Start(t, localcluster.Config{}).Close()
+	return max(15*time.Second, 4*time.Since(start))
+}
+
 // runHosts runs every host of layout in this process, and returns the output directory.
 func runHosts(t *testing.T, options Options, layout Layout, overlayDirectory string) string {
 	t.Helper()
+	setUpTimeout := measureSetUpTimeout(t)
 	hostOptions := HostOptions{
-		Options: options, Layout: layout, StartTime: time.Now().Add(15 * time.Second),
+		Options: options, Layout: layout, StartTime: time.Now().Add(setUpTimeout),
 		OverlayDirectory: overlayDirectory, OutputDirectory: t.TempDir(),
 	}
 	hosts, ctx := errgroup.WithContext(t.Context())
@@ -233,11 +242,20 @@ func TestRunAgainstAnExistingCluster(t *testing.T) {
 
 func TestStalledLinksAndServerLinkLimit(t *testing.T) {
 	t.Parallel()
-	report, counts := runWorkload(t, `"server_link_packets_per_s": 5000,
-		"faults": [{"at_s": 2, "action": "stall_link", "count": 5, "duration_s": 2}]`)
-	requireSafeRun(t, report)
-	require.Equal(t, 1, counts["stall_link"])
-	require.Equal(t, 5, report.Faults[0].TargetCount)
-	require.Positive(t, report.LostFrameBound)
-	require.GreaterOrEqual(t, report.LostFrameRate, report.LostFrameBound*0.9)
+	runStall := func(t *testing.T, keys string) *Report {
+		t.Parallel()
+		report, counts := runWorkload(t, keys+`"server_link_packets_per_s": 5000,
+			"faults": [{"at_s": 2, "action": "stall_link", "count": 5, "duration_s": 2}]`)
+		requireSafeRun(t, report)
+		require.Equal(t, 1, counts["stall_link"])
+		require.Equal(t, 5, report.Faults[0].TargetCount)
+		require.GreaterOrEqual(t, report.LostFrameRate, report.LostFrameBound*0.9)
+		return report
+	}
+	// Whether the stalled members' group has a talker during the stall depends on the timing of the earlier grants.
+	t.Run("short bursts", func(t *testing.T) { runStall(t, "") })
+	t.Run("bursts that span the stall", func(t *testing.T) {
+		report := runStall(t, `"talk": {"requests_per_s": 8, "activity_zipf": 1, "burst_ms_median": 5000, "cancel_after_ms": 3000}, `)
+		require.Positive(t, report.LostFrameBound)
+	})
 }
