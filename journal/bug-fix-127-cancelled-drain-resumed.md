@@ -10,3 +10,5 @@
 - **Cost.** One more record in answer to each announcement of a server that has restarted.
 - **Open.** The drain stays if it ends, or the server restarts again, before any peer that saw the cancellation answers
   (`TestLateWitnessCancelsAResumedDrainAfterAnotherRestart`, expected to fail). Waiting for every peer would bring back core-60 whenever one is down.
+- **Considered, not implemented.** Storing the version of the followed record would pass that test, but a witness that first learns the second process's record forgets the cancellation.
+  A complete fix needs the version of the last requested state in the gossiped record, its digest and every peer's stored table. The drain that it would prevent loses nothing and can be cancelled again.

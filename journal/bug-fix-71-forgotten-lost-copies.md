@@ -30,3 +30,12 @@
 - **Cost.** Each commit writes the marker, without a sync, and a peer's failure takes a commit. An upgrade from `f440436` with a reboot exempts no failed peer.
 - **Still open.** `f440436` leaves no marker of the index. If its ranges' marker is valid, the upgrade trusts the index, and likewise the audit archive; otherwise one server that is down would fail
   all exports after a rolling upgrade. A directory that is restored during that very restart goes unnoticed. `TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown` is expected to fail.
+
+## The upgrade itself
+
+- **Symptom.** With real servers and a directory restored during the upgrade from `f440436`, an export wrote 8 of 12 bursts and succeeded.
+- **Fix.** The upgrade counts as a new lineage of the index. Its exempt peers are those that had failed according to the stored membership table, which the ranges' valid marker dates.
+- **Tests.** The test above is an ordinary one, and that export fails. `TestUpgradedStoreAwaitsNoServerThatHadFailedBefore` guards the exemption. Real exports succeed if a server fails 25 s before or 12 s after an ordinary upgrade.
+- **Cost.** That of a reboot: after an upgrade within another site's server's `hold_down`, exports fail and the store's drain waits until that server returns or is removed.
+- **Still open.** An exempt peer's copies may not have been replaced yet, because no third server could take them
+  (`TestStoreThatIsUpgradedWithAnOldRecordingDirectoryAwaitsAFailedPartnerWhoseCopiesWereNotReplaced`, expected to fail). The upgrade still trusts the audit archive, which has no such exemption.

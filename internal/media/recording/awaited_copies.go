@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -25,6 +24,7 @@ type awaitedCopies struct {
 	// lineage is that of the volume, once it has opened.
 	lineage uint64
 	// failedVersions is the value of stored.FailedVersions when the store opened, if a new lineage is its only loss. Otherwise it is nil.
+	// Until then, and after an upgrade, it has the failed peers of the stored membership table.
 	failedVersions map[wire.ID]uint64
 	// currentFailedVersions is the next value of stored.FailedVersions.
 	currentFailedVersions map[wire.ID]uint64
@@ -37,6 +37,7 @@ func (s *Service) initializeAwaitedCopies() {
 	for _, member := range s.layers.Overlay.Members() {
 		s.updateFailedVersion(member.ID)
 	}
+	s.awaited.failedVersions = maps.Clone(s.awaited.currentFailedVersions)
 	s.layers.Overlay.OnMemberChange(s.updateFailedVersion)
 	if s.layers.Overlay.Self().AwaitsCopies {
 		s.awaited.timer.ResetAfter(maxCatchUpInterval)
@@ -72,11 +73,14 @@ func (s *Service) scheduleFailedVersionsWrite() {
 // loadAwaitedPeers runs when the store has opened.
 func (s *Service) loadAwaitedPeers(stored archive.AwaitedPeers, lineage uint64, hasRecords bool) {
 	a := &s.awaited
-	a.stored, a.lineage, a.failedVersions = stored, lineage, stored.FailedVersions
+	// The index of an earlier release has no failed peers, but the membership table is from that release's last run.
+	if a.stored, a.lineage = stored, lineage; stored.Lineage != 0 || lineage != storage.UpgradeLineage {
+		a.failedVersions = stored.FailedVersions
+	}
 	if s.awaitCopiesSinceStart(stored.IDs...); !hasRecords || a.requests[wire.ID{}] != nil {
 		a.failedVersions = nil
 	}
-	if cmp.Or(stored.Lineage, storage.UpgradeLineage) != lineage && s.catchUp.unconfirmed == nil {
+	if stored.Lineage != lineage && s.catchUp.unconfirmed == nil {
 		s.awaitCopiesSinceStart(wire.ID{})
 	} else if stored.Lineage != lineage && hasRecords { // Without a commit, the next start has a new lineage.
 		s.writer.timer.ResetIfEarlier(s.getTime())

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,19 +25,19 @@ func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
 	knownissue.ExpectFailure(t, "fix-123", func(t knownissue.T) { assert.Equal(t, []string{partner.Name()}, page.UnreachableServers) })
 }
 
-func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
-	snapshots := f.storeBurstsAndCloneVolumes(6)
-	for _, snapshot := range snapshots {
-		snapshot.SetUpgradeLineage()
-	}
-	stores := f.listStorageServers(f.storeBurst(f.members[0]))
-	f.InjectServerFault(workload.ActionKill, stores[1])
-	f.restartWithLoss(stores[0], func(_ *testing.T, server *sim.Server) { server.Recordings = snapshots[server] })
+func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryAwaitsAFailedPartnerWhoseCopiesWereNotReplaced(t *testing.T) {
+	f, store, partner, oldVolume := startWithOldUpgradedVolume(t)
+	third := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server != store && server != partner })]
+	outage := f.InjectServerFault(workload.ActionKill, third)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.RunFor(time.Minute)
+	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings = oldVolume })
+	outage.End()
+	f.RunFor(20 * time.Second)
 	page, err := f.search(recording.Query{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 6)
-	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, stores[0].Name()) })
+	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, store.Name()) })
 }
 
 func TestFailedStoreDrainsAfterItRebootedTogetherWithAWipedOne(t *testing.T) {

@@ -325,3 +325,33 @@ func drainFailedStoreBesideAWipedOne(t *testing.T, action workload.Action) (isDr
 func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
 	require.True(t, drainFailedStoreBesideAWipedOne(t, workload.ActionKill))
 }
+
+// startWithOldUpgradedVolume returns the two stores of a burst, and an earlier release's copy of store's volume that lacks it.
+func startWithOldUpgradedVolume(t *testing.T) (f *recordingFixture, store, partner *sim.Server, oldVolume *archive.MemoryVolume) {
+	f = startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
+	snapshots := f.storeBurstsAndCloneVolumes(6)
+	stores := f.listStorageServers(f.storeBurst(f.members[0]))
+	snapshots[stores[0]].SetUpgradeLineage()
+	return f, stores[0], stores[1], snapshots[stores[0]]
+}
+
+func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
+	f, store, partner, oldVolume := startWithOldUpgradedVolume(t)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings = oldVolume })
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 6)
+	require.Contains(t, page.UnreachableServers, store.Name())
+}
+
+func TestUpgradedStoreAwaitsNoServerThatHadFailedBefore(t *testing.T) {
+	f, store, partner, _ := startWithOldUpgradedVolume(t)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.RunFor(time.Minute)
+	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings.SetUpgradeLineage() })
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 7)
+	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
+}
