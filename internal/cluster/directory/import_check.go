@@ -51,7 +51,12 @@ func (s *Service) FetchFirstOperator(rangeID wire.RangeID, done func(*wire.Hands
 		done(nil, nil)
 		return
 	}
-	s.fetchHandsetsByName([]string{FirstOperatorName}, true, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
-		done(records[FirstOperatorName], errs[FirstOperatorName])
+	query := newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: []string{FirstOperatorName}, WithDeleted: true})
+	s.fetchAnswer(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
+		if len(answer.Handsets) == 0 {
+			done(nil, err)
+			return
+		}
+		done(answer.Handsets[0], err)
 	})
 }
