@@ -39,3 +39,13 @@
 - **Rejected by reading:** The WebSocket extension for compression, with which a browser also compresses every frame of audio.
 - **Open:** A surge that exceeds what the link carries in 1 s. The random IDs of 300 alarms alone take 1.2 s at 32 kbit/s.
   `web/e2e/known_issues.test.ts` shows it, and is expected to fail.
+
+## The first alarm of a surge
+
+- **Cause:** A console showed nothing, and was silent, until all of a large update had arrived.
+- **Fix:** The update's first open alarm precedes it as a message of its own. The protocol is unchanged.
+- **Result:** With 300 alarms at 32 kbit/s, in two runs each in Chromium, the first was displayed after 0.15 and 0.13 s instead of 6.8 s. All were after 7.2 s instead of 6.8 s.
+- **Test:** `TestFirstAlarmOfASurgePrecedesItsLargeUpdate`, which failed before.
+- **Rejected by reading:** Sending the latest alarm first, which the others would then displace from the pinned rows. Sending only the count first, which would pass the
+  expected failure although the console has no alarm to act on.
+- **Open:** The other alarms, as above.

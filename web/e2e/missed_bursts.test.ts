@@ -96,3 +96,35 @@ test("a page reports that it did not hear a burst shortly before it selected the
     JSON.stringify(await cluster.runCommand("recording", "heard", "Lake", "1", "Truck 8"));
   await expect.poll(fetchAnswer, { timeout: 40_000, interval: 500 }).toContain('"outcome":"other_group"');
 });
+
+test("a page repeats a lost report of a heard burst after a reload", async () => {
+  const [talker, listener] = await fixture.signInPair("Ridge", "Ridge 1", "Ridge 2");
+  const lostCounts = await listener.page.evaluateHandle(() => {
+    const stringify = JSON.stringify;
+    const counts: Record<string, number> = {};
+    JSON.stringify = (value?: { type?: string; token: string; frameCount: number }, ...options: never[]) => {
+      if (value?.type !== "played") return stringify(value, ...options);
+      counts[value.token] = value.frameCount;
+      return stringify({ ...value, token: "0" }); // A gateway ignores it.
+    };
+    return counts;
+  });
+  let token = 0;
+  const getLostCount = async () => (await lostCounts.jsonValue())[token];
+  const fetchDelivery = () =>
+    cluster.runCommand<{ outcome: string; frame_count: number }>(
+      "recording",
+      "heard",
+      "Ridge",
+      String(token),
+      "Ridge 2",
+    );
+  // The precondition is a burst that played whole, which a busy host can prevent.
+  do {
+    token++;
+    await talker.talkAndStore(15);
+    await expect.poll(getLostCount).toBeDefined();
+  } while ((await getLostCount()) !== (await fetchDelivery()).frame_count);
+  await listener.page.reload();
+  await expect.poll(fetchDelivery, { timeout: 40_000 }).toMatchObject({ outcome: "live" });
+});

@@ -306,7 +306,18 @@ func (c *console) sendUpdate(update *alarmUpdate) {
 			return
 		}
 	}
+	if c.session.isLargeUpdate(update.encoded) {
+		c.sendFirstOpenAlarm(update)
+	}
 	c.session.sendAlarmUpdate(update.encoded)
+}
+
+// sendFirstOpenAlarm makes the console sound without waiting for all of update, which can take seconds on a slow link.
+func (c *console) sendFirstOpenAlarm(update *alarmUpdate) {
+	isOpen := func(info alarm.Info) bool { return info.State != alarm.StateAcknowledged }
+	if index := slices.IndexFunc(update.alarms, isOpen); index >= 0 {
+		c.sendPreview(&alarmUpdate{alarms: update.alarms[index : index+1], lastIndex: update.lastIndex})
+	}
 }
 
 func describeAlarm(info alarm.Info) client.Alarm {

@@ -221,3 +221,22 @@ func TestAuthorityRotationEndsTheWatchesOfTheOldKey(t *testing.T) {
 		require.NotContains(t, message, `"holder"`)
 	}
 }
+
+func TestFirstAlarmOfASurgePrecedesItsLargeUpdate(t *testing.T) {
+	for _, readsCompressed := range []bool{false, true} {
+		t.Run(fmt.Sprint("readsCompressed=", readsCompressed), func(t *testing.T) {
+			_, console := watchSurge(t, readsCompressed)
+			var message struct {
+				Type      string
+				Alarms    []client.Alarm
+				IsCurrent bool
+			}
+			for len(message.Alarms) == 0 {
+				require.NoError(t, wsjson.Read(console.ctx, console.socket, &message))
+				require.NotContains(t, []string{"large_message", "compressed"}, message.Type)
+			}
+			require.Len(t, message.Alarms, 1)
+			require.False(t, message.IsCurrent)
+		})
+	}
+}

@@ -112,10 +112,14 @@ func (s *session) hasUnreadAlarmUpdate() bool {
 	return s.replies.hasReply(alarmUpdateID)
 }
 
+func (s *session) isLargeUpdate(update *compressibleMessage) bool {
+	return s.page.readsFragments && len(update.plain) > maxWholeUpdateBytes
+}
+
 // sendAlarmUpdate does not modify update. The caller sends no further large update while this one is unread.
 func (s *session) sendAlarmUpdate(update *compressibleMessage) {
 	content := s.page.selectEncoding(update)
-	isLarge := s.page.readsFragments && len(update.plain) > maxWholeUpdateBytes
+	isLarge := s.isLargeUpdate(update)
 	if isLarge && len(content) <= maxWholeUpdateBytes {
 		// The page reads a message without effect instead, so that a surge still sends one update per round trip.
 		s.page.socket.Queue(websocket.MessageText, content)

@@ -59,6 +59,8 @@ export interface Account {
   burstOutcomes?: BurstOutcome[];
   /** The finished replays that no gateway has had the time to pass on. */
   unreportedReplays?: Replay[];
+  /** The same for the bursts that were played whole and live, whose tokens are closed. */
+  unreportedPlayouts?: Replay[];
 }
 
 /** The fields that together say what the page has heard and missed. */
@@ -68,6 +70,7 @@ export const CATCH_UP_FIELDS = [
   "pendingJoins",
   "playedCounts",
   "missedBursts",
+  "unreportedPlayouts",
 ] as const;
 
 /** A copy of each account as this tab last loaded or saved it. */

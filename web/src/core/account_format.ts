@@ -18,6 +18,7 @@ const isSelection = checkObject({
   scanned: allowAbsence(checkList(isString)),
   incidents: allowAbsence(checkList(checkObject({ group: isString }))),
 });
+const isReportList = checkList(checkObject({ group: isString, token: isToken, frameCount: isNumber }));
 const BURST_FIELDS = { group: isString, token: isToken, startedAt: isString };
 
 const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
@@ -45,7 +46,8 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   ),
   missedBursts: checkList(checkObject({ ...BURST_FIELDS, talker: isString, frameCount: isNumber })),
   burstOutcomes: checkList(checkObject({ ...BURST_FIELDS, storage: isString })),
-  unreportedReplays: checkList(checkObject({ group: isString, token: isToken, frameCount: isNumber })),
+  unreportedReplays: isReportList,
+  unreportedPlayouts: isReportList,
 };
 
 /** Returns value without its malformed fields, or undefined if it names no enrollment. */

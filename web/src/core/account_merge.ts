@@ -1,7 +1,7 @@
 import type { Account } from "./account";
 
 /** The lists whose entries belong to one burst each. */
-const BURST_FIELDS = ["burstOutcomes", "missedBursts", "unreportedReplays"] as const;
+const BURST_FIELDS = ["burstOutcomes", "missedBursts", "unreportedReplays", "unreportedPlayouts"] as const;
 
 type BurstEntry = NonNullable<Account[(typeof BURST_FIELDS)[number]]>[number];
 type TokenState = Required<Pick<Account, "lastTokens" | "openRanges" | "playedCounts">>;

@@ -19,6 +19,8 @@ interface Report {
   replay?: Replay;
   /** If set, the burst came while the gateway had not joined its group, and does not count as missed. */
   isUnjoined?: boolean;
+  /** Set once the token is closed. No gateway names the burst again, so the report must outlast a reload. */
+  closedFrameCount?: number;
   dueAt: number;
   sentThrough?: ReportConnection;
 }
@@ -41,6 +43,13 @@ export class PlayoutReports {
     private readonly catchUp: CatchUp,
   ) {
     account.unreportedReplays?.forEach((replay) => this.scheduleReplay(replay));
+    for (const { frameCount, ...name } of account.unreportedPlayouts ?? [])
+      this.reports.set(getBurstKey(name), {
+        ...name,
+        burst: undefined,
+        closedFrameCount: frameCount,
+        dueAt: 0,
+      });
   }
 
   /** Keeps replay in the account until it is reported. */
@@ -70,6 +79,7 @@ export class PlayoutReports {
   /** A "burst_missed" event follows the report of a burst that was not played whole. */
   sendDueReports(primary: ReportConnection | undefined, hasOtherTabs = false): void {
     const now = readClock();
+    let hasChangedPlayouts = false;
     for (const [key, report] of this.reports) {
       if (report.isUnjoined && hasOtherTabs) {
         this.reports.delete(key); // One of them may have played the burst.
@@ -80,11 +90,19 @@ export class PlayoutReports {
         Object.assign(report, { dueAt: now, sentThrough: primary });
         if (report.replay) primary.send({ ...report.replay, type: "replayed" });
         else this.sendReport(report, primary);
+        hasChangedPlayouts ||= report.closedFrameCount !== undefined;
       } else if (now - report.dueAt > REPEAT_WINDOW_MS) {
         this.reports.delete(key);
         if (report.replay) this.saveReplays();
+        hasChangedPlayouts ||= report.closedFrameCount !== undefined;
       }
     }
+    // CatchUp saves this list together with the tokens.
+    if (hasChangedPlayouts)
+      this.account.unreportedPlayouts = [...this.reports.values()].flatMap(
+        ({ group, token, closedFrameCount }) =>
+          closedFrameCount === undefined ? [] : { group, token, frameCount: closedFrameCount },
+      );
   }
 
   private scheduleReplay(replay: Replay): void {
@@ -96,7 +114,8 @@ export class PlayoutReports {
     saveAccount(this.account);
   }
 
-  private sendReport({ group, token, burst, isUnjoined }: Report, connection: ReportConnection): void {
+  private sendReport(report: Report, connection: ReportConnection): void {
+    const { group, token, burst, isUnjoined } = report;
     const name = { group, token };
     if (isUnjoined) {
       if (this.catchUp.getPlayedCount(name) === 0)
@@ -106,14 +125,17 @@ export class PlayoutReports {
     if (burst && this.catchUp.isHeard(name, burst.frameCount)) {
       // One gateway may have reported a miss of frames that the other one delivered.
       this.catchUp.removeHeardBursts();
-      if (burst.hasEnded) this.catchUp.tokens.closeToken(group, burst.token);
+      if (burst.hasEnded) {
+        this.catchUp.tokens.closeToken(group, burst.token);
+        if (Number.isFinite(this.catchUp.getPlayedCount(name))) report.closedFrameCount = burst.frameCount;
+      }
     } else if (burst?.arrivedCount && this.catchUp.getPlayedCount(name) < burst.arrivedCount) {
       // Only the gateway knows why a frame did not arrive.
       connection.send({ type: "unheard", ...name, reason: burst.wasMuted ? "other_group" : "frames_lost" });
     }
     this.catchUp.tokens.observeToken(group, BigInt(token));
     // The count of a burst that was replayed or dismissed is no longer known.
-    const frameCount = this.catchUp.getPlayedCount(name);
+    const frameCount = report.closedFrameCount ?? this.catchUp.getPlayedCount(name);
     if (connection.hasCurrentVersion && Number.isFinite(frameCount))
       connection.send({ type: "played", ...name, frameCount });
   }
