@@ -7,4 +7,4 @@
 - **Test.** `TestRollingRestartOnBusyLimitedLinksCausesNoLongGap`. Of 16 seeds, 12 had a violation before, and none after. The tester's script passed once.
 - **Not kept.** Slower redirects of registrations left 8 such seeds by themselves, and added nothing to the fix.
 - **Cost.** A stop on such links waits for more paced notices, within its limit of 9 s. A burst that starts meanwhile learns of the stop only at its first batch.
-- **Open.** Gaps remain at the server's return, and with one of ten seeds at a stop at 2,000 packets/s. See [fix-172](bug-fix-172-return-on-limited-links.md).
+- **Open.** Gaps remain at a stop, now with a few of 30 seeds at 1,200 packets/s. [fix-172](bug-fix-172-return-on-limited-links.md) covers the return.

@@ -21,6 +21,7 @@ const (
 	minSessionSaveDelay     = 200 * time.Millisecond
 	sessionSaveDelay        = 2 * time.Second
 	sessionSaveDelayPerByte = 5 * time.Microsecond
+	linkLimitPollInterval   = 2 * time.Second
 	// saveRetryDelay separates the attempts to write a file on a full disk.
 	saveRetryDelay = time.Second
 )
@@ -125,6 +126,27 @@ func (s *server) watchSessions() *stateFile {
 	}
 	endpoint.OnEstablished(scheduleSave)
 	endpoint.OnAddressChange(scheduleSave)
+	return file
+}
+
+// watchLinkLimit keeps a restarted server from admitting more bursts than its link carries. The file exists only
+// once the link has had a limit.
+func (s *server) watchLinkLimit() *stateFile {
+	service := s.node.Admission
+	saved := service.ExportLinkLimit()
+	restore := func(stored []byte) error {
+		saved = stored
+		return service.RestoreLinkLimit(stored)
+	}
+	file := s.openStateFile("link_limit", restore, func() []byte { return saved })
+	var pollTimer *clock.Timer
+	pollTimer = s.port.Environment().Scheduler.AfterFunc(linkLimitPollInterval, func() {
+		if latest := service.ExportLinkLimit(); !bytes.Equal(latest, saved) {
+			saved = latest
+			file.scheduleSave(0)
+		}
+		pollTimer.ResetAfter(linkLimitPollInterval)
+	})
 	return file
 }
 

@@ -45,6 +45,8 @@ func (l *linkLimit) withdrawCongestion() {
 	}
 }
 
+func (l *linkLimit) isConclusive() bool { return l.evidence >= conclusiveEvidence }
+
 func (l *linkLimit) isCongested() bool { return l.congestedCount > 0 }
 
 // isDoubtful reports whether inconclusive evidence suggests a limit that would refuse most calls if it were false, or

@@ -64,6 +64,42 @@ func TestRollingRestartOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
 	assert.LessOrEqual(t, slices.Max(longestGaps), 200.0, longestGaps)
 }
 
+func TestReturnOfARestartedServerOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
+	t.Parallel()
+	assert.LessOrEqual(t, measureGapOfRollingRestartOnLimitedLinks(t, 10, 1500, 3*time.Second), 200.0)
+}
+
+// Without its limit, a server admits more bursts than its link carries, and those prevent a new measurement.
+func TestEveryServerKeepsItsLinkLimitDuringARollingRestart(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		f, runCalls := startBusyLimitedLinks(t, seed, 1200, 25*time.Millisecond)
+		runCalls(1)
+		for _, restarted := range f.Servers {
+			f.InjectServerFault(sim.ActionRestart, restarted).EndAfter(3 * time.Second)
+			runCalls(1)
+			for _, server := range f.Servers {
+				require.Positive(t, server.Node.Admission.GetLinkInterval(), "%s after the restart of %s", server.Name(), restarted.Name())
+			}
+			runCalls(1)
+		}
+		f.RunFor(6 * time.Second)
+		report := f.checkHistory()
+		assert.Less(t, report.LostFrames, report.ExpectedFrames/100)
+	})
+}
+
+func TestRestartOnAFasterLinkEndsTheStoredLimit(t *testing.T) {
+	f, _ := startBusyLimitedLinks(t, *defaultSeed, 1200, 25*time.Millisecond)
+	for _, server := range f.Servers {
+		server.PacketLimit.PacketsPerSecond = 1_000_000
+	}
+	f.InjectServerFault(sim.ActionRestart, f.Servers[0]).EndAfter(3 * time.Second)
+	f.RunFor(4 * time.Second)
+	admission := f.Servers[0].Node.Admission
+	require.Positive(t, admission.GetLinkInterval())
+	f.requireWithin(10*time.Second, func() bool { return admission.GetLinkInterval() == 0 })
+}
+
 func measureGapOfRollingRestartOnLimitedLinks(t *testing.T, seed uint64, packetRate int, downtime time.Duration) (longestMs float64) {
 	f, runCalls := startBusyLimitedLinks(t, seed, packetRate, 25*time.Millisecond)
 	runCalls(3)

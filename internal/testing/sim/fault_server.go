@@ -74,7 +74,7 @@ func (s *Server) replaceDisk(disk *storage.MemoryDisk) (restart func()) {
 	s.stopNode()
 	s.Disk.Crash()
 	if disk != s.Disk {
-		s.Disk, s.sessionList, s.hasRebooted = disk, nil, true
+		s.Disk, s.sessionList, s.linkLimit, s.hasRebooted = disk, nil, nil, true
 	}
 	return s.startNode
 }

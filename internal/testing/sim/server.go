@@ -43,6 +43,7 @@ type Server struct {
 	credentials    *identity.Credentials
 	knownMembers   []overlay.Member
 	sessionList    []byte
+	linkLimit      []byte
 	diskCopy       *storage.MemoryDisk
 	recordingsCopy *archive.MemoryVolume
 	// hasRebooted is set once the disk has lost its lineage.
@@ -118,6 +119,9 @@ func (s *Server) startNode() {
 		requireSuccess(s.Node.Endpoint.ReportLostSessions(s.sessionList))
 	}
 	s.watchRevocations(environment.Scheduler)
+	if s.linkLimit != nil {
+		requireSuccess(s.Node.Admission.RestoreLinkLimit(s.linkLimit))
+	}
 	s.Attach(s.Node)
 }
 
@@ -126,6 +130,7 @@ func (s *Server) stopNode() {
 	s.requireNoRaftError()
 	s.knownMembers = s.Node.Overlay.ListMembersToStore()
 	s.sessionList = s.Node.Endpoint.ExportHandsetSessions()
+	s.linkLimit = s.Node.Admission.ExportLinkLimit()
 	s.Crash()
 }
 
