@@ -63,6 +63,11 @@ func (g *Group) GetMember(handsetID wire.ID) (Member, bool) {
 	return member, isMember
 }
 
+// ListMemberIDs returns the IDs of the members in ascending order.
+func (g *Group) ListMemberIDs() []wire.ID {
+	return slices.SortedFunc(maps.Keys(g.members), wire.ID.Compare)
+}
+
 func decodeMember(record *wire.MemberRecord) Member {
 	return Member{
 		Name:         record.Name,

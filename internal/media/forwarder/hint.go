@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/repair"
 	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
@@ -15,6 +16,8 @@ const (
 	hintDuration = 3 * hintInterval
 	// promptHintDelay leaves another replica the time to forward the first frame. It applies while there is spare capacity.
 	promptHintDelay = 150 * time.Millisecond
+	// reminderInterval applies for the rest of the burst.
+	reminderInterval = 500 * time.Millisecond
 )
 
 func (s *Service) getFirstHintDelay() time.Duration {
@@ -24,19 +27,76 @@ func (s *Service) getFirstHintDelay() time.Duration {
 	return promptHintDelay
 }
 
-// sendBurstHints tells the other replicas which subscribers have not acknowledged the burst. Only
+// sendBurstHints tells the other replicas which listeners have not acknowledged the burst. Only
 // the talker's replica sends to them, so one that cannot reach it would hear nothing until its
 // next refresh.
 func (t *stream) sendBurstHints() {
-	var handsets [][]byte
-	for _, child := range t.subscribers {
-		if !child.isEntry && !t.isDelegated(child) && child.acknowledgedToken < t.burst.token && t.isBurstFor(child) {
-			handsets = append(handsets, child.id[:])
-		}
-	}
+	handsets := append(t.listHintRecipients(t.isUnacknowledged), t.listUnsubscribedMembers()...)
 	if len(handsets) > 0 && t.getTime().Sub(t.burst.startedAt) < hintDuration {
 		t.hintTimer.ResetAfter(hintInterval)
 	}
+	t.sendHint(handsets)
+}
+
+// sendBurstReminders reaches the subscribers whose outage has covered the start of the burst. If they cannot reach
+// the server that sends them every batch, nothing else tells them of it.
+func (t *stream) sendBurstReminders() {
+	isOver := t.buffer.HasEnded() || t.getTime().Sub(t.buffer.LastArrival()) > subscription.BurstTimeout
+	if isOver || !slices.ContainsFunc(t.subscribers, t.needsReminder) {
+		return
+	}
+	t.reminderTimer.ResetAfter(reminderInterval)
+	if t.service.isNearCapacity() {
+		return
+	}
+	for _, child := range t.subscribers {
+		if child.mode == subscription.ModeStandby && t.needsReminder(child) {
+			t.sendBacklog(child, subscription.SpanFrom(max(t.buffer.NextSequence(), 1)-1), wire.BatchRequestsAck)
+		}
+	}
+	if t.burst.isAcceptedHere && !t.burst.isTakenOver {
+		t.sendHint(t.listHintRecipients(t.needsReminder))
+	}
+}
+
+// isUnacknowledged reports whether this server must still tell child of the current burst.
+func (t *stream) isUnacknowledged(child *subscriber) bool {
+	return child.acknowledgedToken < t.burst.token && t.isBurstFor(child)
+}
+
+// needsReminder excludes a link that queues instead of dropping: it will deliver the start, and reminders would lengthen its queue.
+func (t *stream) needsReminder(child *subscriber) bool {
+	return t.isUnacknowledged(child) && child.repeatBudget.Class != repair.QueueingBlind
+}
+
+func (t *stream) listHintRecipients(isSelected func(*subscriber) bool) (ids [][]byte) {
+	for _, child := range t.subscribers {
+		if !child.isEntry && !t.isDelegated(child) && isSelected(child) {
+			ids = append(ids, child.id[:])
+		}
+	}
+	return ids
+}
+
+// listUnsubscribedMembers returns the members of a small group that are offline or have not reached this replica. It
+// returns none during the warm-up, in which the talker uses another replica too.
+func (t *stream) listUnsubscribedMembers() (ids [][]byte) {
+	if t.estimateWarmUp() > 0 {
+		return nil
+	}
+	group := t.service.directory.GetGroup(t.group)
+	if group == nil || group.MemberCount() > delegationThreshold {
+		return nil
+	}
+	for _, id := range group.ListMemberIDs() {
+		if id != t.burst.talker && !slices.ContainsFunc(t.subscribers, func(child *subscriber) bool { return child.id == id }) {
+			ids = append(ids, id.Bytes())
+		}
+	}
+	return ids
+}
+
+func (t *stream) sendHint(handsets [][]byte) {
 	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
 		hint := &wire.BurstHint{
 			Group: t.group.Bytes(), Token: t.burst.token, Replica: t.service.ring.SelfID().Bytes(), Handsets: batch,
@@ -60,7 +120,7 @@ func (s *Service) handleBurstHint(_ *transport.Session, hint *wire.BurstHint) {
 	hint.Handsets = nil
 	for _, child := range t.subscribers {
 		isChild := func(handset []byte) bool { return wire.ParseID(handset) == child.id }
-		if child.mode != subscription.ModeNone && slices.ContainsFunc(handsets, isChild) {
+		if child.mode != subscription.ModeNone && !t.isDelegated(child) && slices.ContainsFunc(handsets, isChild) {
 			child.session.SendProto(wire.KindBurstHint, hint)
 		}
 	}

@@ -200,7 +200,7 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 		return []overlay.Member{primary, standby, spare}
 	}
 	parents := []overlay.Member{primary, standby}
-	if child.hasSilentParent {
+	if child.hasSilentParent || len(t.service.ring.Sites()) < overlay.ReplicaCount && !child.useHomeServer {
 		return t.appendSpare(parents, candidates, child)
 	}
 	return parents

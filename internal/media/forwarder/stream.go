@@ -54,6 +54,7 @@ type stream struct {
 	authorizeTimer *clock.Timer
 	announceTimer  *clock.Timer
 	hintTimer      *clock.Timer
+	reminderTimer  *clock.Timer
 	deferralTimer  *clock.Timer
 
 	framesSent, joinsAdmitted uint64
@@ -70,6 +71,7 @@ func (s *Service) getOrCreateStream(group wire.ID) *stream {
 	created.authorizeTimer = s.env.Scheduler.NewTimer(created.requestAuthorization)
 	created.announceTimer = s.env.Scheduler.NewTimer(created.repeatBurstStart)
 	created.hintTimer = s.env.Scheduler.NewTimer(created.sendBurstHints)
+	created.reminderTimer = s.env.Scheduler.NewTimer(created.sendBurstReminders)
 	created.deferralTimer = s.env.Scheduler.NewTimer(created.sendDeferredFrames)
 	s.streams[group] = created
 	s.rangeStreams[created.rangeID] = append(s.rangeStreams[created.rangeID], created)
@@ -166,6 +168,7 @@ func (t *stream) close() {
 	t.authorizeTimer.Stop()
 	t.announceTimer.Stop()
 	t.hintTimer.Stop()
+	t.reminderTimer.Stop()
 	t.deferralTimer.Stop()
 	delete(t.service.streams, t.group)
 	removeElement(t.service.rangeStreams, t.rangeID, t)

@@ -43,6 +43,8 @@ type parent struct {
 	minNonce         clock.Time
 	unansweredCount  int
 	sentAt, nextSend clock.Time
+	// countedAt is when the latest request in unansweredCount was sent, or zero.
+	countedAt clock.Time
 	// promptRetryAt is when the latest request is repeated unless the link or the parent is silent.
 	promptRetryAt clock.Time
 
@@ -76,6 +78,17 @@ type parentReport struct {
 }
 
 func (p *parent) isResponsive() bool { return p.unansweredCount <= maxUnansweredCount }
+
+// countAttempt counts a request unless the previous one may still be answered, as it may after a refresh or if mayBeQueued.
+func (p *parent) countAttempt(now clock.Time, mayBeQueued bool) {
+	timeout := p.RoundTrip()
+	if mayBeQueued {
+		timeout = stalledRetryInterval
+	}
+	if p.countedAt == 0 || now.Sub(p.countedAt) >= timeout {
+		p.unansweredCount, p.countedAt = p.unansweredCount+1, now
+	}
+}
 
 func (p *parent) isConfirmed() bool { return p.isResponsive() && p.confirmedMode != ModeNone }
 

@@ -195,7 +195,7 @@ func (r *Receiver) observeArrival(now clock.Time, source *parent, batch *wire.Fr
 	}
 }
 
-// activateStandby runs when sender has delivered new frames. If it is a standby and the primary is
+// activateStandby runs when sender has new frames. If it is a standby and the primary is
 // silent, it delivers until the primary has confirmed its subscription again.
 func (r *Receiver) activateStandby(now clock.Time, sender *parent) {
 	if sender.requestedMode != ModeStandby || r.isPassive {

@@ -146,7 +146,12 @@ func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
 func (r *Receiver) HandleLinkProbe(server wire.ID, sequence uint32) {
 	sender := r.findParent(server)
 	if sender != nil && sender.repair.NextAttempt != 0 && sequence >= r.repair.requested {
-		sender.repair.ProveLoss(r.env.Scheduler.Now(), r.config.Link.GetBudget(path.Downlink))
+		now := r.env.Scheduler.Now()
+		sender.repair.ProveLoss(now, r.config.Link.GetBudget(path.Downlink))
+		// Copies are rare by now. If the standby's were lost, the next one could follow a second later.
+		if now.Sub(r.buffer.lastArrival) > maxHiddenSilence {
+			r.activateStandby(now, sender)
+		}
 		r.requestRepair()
 	}
 }

@@ -219,7 +219,8 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 			other.nextSend, other.report.observedAddress = now, ""
 		}
 	}
-	parent.confirmedMode, parent.unansweredCount, parent.nextSend = reply.Mode, 0, s.computeRefreshTime(now, parent)
+	parent.confirmedMode, parent.nextSend = reply.Mode, s.computeRefreshTime(now, parent)
+	parent.unansweredCount, parent.countedAt = 0, 0
 	parent.report = parentReport{
 		bootID: reply.BootId, observedAddress: reply.ObservedAddress, mayBeCutOff: reply.MayBeCutOff,
 		isSelfAssigned: reply.Route.GetDelegated() && hasParent(reply.Route, server),
@@ -317,7 +318,10 @@ func (s *Subscription) update() {
 func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	isRetry := parent.unansweredCount > 0 && parent.minNonce != clock.Never
 	mayBeStalled := s.config.Link.IsDelayed() || s.config.Link.IsProneToStalls() || now < s.silentBurstUntil
-	if isRetry && mayBeStalled && !parent.IsOvertaken() && now.Sub(parent.sentAt) < stalledRetryInterval {
+	mayBeQueued := isRetry && mayBeStalled && !parent.IsOvertaken()
+	// The loss of a request for more frames prolongs a gap, so only a link that is known to queue postpones its repetition.
+	isUpgrade := parent.confirmedMode != ModeNone && parent.confirmedMode < parent.requestedMode
+	if mayBeQueued && (!isUpgrade || s.config.Link.IsQueueing()) && now.Sub(parent.sentAt) < stalledRetryInterval {
 		parent.nextSend = now.Add(replyAllowance)
 		return
 	}
@@ -346,7 +350,8 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	}
 	wasResponsive, isSilent := parent.isResponsive(), parent.IsSilent()
 	mayHaveTalker := now < s.takeoverUntil && parent.isAssigned && parent.IsOvertaken() && parent.GetIntensity() == repair.Full
-	if parent.unansweredCount++; isRetry && (isSilent || mayHaveTalker) {
+	parent.countAttempt(now, mayBeQueued)
+	if isRetry && (isSilent || mayHaveTalker) {
 		// The requests of another group have shown that already, or further attempts would cost audio.
 		parent.unansweredCount = max(parent.unansweredCount, maxUnansweredCount+1)
 	}

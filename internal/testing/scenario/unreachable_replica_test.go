@@ -104,6 +104,14 @@ func TestCrashOfTheBridgingReplicaBetweenBurstsCostsUnderOneSecond(t *testing.T)
 	})
 }
 
+// The listener's subscription at the talker's replica expires after 48 s.
+func TestCrashOfTheBridgingReplicaAfterSubscriptionTimeoutCostsUnderOneSecond(t *testing.T) {
+	pauses := measureSeeds(t, 4, func(t *testing.T, seed uint64) time.Duration {
+		return measurePauseAfterBridgeCrash(t, time.Duration(49+3*seed)*time.Second)
+	})
+	assert.LessOrEqual(t, slices.Max(pauses), time.Second, pauses)
+}
+
 // measurePauseAfterBridgeCrash cuts a listener from the talker's replica, kills its bridging replica after cutDuration,
 // and returns the listener's longest pause in the first 3 s of the next burst.
 func measurePauseAfterBridgeCrash(t *testing.T, cutDuration time.Duration) time.Duration {
