@@ -250,7 +250,7 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 	revoke := &wire.FloorCommand{
 		Operation: wire.FloorCommand_OPERATION_REVOKE, Token: state.Token, Reason: wire.Reason_REASON_REVOKED,
 	}
-	permission, reason := a.floors.checkPermission(a.group, state.Grantee)
+	permission, reason := a.checkHolderPermission(state)
 	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return revoke
 	}

@@ -60,6 +60,15 @@ func (a *arbiter) isRenewable(request transmission) bool {
 		floor.GetStatus(a.getState(), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED
 }
 
+// checkHolderPermission is checkPermission for the grantee, whose hold also ends if another group has taken the name.
+func (a *arbiter) checkHolderPermission(state *wire.FloorState) (permission, wire.Reason) {
+	group := a.floors.service.directory.GetGroup(a.group)
+	if group != nil && state.Burst.GetToken() == state.Token && !group.HadVersion(state.Burst.GetGroupVersion()) {
+		return permission{}, wire.Reason_REASON_NO_SUCH_GROUP
+	}
+	return a.floors.checkPermission(a.group, state.Grantee)
+}
+
 // isGrantUndeliverable reports whether the holder has had no answer and its grant is of an earlier
 // generation. It requires that the wait for this generation's first hold covers every lease of that grant.
 func (a *arbiter) isGrantUndeliverable(request transmission) bool {
@@ -138,7 +147,7 @@ func (a *arbiter) sendGrant(confirmed transmission) {
 		return
 	}
 	state := a.getState()
-	allowed, refusal := a.floors.checkPermission(a.group, state.Grantee)
+	allowed, refusal := a.checkHolderPermission(state)
 	if refusal != wire.Reason_REASON_UNSPECIFIED {
 		a.timer.ResetAfter(0) // evaluate revokes the hold.
 		return
