@@ -17,3 +17,9 @@ Found by an independent tester (a model), in the audio path.
 - **Cost.** If such links really have nearly all of their delay in the burst's direction, frames that were discarded can now play after 400 ms. No node can
   tell that from the symmetric case, as in [K90](bug-K90-estimated-capture-time.md), and silence on a working link is the worse error.
   `TestAsymmetricLinksWithWrongWallClocksPlayNoLateFrame` is expected to fail: frames play at 460 ms.
+
+## No fix is possible for the rest
+
+The expected failure has 220 ms from the talker and to the listener, and 5 ms back. Delay every action of the talker by 107.5 ms and advance every action of the listener by as much,
+together with their clocks. All links then have 112.5 ms, and each node reads the same clocks and messages as before, so it decides the same. There the frames arrive after 245 ms
+and must play; here they arrive after 460 ms and must not. Only a right wall clock distinguishes the two.
