@@ -100,10 +100,14 @@ func (g *Group) keepLaterMemberships(later *Group) {
 // reopenIncident discards the closed copy of a group that an earlier restore has ended, if it is an incident. That
 // copy would keep the access of members that are removed from now on.
 func (s *state) reopenIncident(id wire.ID, group *Group, importedAtMillis int64) {
+	fallback := group.Retention.Resolve(initialRetention)
 	s.closedGroups[id] = slices.DeleteFunc(s.closedGroups[id], func(closed *Group) bool {
 		isReopened := group.IsIncident && isSameIncarnation(group, closed)
+		if isReopened && closed.Retention.Resolve(fallback) > fallback {
+			group.applyRetention(new(int64(closed.Retention)))
+		}
 		if isReopened {
-			group.keepLongerRetention(closed, importedAtMillis)
+			group.keepLaterRetentions(closed, importedAtMillis)
 		}
 		return isReopened
 	})

@@ -28,22 +28,30 @@ func TestImportKeepsFormerMembersForARetentionThatTheBackupLacks(t *testing.T) {
 }
 
 func TestImportKeepsTheLongerRetentionOfAClosedIncident(t *testing.T) {
-	f, raised := newStateFixture(), NewRetention(730*clock.Day)
-	f.upgrade()
-	f.changeGroup(t, GroupChange{Name: "storm", IsIncident: true, Members: NewMembers("ann"), Retention: new(NewRetention(time.Minute))})
-	f.changeGroup(t, GroupChange{Name: "storm", Mode: ModeDelete})
-	olderBackup := f.encodeSnapshot()
-	f.changeGroup(t, GroupChange{Name: "storm", Mode: ModeUpdate, Retention: &raised})
-	latestBackup := f.encodeSnapshot()
-	for _, backups := range [][][]byte{{olderBackup, latestBackup}, {latestBackup, olderBackup}} {
-		current := newState(1)
-		for _, backup := range backups {
-			restored, err := decodeSnapshot(backup, 1)
-			require.NoError(t, err)
-			restored.isImport = true
-			restored.keepLaterHistory(current, f.timeMillis)
-			current = restored
+	short, long := NewRetention(48*time.Hour), NewRetention(730*clock.Day)
+	for _, test := range []struct{ initial, raised Retention }{{short, long}, {short, RetentionDefault}, {RetentionDefault, long}} {
+		f := newStateFixture()
+		applyAndBackUp := func(change GroupChange) []byte {
+			f.timeMillis += 1000
+			require.Empty(t, f.apply(marshal(&wire.DirectoryCommand{
+				FormatVersion: formatVersion, MinorVersion: accessMinorVersion, TimeMs: f.timeMillis,
+				Changes: []*wire.DirectoryChange{change.encode()}, DefaultRetention: &wire.DefaultRetention{CurrentS: int64(NewRetention(7 * clock.Day))},
+			})).result.Failures)
+			return f.encodeSnapshot()
 		}
-		require.Equal(t, raised, current.closedGroups[wire.GroupID("storm")][0].Retention)
+		applyAndBackUp(GroupChange{Name: "storm", IsIncident: true, Members: NewMembers("ann"), Retention: &test.initial})
+		olderBackup := applyAndBackUp(GroupChange{Name: "storm", Mode: ModeDelete})
+		latestBackup := applyAndBackUp(GroupChange{Name: "storm", Mode: ModeUpdate, Retention: &test.raised})
+		for _, backups := range [][][]byte{{olderBackup, latestBackup}, {latestBackup, olderBackup}} {
+			current := newState(1)
+			for _, backup := range backups {
+				restored, err := decodeSnapshot(backup, 1)
+				require.NoError(t, err)
+				restored.isImport = true
+				restored.keepLaterHistory(current, f.timeMillis)
+				current = restored
+			}
+			require.Equal(t, test.raised, current.closedGroups[wire.GroupID("storm")][0].Retention)
+		}
 	}
 }

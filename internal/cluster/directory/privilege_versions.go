@@ -25,14 +25,14 @@ func (t *transaction) trackPrivileges(record *wire.HandsetRecord, change *wire.H
 		return func() {}
 	}
 	roleVersion, expiryVersion := getPrivilegeVersions(record)
-	role, expiresAtMillis := record.Role, record.ExpiresAtMs
 	namesPrivileges := change != nil && change.Mode != wire.HandsetChange_MODE_REVOKE
 	setsBoth := namesPrivileges && (record.SuccessorAccess != nil || change.Mode == wire.HandsetChange_MODE_DELETE)
 	return func() {
-		if setsBoth || record.Role != role || namesPrivileges && change.Role != "" {
+		// A new record's default role decides nothing, since the handset may have another in a backup.
+		if setsBoth || namesPrivileges && change.Role != "" {
 			roleVersion = t.version
 		}
-		if setsBoth || record.ExpiresAtMs != expiresAtMillis || namesPrivileges && change.ExpiresAtMs != nil {
+		if setsBoth || namesPrivileges && change.ExpiresAtMs != nil {
 			expiryVersion = t.version
 		}
 		setPrivilegeVersions(record, roleVersion, expiryVersion)

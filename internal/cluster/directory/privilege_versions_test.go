@@ -52,3 +52,21 @@ func TestImportKeepsTheRoleAndTheExpiryThatWereSetLast(t *testing.T) {
 		}
 	}
 }
+
+func TestImportReplacesTheDefaultRoleOfAHandsetThatWasCreatedAgain(t *testing.T) {
+	for requestedRole, expectedRole := range map[string]string{"": "dispatcher", "crew": "crew"} {
+		f := newStateFixture()
+		createHandset := func(role string) {
+			f.state, f.timeMillis = newState(1), f.timeMillis+5000
+			f.apply(marshal(&wire.DirectoryCommand{
+				FormatVersion: formatVersion, MinorVersion: accessMinorVersion, TimeMs: f.timeMillis, ReplacesOverlay: true,
+				Changes: []*wire.DirectoryChange{HandsetChange{Name: "alice", Role: role}.encode()},
+			}))
+		}
+		createHandset("dispatcher")
+		backup := f.encodeSnapshot()
+		createHandset(requestedRole)
+		f.importBackup(t, backup)
+		assert.Equal(t, expectedRole, f.getHandset().Role)
+	}
+}

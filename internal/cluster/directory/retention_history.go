@@ -101,12 +101,13 @@ func (g *Group) keepLaterRetentions(later *Group, importedAtMillis int64) {
 	}
 }
 
-// keepLongerRetention is keepLaterRetentions that also raises the retention of g to that of closed, a copy of it.
-func (g *Group) keepLongerRetention(closed *Group, importedAtMillis int64) {
-	if current := g.Retention.Resolve(initialRetention); closed.Retention.Resolve(current) > current {
-		g.applyRetention(new(int64(closed.Retention)))
+// hasLongerRetention compares two copies of a closed group. Its retention only rises, so the later change stands in for
+// the overlay's retention, which an import does not know.
+func (g *Group) hasLongerRetention(other *Group) bool {
+	if g.Retention == RetentionDefault || other.Retention == RetentionDefault {
+		return g.formerRetentions.getEndMillis() > other.formerRetentions.getEndMillis()
 	}
-	g.keepLaterRetentions(closed, importedAtMillis)
+	return g.Retention.Resolve(0) > other.Retention.Resolve(0)
 }
 
 // ComputeExpiry is RecordingAccess.ComputeExpiry for a burst of group.

@@ -192,10 +192,8 @@ func (s *state) keepLaterHistory(previous *state, importedAtMillis int64) {
 		for _, closed := range incarnations {
 			isSame := func(known *Group) bool { return known.Version == closed.Version }
 			// A raise keeps the version, and previous may come from an older backup.
-			if index := slices.IndexFunc(s.closedGroups[id], isSame); index >= 0 && s.isImport {
-				closed.keepLongerRetention(s.closedGroups[id][index], importedAtMillis)
-			}
-			if s.isUpgraded {
+			isRaised := func(known *Group) bool { return s.isImport && isSame(known) && known.hasLongerRetention(closed) }
+			if s.isUpgraded && !slices.ContainsFunc(s.closedGroups[id], isRaised) {
 				s.closedGroups[id] = slices.DeleteFunc(s.closedGroups[id], isSame)
 				s.addClosedGroup(closed)
 			}
