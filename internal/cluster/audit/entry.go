@@ -32,6 +32,17 @@ type Entry struct {
 	Members *wire.MemberChanges `json:"members,omitempty"`
 }
 
+// ActorListPrefix precedes the comma-separated names that end the Detail of an entry with several actors. Its Actor is empty.
+const ActorListPrefix = ", handsets "
+
+func (e Entry) hasActor(name string) bool {
+	if e.Actor != "" {
+		return e.Actor == name
+	}
+	_, names, _ := strings.Cut(e.Detail, ActorListPrefix)
+	return slices.Contains(strings.Split(names, ", "), name)
+}
+
 // Filter selects entries. A zero field selects all.
 type Filter struct {
 	Actor  string    `json:"actor"`

@@ -235,7 +235,7 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 		IsDescending: true,
 	}
 	lastKey, err := t.scanRecords(bounds, func(entry Entry) (isSelected, hasCapacity bool) {
-		isSelected = entry.Actor == cmp.Or(filter.Actor, entry.Actor) &&
+		isSelected = (filter.Actor == "" || entry.hasActor(filter.Actor)) &&
 			entry.Target == cmp.Or(filter.Target, entry.Target) && !t.isAbbreviatedCopy(entry)
 		if isSelected {
 			page.Entries = append(page.Entries, entry)

@@ -83,3 +83,15 @@ func TestPageOmitsAnAbbreviatedCopyOfAnEntry(t *testing.T) {
 		assert.ElementsMatch(t, test.expected, details, target)
 	}
 }
+
+func TestActorFilterSelectsASharedEntry(t *testing.T) {
+	archive, _ := openSteppedArchive(t)
+	now := time.Now()
+	record := Entry{Time: now, Action: "recording.download", Target: "north", Detail: "token 7, handsets t1, t20, t3"}.Encode()
+	require.NoError(t, archive.table.storeRecords(&storage.Batch{}, []*wire.AuditRecord{record}, now))
+	for actor, expectedCount := range map[string]int{"t1": 1, "t20": 1, "t3": 1, "t2": 0, "token 7": 0, "": 1} {
+		page, err := archive.table.readPage(Filter{Actor: actor, Limit: 10})
+		require.NoError(t, err)
+		assert.Len(t, page.Entries, expectedCount, actor)
+	}
+}

@@ -24,9 +24,13 @@ func (g *groupState) observeRefusal(refusal wire.Reason) {
 	isPermanent := refusal == wire.Reason_REASON_NO_SUCH_GROUP || refusal == wire.Reason_REASON_NOT_MEMBER
 	switch {
 	case refusal == wire.Reason_REASON_UNSPECIFIED:
+		if g.isRefused && g.hasLatestToken {
+			g.limitDepartures(g.latestToken)
+		}
 		g.isRefused = false
 	case isPermanent && !g.isRefused:
 		g.isRefused = true
+		g.addDeparture()
 		g.startPolling()
 	}
 }

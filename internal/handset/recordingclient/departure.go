@@ -11,7 +11,7 @@ import (
 
 const maxDepartureCount = 16
 
-// departure finds the last burst that began before the handset left a group. Without coverage, the handset
+// departure finds the last burst that began before the handset left a group, or was refused in it. Without coverage, the handset
 // may have learned of none of the bursts after afterToken, and no refresh follows.
 type departure struct {
 	group                 *groupState
@@ -57,6 +57,21 @@ func (g *groupState) startDeparture(d *departure) {
 	d.afterToken, d.lastToken, d.leftAt, d.unassignedAt = g.latestToken, math.MaxUint64, g.client.getTime(), g.unassignedAt
 	d.group, d.request, g.departures = g, newRequest(g, d.sendQuery, d.handleReply), append(g.departures, d)
 	d.request.startRound(0)
+}
+
+// limitDepartures runs when a subscription reports the bursts after lastToken.
+func (g *groupState) limitDepartures(lastToken uint64) {
+	for _, pending := range g.departures {
+		pending.lastToken = min(pending.lastToken, lastToken)
+	}
+}
+
+// resumeClosedGroup applies ReportMissedAfter to a group that is neither joined nor in the profile. The user of a
+// gateway calls ReportMissedIn for those.
+func (g *groupState) resumeClosedGroup() {
+	if g.knowsEarlierRuns && g.joinedAt == 0 && g.isRemoved() && !g.client.isStandby && !g.client.config.ReportsPlayout {
+		g.startDeparture(&departure{})
+	}
 }
 
 func (d *departure) sendQuery() {

@@ -29,13 +29,14 @@ const (
 type listener struct {
 	// joinedAt is zero while the group is not joined.
 	joinedAt clock.Time
+	// From unjoinedAt until joinedAt, the group was in the profile or had been left, and was not joined. It is zero before both.
+	unjoinedAt clock.Time
 	// isRefused says that the group has been closed, or the handset removed from it.
 	isRefused bool
-	// The first join of this run came firstJoinDelay after its start. The holds up to earlierToken may have
-	// begun before it: a server named them within maxParentLag of the first token, at firstTokenAt.
-	firstJoinDelay time.Duration
-	firstTokenAt   clock.Time
-	earlierToken   uint64
+	// The holds up to earlierToken may have begun before firstTokenAt, when a server first named a token in this run:
+	// one named them within maxParentLag of that.
+	firstTokenAt clock.Time
+	earlierToken uint64
 	// firstLiveToken is that of the first frames received in this run, or zero.
 	firstLiveToken uint64
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
@@ -121,7 +122,7 @@ func (c *Client) Leave(group wire.ID) {
 	}
 	state.addDeparture()
 	state.reviewProvisionalReceipts(true)
-	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
+	state.joinedAt, state.unjoinedAt, state.hasLatestToken, state.isResumed = 0, c.getTime(), false, false
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 	state.queryEnded(state.latestToken)
@@ -134,6 +135,7 @@ func (c *Client) ReportMissedAfter(group string, token uint64) {
 	if state := c.addNamedGroup(group); state != nil {
 		state.earlierToken, state.knowsEarlierRuns, state.reportedTokens = 0, true, nil
 		state.reportMissedAfter(token)
+		state.resumeClosedGroup()
 	}
 }
 
@@ -249,7 +251,7 @@ func (g *groupState) observeOwnToken(token uint64) {
 
 func (g *groupState) noteGrantedToken(token uint64) {
 	if g.firstTokenAt == 0 {
-		g.firstTokenAt, g.firstJoinDelay = g.client.getTime(), g.joinedAt.Sub(g.client.startedAt)
+		g.firstTokenAt = g.client.getTime()
 	}
 	if g.client.env.Scheduler.Since(g.firstTokenAt) < maxParentLag && !g.knowsEarlierRuns {
 		g.earlierToken = max(g.earlierToken, token)
@@ -267,9 +269,7 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 		g.assignmentToken = token
 	}
 	if !g.hasLatestToken {
-		for _, pending := range g.departures {
-			pending.lastToken = min(pending.lastToken, max(baseline, g.latestToken))
-		}
+		g.limitDepartures(max(baseline, g.latestToken))
 		resolvedToken := g.latestToken
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
 		if start := g.getTrackingStart(); baseline > resolvedToken && g.client.env.Scheduler.Since(start) > slowJoinDuration {

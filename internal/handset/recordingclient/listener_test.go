@@ -251,3 +251,20 @@ func TestLeaveIsReportedOnlyWithoutOtherInstances(t *testing.T) {
 	f.SetHasOtherInstances(false)
 	require.Equal(t, wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED, getLatestState())
 }
+
+func TestBurstBeforeAJoinThatItsFirstParentLacksWasInAnotherGroup(t *testing.T) {
+	for _, ageMillis := range []uint32{0, 3000} {
+		f := newFixture(t, Config{})
+		f.Leave(f.group.id)
+		f.advanceTime(10 * time.Second)
+		f.Join("north")
+		f.deliverRefresh(0, 0, 0)
+		f.deliverRefresh(1, 0, 0)
+		f.advanceTime(time.Second)
+		open := f.deliverInfo(&wire.BurstInfo{
+			Token: 1, ExpiresAtMs: 1, IsFinal: true, FrameCount: 50, PresentFrameCount: 50,
+			AgeMs: ageMillis, StartedAtMs: f.env.WallClock().UnixMilli() - 3000,
+		})
+		assert.Equal(t, ReasonOtherGroup, open.getReason(), "ageMillis is %d", ageMillis)
+	}
+}

@@ -51,12 +51,21 @@ func (c *Client) SetProfileGroups(names []string) {
 		if state.reportedState == wire.ReceiptType_RECEIPT_TYPE_UNSPECIFIED {
 			state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 		}
-		if c.hasProfile && !slices.Contains(c.profileGroups, name) {
+		isNew := !slices.Contains(c.profileGroups, name)
+		if isNew && state.joinedAt == 0 {
+			state.unjoinedAt = c.getTime()
+		}
+		if isNew && c.hasProfile {
 			state.assignedAt, state.unassignedAt = c.getTime(), c.profileAt
 			state.reportMissedSinceAssignment()
 		}
 	}
-	c.profileGroups, c.hasProfile, c.profileAt = names, true, c.getTime()
+	isFirstProfile := !c.hasProfile
+	if c.profileGroups, c.hasProfile, c.profileAt = names, true, c.getTime(); isFirstProfile {
+		for _, id := range wire.SortedIDs(c.groups) {
+			c.groups[id].resumeClosedGroup()
+		}
+	}
 }
 
 // ReportReplayed says that the user has heard the latest download of a burst to its end.

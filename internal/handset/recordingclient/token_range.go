@@ -251,6 +251,9 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	r.mayPrecedeAssignment = false // A later membership must not hide a burst that was listed.
 	age := time.Duration(info.AgeMs) * time.Millisecond
 	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt) && !r.group.knowsEarlierRuns
+	if r.reason == "" && r.lastArrival == 0 && r.completeInfo == nil && !r.isDuplicate() && r.group.wasUnjoined(info) {
+		r.reason = ReasonOtherGroup
+	}
 	if info.HasEnded && r.endedAt == 0 {
 		r.endedAt = c.getTime()
 	}
@@ -282,6 +285,18 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	}
 }
 
+// wasUnjoined reports whether a burst began between unjoinedAt and the present join. The user of a gateway's handset
+// may have been joined through another.
+func (g *groupState) wasUnjoined(info *wire.BurstInfo) bool {
+	c, age := g.client, time.Duration(info.AgeMs)*time.Millisecond
+	// Later than this, a wrong wall clock could date the bursts of an outage before the join.
+	if age == 0 && c.env.Scheduler.Since(g.joinedAt) < 2*maxParentLag {
+		age = c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
+	}
+	startedAt := c.getTime().Add(-age)
+	return !c.config.ReportsPlayout && g.unjoinedAt != 0 && g.unjoinedAt <= startedAt && startedAt < g.joinedAt
+}
+
 // isDuplicate reports whether another range has reported the burst, of which this one knows nothing.
 func (r *tokenRange) isDuplicate() bool {
 	isUnused := !r.isReported && r.lastArrival == 0 && !r.hasPlayoutReport && r.reason == ""
@@ -308,12 +323,15 @@ func (r *tokenRange) retryLater() {
 func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 	g, c := r.group, r.group.client
 	duration := time.Duration(info.FrameCount)*wire.FrameDuration + wire.SettleDelay
-	precedesJoin := info.Token <= g.earlierToken && g.firstJoinDelay < duration
+	precedesJoin := info.Token <= g.earlierToken && g.firstTokenAt.Sub(c.startedAt) < duration
 	// The first parent's tokens may be outdated. Until this run has live audio, only the date shows a later burst.
 	age := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
 	isDatedInRun := age >= 0 && age <= c.env.Scheduler.Since(c.startedAt)
 	followsLiveAudio := g.firstLiveToken != 0 && info.Token >= g.firstLiveToken
-	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !g.knowsEarlierRuns
+	// The earlier run may have crashed during the first burst after the one that the application has named.
+	followsEarlierRuns := g.knowsEarlierRuns &&
+		(c.config.ReportsPlayout || slices.ContainsFunc(g.reportedTokens, func(token uint64) bool { return token < info.Token }))
+	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !followsEarlierRuns
 }
 
 func (r *tokenRange) getReason() Reason {

@@ -1,12 +1,14 @@
 package recording
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 )
 
@@ -33,7 +35,11 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 		delete(known.authorizations, peer.ID) // It may precede the present membership.
 	}
 	s.checkMembership(id, peer.ID, func(access entitlement, refusal wire.RecordingRefusal) {
-		if refusal != accepted {
+		if refusal == notEntitled && s.mayRestoreGroup(id, cmp.Or(request.AfterToken, request.LastToken)) {
+			reply.IsPartial, reply.OlderToken = true, new(uint64(0))
+			send(accepted)
+			return
+		} else if refusal != accepted {
 			send(refusal)
 			return
 		}
@@ -63,6 +69,15 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			})
 		})
 	})
+}
+
+// mayRestoreGroup reports whether a group that the latest read did not find may have been lost after it granted token.
+// A listener must then keep asking.
+func (s *Service) mayRestoreGroup(id wire.ID, token uint64) bool {
+	lostAtMillis, mayBeLost := s.layers.Directory.GetLossTime(id)
+	g := s.groups[id]
+	return g != nil && g.isUnknownGroup && mayBeLost && s.isLossRecent(lostAtMillis) &&
+		floor.PrecedesGeneration(token, uint64(lostAtMillis/1000))
 }
 
 // selectMemberships returns the suffix of access that request asks for.

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 )
 
@@ -68,7 +69,7 @@ func describeDownloads(info *wire.BurstInfo, names []string) (entries []director
 		return entries
 	}
 	for chunk := range slices.Chunk(names, maxNamesPerEntry) {
-		entry.Detail = fmt.Sprintf("token %d, handsets %s", info.Token, strings.Join(chunk, ", "))
+		entry.Detail = fmt.Sprint("token ", info.Token, audit.ActorListPrefix, strings.Join(chunk, ", "))
 		entries = append(entries, entry)
 	}
 	return entries

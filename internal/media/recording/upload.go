@@ -110,8 +110,11 @@ func (s *Service) authorizeUpload(
 func (s *Service) mayRestoreTicketKey(request *wire.UploadRequest) bool {
 	lostAtMillis, mayBeLost := s.layers.Directory.GetLossTime(wire.ParseID(request.Group))
 	unverified := controller.ParseTicket(request.Ticket)
-	isLossRecent := s.getWallMillis() < lostAtMillis+restoreGracePeriod.Milliseconds()
-	return mayBeLost && unverified.IsRecorded() && (!s.hasExpired(unverified) || isLossRecent)
+	return mayBeLost && unverified.IsRecorded() && (!s.hasExpired(unverified) || s.isLossRecent(lostAtMillis))
+}
+
+func (s *Service) isLossRecent(lostAtMillis int64) bool {
+	return s.getWallMillis() < lostAtMillis+restoreGracePeriod.Milliseconds()
 }
 
 // verifyTicket passes the definition in ticket to done, or nil if the replicas do not accept it.

@@ -63,3 +63,8 @@ func TestTalkerKeepsItsBurstUntilTheEmptiedRangeIsRestored(t *testing.T) {
 		})
 	}
 }
+
+func TestListenerIsToldOfABurstThatIsStoredAfterTheRestore(t *testing.T) {
+	f, press := restoreEmptiedRange(t, false, false)
+	f.requireEvent(f.members[1], handset.EventBurstMissed, press.Token, time.Minute)
+}

@@ -1,0 +1,113 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func (f *recordingFixture) requireOutcome(listener *sim.Handset, press *sim.Press, expected recording.Outcome) {
+	f.t.Helper()
+	f.RunFor(30 * time.Second)
+	delivery := f.fetchDelivery(press.Token, listener.Name())
+	require.Equal(f.t, expected, delivery.Outcome, delivery.Explanation)
+}
+
+func TestHandsetThatStartsWithoutCoverageWasOffline(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	crash := f.InjectHandsetFault(workload.ActionKill, listener)
+	listener.Uplink.Blocked = true
+	crash.End()
+	f.RunFor(15 * time.Second)
+	press := f.storeBurst(f.members[0])
+	f.RunFor(8 * time.Second)
+	listener.Uplink.Blocked = false
+	f.requireEvent(listener, handset.EventBurstMissed, press.Token, 30*time.Second)
+	f.requireOutcome(listener, press, recording.OutcomeOffline)
+}
+
+func TestBurstBetweenANewMembershipAndItsJoinWasInAnotherGroup(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	press := f.openIncidentWithBurst()
+	f.RunFor(7 * time.Second)
+	listener.Call(func() { require.NoError(t, listener.Core.Join(f.group.Name)) })
+	f.requireEvent(listener, handset.EventBurstMissed, press.Token, 5*time.Second)
+	f.requireOutcome(listener, press, recording.OutcomeOtherGroup)
+}
+
+func TestIncidentThatClosesWithoutCoverageReportsItsBurstsIfItStaysJoined(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	var err error
+	f.group, err = f.CreateGroup("storm", true, f.members[:2])
+	require.NoError(t, err)
+	f.RunFor(5 * time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	presses := []*sim.Press{f.storeBurst(f.members[0]), f.storeBurst(f.members[0])}
+	f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete, IsIncident: true})
+	f.RunFor(5 * time.Second)
+	deadZone.End()
+	f.requireEvent(listener, handset.EventBurstMissed, presses[0].Token, 30*time.Second)
+	listener.Call(func() { listener.Core.Leave(f.group.Name) })
+	for _, press := range presses {
+		f.requireOutcome(listener, press, recording.OutcomeOffline)
+		require.Len(t, f.listEvents(listener, handset.EventBurstMissed, press.Token), 1)
+	}
+}
+
+func TestRestartedHandsetAsksForWhatItMissedInAClosedIncident(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			listener := f.members[1]
+			crash := f.InjectHandsetFault(workload.ActionKill, listener)
+			heard := f.openIncidentWithBurst()
+			missed := f.storeBurst(f.members[0])
+			f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete, IsIncident: true})
+			f.RunFor(5 * time.Second)
+			crash.End()
+			f.RunFor(delay)
+			listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
+			f.requireEvent(listener, handset.EventBurstMissed, missed.Token, 10*time.Second)
+			require.Empty(t, f.listEvents(listener, handset.EventBurstMissed, heard.Token))
+		})
+	}
+}
+
+func TestOnlyTheFirstBurstAfterACrashMayHaveBeenPlayedInPart(t *testing.T) {
+	for action, expected := range map[workload.Action]recording.Outcome{
+		workload.ActionKill: recording.OutcomeUnknown, workload.ActionDrain: recording.OutcomeOffline,
+	} {
+		t.Run(string(action), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			listener := f.members[1]
+			heard := f.storeBurst(f.members[0])
+			f.RunFor(10 * time.Second)
+			if action == workload.ActionDrain {
+				listener.Call(func() { listener.Core.Close(func() {}) })
+				f.RunFor(10 * time.Second)
+			}
+			first := f.startTalking(f.members[0])
+			f.RunFor(3 * time.Second)
+			crash := f.InjectHandsetFault(workload.ActionKill, listener)
+			f.RunFor(time.Second)
+			first.ReleaseButton()
+			f.RunFor(time.Second)
+			second := f.storeBurst(f.members[0])
+			f.RunFor(10 * time.Second)
+			crash.End()
+			listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
+			f.requireOutcome(listener, first, expected)
+			f.requireOutcome(listener, second, recording.OutcomeOffline)
+		})
+	}
+}
