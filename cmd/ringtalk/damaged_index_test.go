@@ -43,19 +43,26 @@ func TestDamagedRecordingIndexIsReportedAndTheDrainEnds(t *testing.T) {
 		return storedCount >= groupCount
 	})
 	damaged := s.cluster.Servers()[0]
-	// A start turns the index's log into a table.
+	// A start turns the index's log into a table. The last one must find an empty log: the compaction of a new table
+	// would race with the drain for the damage, which is the known issue compaction-1.
+	const maxRestartCount, emptyLogSize = 10, 11
+	index := filepath.Join(damaged.DataDirectory, "recordings", "index")
 	require.NoError(t, damaged.Stop(t.Context()))
-	require.NoError(t, damaged.Start())
-	require.NoError(t, damaged.WaitUntilReady(t.Context()))
-	require.NoError(t, damaged.Stop(t.Context()))
-	tables, _ := filepath.Glob(filepath.Join(damaged.DataDirectory, "recordings", "index", "*.sst"))
-	require.NotEmpty(t, tables)
-	content, err := os.ReadFile(tables[0])
+	for restartCount := 0; findLargestFile(t, index, "*.log").Size() > emptyLogSize; restartCount++ {
+		require.Less(t, restartCount, maxRestartCount)
+		require.NoError(t, damaged.Start())
+		require.NoError(t, damaged.WaitUntilReady(t.Context()))
+		require.NoError(t, damaged.Stop(t.Context()))
+	}
+	table := filepath.Join(index, findLargestFile(t, index, "*.sst").Name())
+	content, err := os.ReadFile(table)
 	require.NoError(t, err)
+	// The first block has burst records, which the drain reads. The middle third may have only search keys.
+	content[0] ^= 1
 	for offset := len(content) / 3; offset < 2*len(content)/3; offset += 256 {
 		content[offset] ^= 1
 	}
-	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	require.NoError(t, os.WriteFile(table, content, 0o600))
 	require.NoError(t, damaged.Start())
 	s.waitUntil("the server answers", func() bool {
 		_, err := damaged.Admin.GetServerStatus(t.Context(), damaged.Name)
@@ -68,4 +75,17 @@ func TestDamagedRecordingIndexIsReportedAndTheDrainEnds(t *testing.T) {
 	status, err := damaged.Admin.GetServerStatus(ctx, damaged.Name)
 	require.NoError(t, err)
 	require.Contains(t, status.StoreFaults["recordings"], "checksum")
+}
+
+func findLargestFile(t *testing.T, directory, pattern string) (largest os.FileInfo) {
+	paths, _ := filepath.Glob(filepath.Join(directory, pattern))
+	require.NotEmpty(t, paths, pattern)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		if largest == nil || info.Size() > largest.Size() {
+			largest = info
+		}
+	}
+	return largest
 }
