@@ -176,3 +176,24 @@ Each ID in the README's known issues has an expected failure without a skip, and
 | `reconnection.test.ts`, `frame_handover_test.go`, `upload_before_restore_test.go`; shared setup | More cases, or moved | As strict or stricter |
 | `.ci/run` | `go test -timeout 1h` | Accepted: it changes no test's own limit |
 | e588126 and a4de5b2, by the previous reviewer | Restored cases, K120's fixed range, three expected failures | Stricter |
+
+## Changes from 7cda3fd to 5785adee
+
+A model read each commit's removed lines. The checker and the workloads are unchanged. At about the middle of this range it ran the expected failures: each ID in the README's
+known issues had one that ran, without a skip, and the reverse. It read their assertions, and each states the right result.
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| `TestAlarmOfDefaultHandset…` (120324d) | Four fields instead of the whole alarm | **Looser:** only `AcknowledgedAt` may change. Restored: all other fields are equal, and that one may only advance |
+| `requireUplink`, `requireDownlink` (9b06395) | Accepted above | **Looser:** a gateway that blocks for 450 ms passed. [Repaired](bug-sip-tests-under-cpu-load.md) |
+| The expected failures of seeds-9 and seeds-10 | Scripted tests instead of four seeds | **Looser:** no test ran those seeds. They pass, and are in `TestFormerlyFailingSeedsPass` |
+| The expected failure of fix-131 | Seed 7 at 1,200 packets per second, instead of seed 2 at 2,000 | **Looser:** the old case was dropped. It passes, and is a normal test |
+| `restore_renewal_test.go`, `busy_limited_link_test.go`, `state_test.go`, `link_backlog_test.go`, `unreachable_replica_test.go` | Shared setup | As strict: the same seeds, rates, durations and assertions |
+| `TestDeletionEndsMemberships…`, `source_check_test.go`, `stalled_disk_test.go`, `import_retention_test.go` | More cases or assertions | Stricter |
+| The expected failures of fix-71, fix-141, fix-143, fix-170 and fix-172 | Normal tests; the first three have harder expected failures | As strict: the old cases remain |
+| The expected failure of fix-142 | The import is refused | Accepted: the new tests require the refusal, and the revocation after its remedy |
+| The expected failure of operator-79 | A real delayed sender, instead of a command of version 3 from an informed one | Accepted: the fix depends on the sender's version, and the new test covers leaders and followers |
+| `TestSpeechAfterAHoldersEmergency…` | `PrepareEnd` is false one second later | Accepted: a hang-up now waits for the backlog, which the changelog states |
+| `sim.Server`: `InitialState`, `linkLimit`; `.ci/run` | New stored state; the model check runs earlier | As strict: its exit status is still awaited |
+
+This reviewer's own changes, in [tests on slow hosts](bug-tests-on-slow-hosts.md), need another reviewer.

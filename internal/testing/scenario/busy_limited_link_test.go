@@ -100,6 +100,12 @@ func TestRestartOnAFasterLinkEndsTheStoredLimit(t *testing.T) {
 	f.requireWithin(10*time.Second, func() bool { return admission.GetLinkInterval() == 0 })
 }
 
+// This seed was the expected failure of fix-131.
+func TestStopOfAServerOnLinksOf2000PacketsPerSecondCausesNoLongGap(t *testing.T) {
+	t.Parallel()
+	assert.LessOrEqual(t, measureGapOfRollingRestartOnLimitedLinks(t, 2, 2000, 3*time.Second), 200.0)
+}
+
 func measureGapOfRollingRestartOnLimitedLinks(t *testing.T, seed uint64, packetRate int, downtime time.Duration) (longestMs float64) {
 	f, runCalls := startBusyLimitedLinks(t, seed, packetRate, 25*time.Millisecond)
 	runCalls(3)

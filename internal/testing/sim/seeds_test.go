@@ -51,10 +51,10 @@ func TestLinkSeedsPassAndCoverTheirFaults(t *testing.T) {
 	}
 }
 
-// The first three seeds showed seeds-6, and the others seeds-7.
+// The first three seeds showed seeds-6, the next three seeds-7, the next three seeds-9, and the last seeds-10.
 func TestFormerlyFailingSeedsPass(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1207370, 1217122, 1217514, 1100144, 1202987, 1213598} {
+	for _, seed := range []uint64{1207370, 1217122, 1217514, 1100144, 1202987, 1213598, 1400131, 1407883, 1413000, 1416747} {
 		assert.NoError(t, RunSeed(seed, SeedOptions{}).Err, "reproduce with: ringtalk sim --seed %d --log", seed)
 	}
 }
