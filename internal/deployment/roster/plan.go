@@ -119,7 +119,8 @@ func (p *planner) planHandset(row Row, needsCode func(string) bool) {
 	if row.DisplayName != nil && *row.DisplayName != existing.DisplayName {
 		change.DisplayName = row.DisplayName
 	}
-	if row.ExpiresAt != nil && !row.ExpiresAt.Equal(existing.ExpiresAt) {
+	// A new handset may have an expiry in a backup, which a restore returns unless the row's was sent.
+	if row.ExpiresAt != nil && (isNew || !row.ExpiresAt.Equal(existing.ExpiresAt)) {
 		change.ExpiresAt = row.ExpiresAt
 	}
 	changesRole := row.Role != "" && row.Role != existing.Role

@@ -129,3 +129,12 @@ func TestPlanComparesAContractorsNumberOnlyWithinItsMutualAid(t *testing.T) {
 	_, err = BuildPlan([]Row{{Name: "0044"}}, current, "acme", nil)
 	assert.ErrorContains(t, err, `handset add --tag "acme" --expires DATE`)
 }
+
+func TestPlanSendsTheEmptyExpiryOfANewHandset(t *testing.T) {
+	for content, expected := range map[string]*time.Time{"name,expires_at\ndave,": {}, "name\ndave": nil} {
+		plan, err := planImport(t, content, false)
+		require.NoError(t, err)
+		require.Len(t, plan.Handsets, 1)
+		assert.Equal(t, expected, plan.Handsets[0].ExpiresAt, content)
+	}
+}
