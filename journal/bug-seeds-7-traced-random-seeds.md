@@ -34,7 +34,8 @@ The other causes rest on the traces and the tests. Of the 1,200 seeds from 10005
 ## Open
 
 - **Seed 1214514†.** While a restarted server waits for its listeners, one sample with 2% loss makes it report a full link. Its listeners then request no repair during a silence,
-  and one lost 11 relayed batches in a row. No fix was tried: during a mass reconnection, that loss is the only evidence of a link that is full.
+  and one lost 11 relayed batches in a row. During a mass reconnection, that loss is the only evidence of a link that is full.
+  One attempt failed: it required a known limit or 10% loss. With 3% loss, 2 of 6 seeds still reported a full link instead of 5, and four restarts of all servers on limited links had 299 violations instead of 205.
   `TestLightLossAfterARestartDoesNotCountAsAFullLink` is expected to fail.
 - **1000500799†** is [media-1](bug-media-1-slower-links.md)'s request that was queued before its link became slower. **1000500982,** with these fixes, is its lost batch 2.6 s after
   such a change. `TestLostBatchJustAfterALinkBecameSlowerCostsNoFrame` is expected to fail.

@@ -21,6 +21,8 @@ type rangeFloors struct {
 	// epoch is that of this server's leadership, or nil. A new leadership has a new pointer.
 	epoch       *wire.FloorEpoch
 	leaderSince clock.Time
+	// earlierProxies has the proxy of each request that this replica has forwarded for another server.
+	earlierProxies recentMap[proxyKey, wire.ID]
 }
 
 // mustMarshal encodes a message whose strings are known to be valid UTF-8.

@@ -94,6 +94,9 @@ func (s *Service) forwardRequest(group wire.ID, request transmission) {
 		request.Proxy = s.ring.SelfID().Bytes()
 		s.proxied.store(s.env.Scheduler.Now(), proxyRetention,
 			proxyKey{getRequester(request.Entry), group}, request.session)
+	} else if floors := s.ranges[rangeID]; floors != nil {
+		floors.earlierProxies.store(s.env.Scheduler.Now(), proxyRetention,
+			proxyKey{getRequester(request.Entry), group}, wire.ParseID(request.Proxy))
 	}
 	request.HopCount++
 	s.stats.RequestsForwarded++
@@ -104,16 +107,30 @@ func (s *Service) forwardRequest(group wire.ID, request transmission) {
 	}
 }
 
+// sendStatus answers through the proxy, and also through the follower that forwarded request if the proxy seems to be down.
 func (s *Service) sendStatus(request transmission, status *wire.FloorStatus) {
 	if request.Proxy == nil {
 		request.session.SendProto(wire.KindFloorStatus, status)
-	} else {
-		s.ring.SendProto(wire.ParseID(request.Proxy), wire.KindFloorStatus, status)
+		return
+	}
+	proxy, sender := wire.ParseID(request.Proxy), request.session.Peer().ID
+	s.ring.SendProto(proxy, wire.KindFloorStatus, status)
+	if sender != proxy && !s.ring.IsAlive(proxy) {
+		s.ring.SendProto(sender, wire.KindFloorStatus, status)
 	}
 }
 
-func (s *Service) handleProxiedStatus(_ *transport.Session, status *wire.FloorStatus) {
-	if session, _ := s.proxied.find(proxyKey{getRequester(status.Entry), wire.ParseID(status.Group)}); session != nil {
+func (s *Service) handleProxiedStatus(sender *transport.Session, status *wire.FloorStatus) {
+	key := proxyKey{getRequester(status.Entry), wire.ParseID(status.Group)}
+	if session, _ := s.proxied.find(key); session != nil {
 		session.SendProto(wire.KindFloorStatus, status)
+		return
+	}
+	floors := s.ranges[s.getRangeID(key.group)]
+	if floors == nil || floors.replica.Leader() != sender.Peer().ID {
+		return // Only a status from the leader takes a further hop, so none circulates.
+	}
+	if proxy, isFound := floors.earlierProxies.find(key); isFound && proxy != sender.Peer().ID {
+		s.ring.SendProto(proxy, wire.KindFloorStatus, status)
 	}
 }
