@@ -120,10 +120,10 @@ func (h *Host) IsDrained() bool {
 // CheckRemoval returns ErrUnsafeRemoval, with the first affected range, unless every range in which
 // this server votes has a live majority now and would have one after a drain.
 func (h *Host) CheckRemoval() error {
-	var successors []wire.ID
+	var activeServers []overlay.Member
 	for _, record := range h.overlay.Members() {
 		if record.ID != h.selfID && h.canLead(record.ID) {
-			successors = append(successors, record.ID)
+			activeServers = append(activeServers, record)
 		}
 	}
 	for r := range h.iterateReplicas {
@@ -132,12 +132,12 @@ func (h *Host) CheckRemoval() error {
 		}
 		after := r.configuration.leaveJoint().removeMember(r.replicaID)
 		voters := after.listVoters()
-		lacksVoter := func(server wire.ID) bool { return !r.hasReplicaOn(voters, server) }
-		if index := slices.IndexFunc(successors, lacksVoter); index >= 0 {
-			after = after.addMember(member{server: successors[index], isVoter: true})
+		isSuccessor := func(server overlay.Member) bool { return !r.hasReplicaOn(voters, server.ID) && !r.isOutdated(&server) }
+		if index := slices.IndexFunc(activeServers, isSuccessor); index >= 0 {
+			after = after.addMember(member{server: activeServers[index].ID, isVoter: true})
 		}
-		if len(successors) == 0 || !r.configuration.hasQuorum(r.canAcknowledge) || !after.hasQuorum(r.canAcknowledge) {
-			return fmt.Errorf("%w: range %d, with %d other active servers", ErrUnsafeRemoval, r.id, len(successors))
+		if len(activeServers) == 0 || !r.configuration.hasQuorum(r.canAcknowledge) || !after.hasQuorum(r.canAcknowledge) {
+			return fmt.Errorf("%w: range %d, with %d other active servers", ErrUnsafeRemoval, r.id, len(activeServers))
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -115,4 +116,20 @@ func TestDelayedCommandOfVersion3ReachesNoOutdatedReplica(t *testing.T) {
 	require.NotContains(t, errs, nil)
 	_, err := f.CreateGroup("north", false, nil)
 	require.NoError(t, err)
+}
+
+func TestDrainIsRefusedIfOnlyAnOutdatedServerRemains(t *testing.T) {
+	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 2, RangeCount: 4})
+	require.NoError(t, err)
+	f := auditFixture{cluster, t}
+	upgraded, outdated := f.Servers[0], f.Servers[1]
+	f.drainOutdatedServer(outdated)
+	require.NoError(t, f.storeVersion3Command(0))
+	f.cancelOwnDrain(outdated)
+	require.Equal(t, []wire.RangeID{1, 2, 3}, f.listRanges(outdated))
+	upgraded.Call(func() { require.ErrorIs(t, upgraded.Node.Operations.BeginDrain(), replica.ErrUnsafeRemoval) })
+
+	f.restartWithVersion(outdated, wire.CurrentProtocolVersion)
+	upgraded.Call(func() { require.NoError(t, upgraded.Node.Operations.BeginDrain()) })
+	require.True(t, f.WaitUntil(func() bool { return upgraded.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
 }
