@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/replica"
 )
 
 // historyOverlap is how long before Import.Time a server with a slow clock may date a change that the history lacks.
@@ -31,6 +32,9 @@ func decodeExported(exported []byte) (restored *state, encode func() []byte, err
 	for _, module := range snapshot.Modules {
 		if module.Module == uint32(wire.ModuleDirectory) {
 			restored, err = decodeSnapshot(module.State, int(max(snapshot.RangeCount, 1)))
+			if err == nil && snapshot.FormatVersion == replica.ExtendedExportVersion && !restored.requiresVersion3 {
+				return nil, nil, errRewrittenExport
+			}
 			return restored, func() []byte {
 				module.State = restored.encodeSnapshot()
 				return marshal(snapshot)
@@ -40,14 +44,23 @@ func decodeExported(exported []byte) (restored *state, encode func() []byte, err
 	return nil, nil, nil
 }
 
-// InspectSnapshot returns the version after which an exported range lacks changes, and whether it still needs
-// CorrectSnapshot.
-func InspectSnapshot(exported []byte) (version uint64, needsCorrection bool, err error) {
+// SnapshotInfo describes an exported range.
+type SnapshotInfo struct {
+	// Version is the one after which the range lacks changes.
+	Version uint64
+	// NeedsCorrection means that CorrectSnapshot has yet to run.
+	NeedsCorrection bool
+	// RequiresVersion3 means that a replica of an earlier protocol version would discard a part of the state.
+	RequiresVersion3 bool
+}
+
+// InspectSnapshot describes an exported range.
+func InspectSnapshot(exported []byte) (SnapshotInfo, error) {
 	restored, _, err := decodeExported(exported)
 	if restored == nil {
-		return 0, false, err
+		return SnapshotInfo{}, err
 	}
-	return restored.getCompleteVersion(), !restored.isImport, nil
+	return SnapshotInfo{restored.getCompleteVersion(), !restored.isImport, restored.requiresVersion3}, nil
 }
 
 // KeepMembershipHistory adds to exported, after CorrectSnapshot, the membership intervals of current, a later export.

@@ -24,6 +24,10 @@ const (
 	snapshotCachePeriod    = time.Minute
 )
 
+// ExtendedExportVersion is the format version of an export whose modules need wire.ProtocolVersion3. It has the same
+// layout as formatVersion, which the log and the store always use.
+const ExtendedExportVersion = 2
+
 // snapshot is the state of a range after the entry at last.
 type snapshot struct {
 	last          position
@@ -47,9 +51,9 @@ func (h *Host) decodeSnapshot(rangeID wire.RangeID, encoded []byte) (snapshot, e
 	}
 	decoded, isValid := decodeConfiguration(record.Configuration)
 	switch {
-	case record.FormatVersion != formatVersion:
-		return snapshot{}, fmt.Errorf("the snapshot has format version %d, expected %d",
-			record.FormatVersion, formatVersion)
+	case record.FormatVersion != formatVersion && record.FormatVersion != ExtendedExportVersion:
+		return snapshot{}, fmt.Errorf("the snapshot has format version %d, expected %d or %d",
+			record.FormatVersion, formatVersion, ExtendedExportVersion)
 	case record.RangeId != uint32(rangeID) || int(record.RangeCount) != len(h.ranges):
 		return snapshot{}, fmt.Errorf("the snapshot is of range %d of %d, expected range %d of %d",
 			record.RangeId, record.RangeCount, rangeID, len(h.ranges))

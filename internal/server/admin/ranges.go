@@ -51,7 +51,11 @@ func (h *Handler) withRange(serve func(*request, wire.RangeID) (any, error)) ser
 }
 
 func (h *Handler) exportRange(r *request, rangeID wire.RangeID) (any, error) {
-	return await(r, func(done func([]byte, error)) { h.config.Operations.Controller.ExportRange(rangeID, done) })
+	exported, err := await(r, func(done func([]byte, error)) { h.config.Operations.Controller.ExportRange(rangeID, done) })
+	if err != nil {
+		return nil, err
+	}
+	return directory.SetExportVersion(exported)
 }
 
 func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
@@ -108,11 +112,15 @@ func (h *Handler) keepTicketKeys(r *request, rangeID wire.RangeID, snapshot []by
 // correctSnapshot repeats the later removals in a snapshot, unless the client has. The range's repair adds those of
 // the sources that are unavailable now.
 func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
-	version, needsCorrection, err := directory.InspectSnapshot(snapshot)
+	info, err := directory.InspectSnapshot(snapshot)
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
-	} else if !needsCorrection {
-		return snapshot, h.requireVersion3(r)
+	}
+	if info.RequiresVersion3 {
+		err = h.requireVersion3(r)
+	}
+	if err != nil || !info.NeedsCorrection {
+		return snapshot, err
 	}
 	options := directory.Import{Time: time.Now()}
 	history, err := awaitValue(r, func(done func(*directory.AccessHistory)) {
@@ -120,7 +128,7 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 			done(&directory.AccessHistory{})
 			return
 		}
-		h.config.Directory.FetchChangeHistory(rangeID, version, func(history *directory.AccessHistory, err error) {
+		h.config.Directory.FetchChangeHistory(rangeID, info.Version, func(history *directory.AccessHistory, err error) {
 			options.IsHistoryComplete = err == nil
 			done(history)
 		})
@@ -131,8 +139,7 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 	return snapshot, err
 }
 
-// requireVersion3 refuses a snapshot that a client has corrected for wire.ProtocolVersion3, if a server of an earlier
-// version has returned since.
+// requireVersion3 refuses an import while a server has a protocol version below wire.ProtocolVersion3.
 func (h *Handler) requireVersion3(r *request) error {
 	version, err := awaitValue(r, func(done func(wire.ProtocolVersion)) { done(h.config.Operations.Overlay.ClusterVersion()) })
 	if err == nil && version < wire.ProtocolVersion3 {

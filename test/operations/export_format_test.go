@@ -1,0 +1,87 @@
+package operations_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/deployment/backup"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/testing/clustertest"
+)
+
+// rewriteAsPreviousRelease encodes the directory as the restore command of f440436 does after a correction.
+func rewriteAsPreviousRelease(t *testing.T, snapshot *wire.RangeSnapshot) []byte {
+	module := snapshot.Modules[slices.IndexFunc(snapshot.Modules, func(module *wire.RangeModuleState) bool {
+		return module.Module == uint32(wire.ModuleDirectory)
+	})]
+	state := &wire.DirectorySnapshot{}
+	require.NoError(t, proto.Unmarshal(module.State, state))
+	state.MinorVersion, state.Writes, state.Rollback = 2, nil, nil
+	for _, group := range state.Groups {
+		group.Restrictions, group.FormerRetentions = nil, nil
+	}
+	var err error
+	module.State, err = proto.Marshal(state)
+	require.NoError(t, err)
+	rewritten, err := proto.Marshal(snapshot)
+	require.NoError(t, err)
+	return rewritten
+}
+
+func TestImportRefusesAnExportThatThePreviousReleaseHasRewritten(t *testing.T) {
+	t.Parallel()
+	operator := clustertest.Start(t, localcluster.Config{ServerCount: 1}).Servers()[0].Admin
+	changeGroups(t, operator, directory.GroupChange{Name: "north", Members: directory.NewMembers("ann")})
+	status, err := operator.GetStatus(newContext(t))
+	require.NoError(t, err)
+	rangeID := wire.GroupID("north").Range(status.RangeCount)
+	exported, err := operator.ExportRange(newContext(t), rangeID)
+	require.NoError(t, err)
+	snapshot := &wire.RangeSnapshot{}
+	require.NoError(t, proto.Unmarshal(exported, snapshot))
+	rewritten := rewriteAsPreviousRelease(t, snapshot)
+
+	err = operator.ImportRange(newContext(t), rangeID, rewritten)
+	require.Equal(t, http.StatusBadRequest, httpapi.GetStatus(err))
+	require.ErrorContains(t, err, "earlier release")
+	require.EqualValues(t, 2, snapshot.FormatVersion, "servers of f440436 accept only format version 1")
+	require.NoError(t, operator.ImportRange(newContext(t), rangeID, exported))
+
+	snapshot.FormatVersion = 1
+	require.NoError(t, operator.ImportRange(newContext(t), rangeID, rewriteAsPreviousRelease(t, snapshot)), "an export of f440436")
+}
+
+func TestRestoreChangesNothingIfAServerLacksTheBackupsProtocolVersion(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	server := cluster.Servers()[0]
+	changeGroups(t, server.Admin, directory.GroupChange{Name: "north", Members: directory.NewMembers("ann")})
+	saved := saveBackup(t, server.Admin)
+	status, err := server.Admin.GetStatus(newContext(t))
+	require.NoError(t, err)
+	status.ClusterVersion = wire.ProtocolVersion2
+	outdated := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		assert.Equal(t, http.MethodGet, request.Method, request.URL.Path)
+		var response any = status
+		if request.URL.Path != "/v1/status" {
+			response = nil
+		}
+		assert.NoError(t, json.NewEncoder(writer).Encode(response))
+	}))
+	defer outdated.Close()
+	operator, err := admin.NewClient(admin.ClientConfig{URLs: []string{outdated.URL}, Credentials: cluster.Operator})
+	require.NoError(t, err)
+	_, err = saved.Restore(newContext(t), operator, backup.RestoreOptions{})
+	require.ErrorContains(t, err, "needs protocol version 3")
+}
