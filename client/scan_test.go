@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"testing"
@@ -177,3 +178,29 @@ func TestOversizedScanListIsRejected(t *testing.T) {
 }
 
 func (f *scanFixture) ReportUnheard(string, uint64, Reason) {}
+
+func TestNewIncidentWithTheNameOfAStoredOneIsSelected(t *testing.T) {
+	setOpeningTime := func(f *scanFixture, openedAtSeconds int64) {
+		f.profile.Incidents = []Membership{{Name: "fire", OpenedAt: time.Unix(openedAtSeconds, 0)}}
+		f.handleEvent(Event{Type: EventProfileChanged})
+	}
+	// An earlier release stored no opening time.
+	f := newScanFixture(t, Selection{Selected: "south", Incidents: []Incident{{Group: "fire", Previous: "north"}}})
+	setOpeningTime(f, 100)
+	require.Equal(t, "south", f.selection.Selected)
+	encoded, err := json.Marshal(f.selection)
+	require.NoError(t, err)
+	var stored Selection
+	require.NoError(t, json.Unmarshal(encoded, &stored))
+
+	f = newScanFixture(t, stored)
+	for _, openedAtSeconds := range []int64{100, 50, 100} { // A server can return an outdated profile.
+		setOpeningTime(f, openedAtSeconds)
+		require.Equal(t, "south", f.selection.Selected)
+	}
+	setOpeningTime(f, 200)
+	require.Equal(t, "fire", f.selection.Selected)
+	require.Equal(t, []string{"fire", "south"}, f.listJoinedGroups())
+	f.setIncidents()
+	require.Equal(t, "south", f.selection.Selected)
+}

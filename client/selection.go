@@ -34,6 +34,8 @@ type Incident struct {
 	// Previous is the group that the incident replaced as the selected one. It stays scanned, and is
 	// selected again if Group is the selected group when the incident closes.
 	Previous string `json:"previous,omitempty"`
+	// OpenedAtMillis is the Unix time that distinguishes the incidents of one name, or 0 if it is unknown.
+	OpenedAtMillis int64 `json:"openedAtMs,omitempty"`
 }
 
 // Selection returns the current selection. EventSelectionChanged reports each change.
@@ -101,8 +103,13 @@ func (s Selection) hasIncident(group string) bool {
 // followIncidents makes s.Incidents match openIncidents, which is ordered oldest first.
 func (s *Selection) followIncidents(openIncidents []Membership, isDispatcher bool) {
 	for index := len(s.Incidents) - 1; index >= 0; index-- {
-		group := s.Incidents[index].Group
-		if !slices.ContainsFunc(openIncidents, func(open Membership) bool { return open.Name == group }) {
+		known := &s.Incidents[index]
+		openIndex := slices.IndexFunc(openIncidents, func(open Membership) bool { return open.Name == known.Group })
+		if openIndex >= 0 && known.OpenedAtMillis == 0 {
+			known.OpenedAtMillis = getOpenedAtMillis(openIncidents[openIndex])
+		}
+		// An earlier opening time comes from an outdated profile.
+		if openIndex < 0 || getOpenedAtMillis(openIncidents[openIndex]) > known.OpenedAtMillis {
 			s.closeIncident(index)
 		}
 	}
@@ -110,13 +117,15 @@ func (s *Selection) followIncidents(openIncidents []Membership, isDispatcher boo
 		if s.hasIncident(open.Name) {
 			continue
 		}
-		incident := Incident{Group: open.Name}
+		incident := Incident{Group: open.Name, OpenedAtMillis: getOpenedAtMillis(open)}
 		if !s.IgnoresIncidents && !isDispatcher && s.Selected != open.Name {
 			incident.Previous, s.Selected = s.Selected, open.Name
 		}
 		s.Incidents = append(s.Incidents, incident)
 	}
 }
+
+func getOpenedAtMillis(incident Membership) int64 { return max(incident.OpenedAt.UnixMilli(), 0) }
 
 // closeIncident removes s.Incidents[index] and every reference to its group.
 func (s *Selection) closeIncident(index int) {
