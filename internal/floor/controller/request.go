@@ -71,7 +71,7 @@ func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
 	allowed, refusal := f.checkPermission(group, request.Entry)
 	isUnknown := status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN
 	if isUnknown {
-		refusal = cmp.Or(refusal, f.service.findEmergencyRefusal(group, request.Entry))
+		refusal = cmp.Or(refusal, f.service.findRefusal(group, request.Entry))
 	}
 	switch {
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_ENDED:
@@ -102,7 +102,7 @@ func (f *rangeFloors) sendStatus(request transmission, status floor.Status) {
 func (f *rangeFloors) refuseRequest(group wire.ID, request transmission, reason wire.Reason) {
 	f.confirmEpoch(func() {
 		if floor.GetStatus(f.table.GetFloor(group), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN {
-			f.service.storeEmergencyRefusal(group, request.Entry, reason)
+			f.service.storeRefusal(group, request.Entry, reason)
 			f.service.sendStatus(request, &wire.FloorStatus{
 				Group: request.Group, Entry: request.Entry, Epoch: f.epoch,
 				Phase:  wire.FloorPhase_FLOOR_PHASE_ENDED,

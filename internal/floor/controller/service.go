@@ -47,8 +47,8 @@ type Service struct {
 	holdObserver HoldObserver
 	// proxied has the session of each forwarded request.
 	proxied recentMap[proxyKey, *transport.Session]
-	// emergencyRefusals has the latest emergency of each handset that this server refused without a log entry.
-	emergencyRefusals recentMap[proxyKey, refusedRequest]
+	// unloggedRefusals has the latest request of each handset that this server refused without a log entry.
+	unloggedRefusals recentMap[proxyKey, refusedRequest]
 	overloadState
 	stats                 Stats
 	imminentGrantObserver func(group wire.ID)

@@ -6,7 +6,6 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 )
 
@@ -53,17 +52,15 @@ func (s *Service) isExpired(request *wire.FloorRequest) bool {
 	return request.SentAt != 0 && s.env.Scheduler.Now().Sub(clock.Time(request.SentAt)) > requestLifetime
 }
 
-// storeEmergencyRefusal makes the unexpired copies of a refused emergency get the same answer, instead of
-// pre-empting a talker for a press that has ended.
-func (s *Service) storeEmergencyRefusal(group wire.ID, entry *wire.FloorEntry, reason wire.Reason) {
-	if entry.Priority >= floor.EmergencyPriority {
-		s.emergencyRefusals.store(s.env.Scheduler.Now(), 2*requestLifetime,
-			proxyKey{getRequester(entry), group}, refusedRequest{entry.Request, reason})
-	}
+// storeRefusal makes the unexpired copies of a refused request get the same answer, instead of
+// entering the queue or pre-empting a talker for a press that has ended.
+func (s *Service) storeRefusal(group wire.ID, entry *wire.FloorEntry, reason wire.Reason) {
+	s.unloggedRefusals.store(s.env.Scheduler.Now(), 2*requestLifetime,
+		proxyKey{getRequester(entry), group}, refusedRequest{entry.Request, reason})
 }
 
-func (s *Service) findEmergencyRefusal(group wire.ID, entry *wire.FloorEntry) wire.Reason {
-	if refused, _ := s.emergencyRefusals.find(proxyKey{getRequester(entry), group}); refused.request == entry.Request {
+func (s *Service) findRefusal(group wire.ID, entry *wire.FloorEntry) wire.Reason {
+	if refused, _ := s.unloggedRefusals.find(proxyKey{getRequester(entry), group}); refused.request == entry.Request {
 		return refused.reason
 	}
 	return wire.Reason_REASON_UNSPECIFIED

@@ -108,3 +108,22 @@ func TestExpiredCopyOfARefusedPressGetsNoGrant(t *testing.T) {
 	})
 	assert.EqualValues(t, 1, slices.Max(firstTokens))
 }
+
+// The handset would cancel the request at its answer, which a blocked downlink loses.
+func TestUnexpiredCopyOfARefusedPressEntersNoQueue(t *testing.T) {
+	refusalReasons := measureSeeds(t, 4, func(t *testing.T, seed uint64) handset.Reason {
+		f, leader, follower := startGroupOnThreeServers(t, seed)
+		talker, requester := f.findMemberInSite(leader.Site()), f.findMemberInSite(follower.Site())
+		f.changeGroupAt(leader, directory.GroupChange{QueueLimit: 1})
+		resume := f.refusePressDuringPause(leader, follower, handset.PriorityNormal)
+		f.startTalking(talker)
+		f.InjectHandsetFault(sim.ActionBlockDownlink, requester)
+		resume()
+		f.RunFor(time.Second)
+		next := f.members[slices.IndexFunc(f.members, func(member *sim.Handset) bool { return member != talker && member != requester })]
+		press := next.PressButton(f.group, sim.PressConfig{})
+		f.requireWithin(time.Second, func() bool { return press.IsQueued() || press.IsEnded() })
+		return press.Reason
+	})
+	assert.Empty(t, slices.Max(refusalReasons))
+}
