@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -71,24 +72,36 @@ func (b *Backup) Restore(
 	return corrector.GetReport(), err
 }
 
+// restoreRanges continues with one range at a time after a failure. On a slow link, concurrent uploads exceed the
+// server's timeout for a body.
 func (b *Backup) restoreRanges(
 	ctx context.Context, client *admin.Client, ranges []wire.RangeID, corrector *admin.AccessCorrector,
 ) error {
 	inFlight := semaphore.NewWeighted(maxRestoreBytesInFlight)
+	var isSequential atomic.Bool
 	return forEachRange(ctx, client, "restored", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
 		snapshot, err := b.readEntry(formatSnapshotName(rangeID))
-		weight := int64(min(len(snapshot), maxRestoreBytesInFlight))
-		if err == nil {
-			err = inFlight.Acquire(ctx, weight)
-		}
 		if err != nil {
 			return err
 		}
-		defer inFlight.Release(weight)
-		if snapshot, err = corrector.CorrectSnapshot(ctx, rangeID, snapshot); err != nil {
-			return err
+		importRange := func(weight int) error {
+			if err := inFlight.Acquire(ctx, int64(weight)); err != nil {
+				return err
+			}
+			defer inFlight.Release(int64(weight))
+			corrected, err := corrector.CorrectSnapshot(ctx, rangeID, snapshot)
+			if err != nil {
+				return err
+			}
+			return client.ImportRange(ctx, rangeID, corrected)
 		}
-		return client.ImportRange(ctx, rangeID, snapshot)
+		if len(snapshot) < maxRestoreBytesInFlight && !isSequential.Load() {
+			if importRange(len(snapshot)) == nil {
+				return nil
+			}
+			isSequential.Store(true)
+		}
+		return importRange(maxRestoreBytesInFlight)
 	})
 }
 
