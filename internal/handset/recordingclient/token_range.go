@@ -193,6 +193,16 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 	if len(reply.Bursts) == 0 && r.hasEnd { // The group may have recording turned off.
 		r.reportOutcome(r.frameCount)
 	}
+	// A member that was added during a burst plays its rest, but may not list it.
+	if len(reply.Bursts) == 0 && r.hasEnd && !reply.IsPartial && reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE {
+		if r.isPlaying() {
+			r.queryAfter(r.getPlayoutEnd().Sub(r.group.client.getTime()))
+			return
+		}
+		if r.getPlayedCount() > 0 {
+			r.addMissedReceipt(r.frameCount, r.precedesRun)
+		}
+	}
 	switch isOneBurst := r.isSingle() && len(reply.Bursts) == 1; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		r.state = awaitingAnswer
