@@ -338,10 +338,7 @@ func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 	age := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
 	isDatedInRun := age >= 0 && age <= c.env.Scheduler.Since(c.startedAt)
 	followsLiveAudio := g.firstLiveToken != 0 && info.Token >= g.firstLiveToken
-	// The earlier run may have crashed during the first burst after the one that the application has named.
-	followsEarlierRuns := g.knowsEarlierRuns &&
-		(c.config.ReportsPlayout || slices.ContainsFunc(g.reportedTokens, func(token uint64) bool { return token < info.Token }))
-	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !followsEarlierRuns
+	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !g.knowsEarlierRuns
 }
 
 func (r *tokenRange) getReason() Reason {

@@ -242,7 +242,7 @@ func (e *evidence) explainReport(delivery Delivery, receipts []*wire.Receipt) (O
 		return OutcomeLive, "played the whole burst live"
 	case hasPlayedAll:
 		return OutcomeLive, "played live all that reached the servers; the talker may have said more"
-	case slices.ContainsFunc(receipts, (*wire.Receipt).GetIsLowerBound) && (delivery.PlayedFrameCount > 0 || !e.wasClosed(receipts)):
+	case slices.ContainsFunc(receipts, (*wire.Receipt).GetIsLowerBound):
 		return OutcomeUnknown, unknownPhrase + "it was started or closed during it, and one run " + share
 	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP):
 		return OutcomeOtherGroup, "was on another group and " + share
@@ -252,11 +252,6 @@ func (e *evidence) explainReport(delivery Delivery, receipts []*wire.Receipt) (O
 		return OutcomeOffline, "was out of contact and played nothing of the burst live"
 	}
 	return OutcomeUnknown, ""
-}
-
-// wasClosed reports whether all of a handset's states are known, and show that it did not run during the burst.
-func (e *evidence) wasClosed(receipts []*wire.Receipt) bool {
-	return len(e.unreachable) == 0 && !e.isRecent && e.findLastingState(receipts).GetType() == wire.ReceiptType_RECEIPT_TYPE_CLOSED
 }
 
 // explainSilence returns what follows for a handset that has said nothing about the burst's live audio.

@@ -83,31 +83,18 @@ func TestRestartedHandsetAsksForWhatItMissedInAClosedIncident(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstBurstAfterACrashMayHaveBeenPlayedInPart(t *testing.T) {
-	for action, expected := range map[workload.Action]recording.Outcome{
-		workload.ActionKill: recording.OutcomeUnknown, workload.ActionDrain: recording.OutcomeOffline,
-	} {
-		t.Run(string(action), func(t *testing.T) {
-			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-			listener := f.members[1]
-			heard := f.storeBurst(f.members[0])
-			f.RunFor(10 * time.Second)
-			if action == workload.ActionDrain {
-				listener.Call(func() { listener.Core.Close(func() {}) })
-				f.RunFor(10 * time.Second)
-			}
-			first := f.startTalking(f.members[0])
-			f.RunFor(3 * time.Second)
-			crash := f.InjectHandsetFault(workload.ActionKill, listener)
-			f.RunFor(time.Second)
-			first.ReleaseButton()
-			f.RunFor(time.Second)
-			second := f.storeBurst(f.members[0])
-			f.RunFor(10 * time.Second)
-			crash.End()
-			listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
-			f.requireOutcome(listener, first, expected)
-			f.requireOutcome(listener, second, recording.OutcomeOffline)
-		})
-	}
+func TestRestartWithReportMissedAfterKeepsADefiniteOutcome(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	heard := f.storeBurst(f.members[0])
+	f.RunFor(10 * time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	missed := f.storeBurst(f.members[0])
+	f.RunFor(5 * time.Second)
+	deadZone.End()
+	f.RunFor(30 * time.Second)
+	f.requireOutcome(listener, missed, recording.OutcomeOffline)
+	f.InjectHandsetFault(workload.ActionKill, listener).End()
+	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
+	f.requireOutcome(listener, missed, recording.OutcomeOffline)
 }
