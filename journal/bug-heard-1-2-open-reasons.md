@@ -9,4 +9,4 @@ An independent tester's (a model's) random workload showed both, before and afte
 
 Another found fix-203: a member that is removed during a burst reports nothing of it, because the refused query ends its range. Sending the count then would be wrong if it returns within that burst.
 
-No fix was implemented. The same workload reported a few differing frame counts of replayed bursts, and members without an answer; those were not traced.
+heard-1 was also reported as fix-202. No fix was implemented. The same workload reported a few differing frame counts of replayed bursts, and members without an answer; those were not traced.

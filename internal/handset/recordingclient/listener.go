@@ -231,7 +231,7 @@ func (g *groupState) queryAmended(token uint64) {
 // long for a handset without coverage. The servers list only the bursts of the memberships since unassignedAt.
 func (g *groupState) reportMissedSinceAssignment() {
 	if g.assignedAt != 0 && g.joinedAt != 0 && g.client.env.Scheduler.Since(g.assignedAt) < assignmentWindow {
-		g.assignedAt = 0
+		g.assignedAt, g.rejoinToken = 0, g.leftToken // The handset left an earlier membership, not this one.
 		if g.assignmentToken = math.MaxUint64; g.hasLatestToken {
 			g.assignmentToken = g.firstToken
 		}

@@ -98,3 +98,25 @@ func TestRestartWithReportMissedAfterKeepsADefiniteOutcome(t *testing.T) {
 	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
 	f.requireOutcome(listener, missed, recording.OutcomeOffline)
 }
+
+func TestMemberWithoutCoverageWasOfflineInAnIncidentThatReusesAName(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	join := func() { listener.Call(func() { require.NoError(t, listener.Core.Join(f.group.Name)) }) }
+	f.openIncidentWithBurst()
+	join()
+	f.RunFor(5 * time.Second)
+	f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete, IsIncident: true})
+	f.RunFor(2 * time.Second)
+	listener.Call(func() { listener.Core.Leave(f.group.Name) })
+	f.RunFor(5 * time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	f.changeGroup(directory.GroupChange{IsIncident: true, Members: directory.NewMembers(f.members[0].Name(), listener.Name())})
+	f.RunFor(20 * time.Second)
+	press := f.storeBurst(f.members[0])
+	f.RunFor(6 * time.Second)
+	deadZone.End()
+	f.requireWithin(30*time.Second, func() bool { return len(listener.Core.Profile().Incidents) > 0 })
+	join()
+	f.requireOutcome(listener, press, recording.OutcomeOffline)
+}
