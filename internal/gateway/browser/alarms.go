@@ -275,11 +275,14 @@ func (c *console) sendQueriedAlarms() {
 
 func (u *alarmUpdate) isLast() bool { return len(u.alarms) < maxAlarmsPerRound }
 
+func (u *alarmUpdate) listOpenAlarms() []alarm.Info {
+	return slices.DeleteFunc(slices.Clone(u.alarms), func(info alarm.Info) bool { return info.State == alarm.StateAcknowledged })
+}
+
 // sendPreview lets a few open alarms overtake the large update. The next update repeats them, in case that one has older versions.
 func (c *console) sendPreview(update *alarmUpdate) {
 	c.previewIndex = update.lastIndex
-	isAcknowledged := func(info alarm.Info) bool { return info.State == alarm.StateAcknowledged }
-	open := slices.DeleteFunc(slices.Clone(update.alarms), isAcknowledged)
+	open := update.listOpenAlarms()
 	encoded, err := encodeAlarms(open, c.wasCurrent)
 	if err == nil && len(open) > 0 && len(encoded.plain) <= maxWholeUpdateBytes {
 		c.session.sendAlarmUpdate(encoded)
@@ -313,10 +316,11 @@ func (c *console) sendUpdate(update *alarmUpdate) {
 }
 
 // sendFirstOpenAlarm makes the console sound without waiting for all of update, which can take seconds on a slow link.
+// It selects the oldest, because a page pins the alarms that it receives last.
 func (c *console) sendFirstOpenAlarm(update *alarmUpdate) {
-	isOpen := func(info alarm.Info) bool { return info.State != alarm.StateAcknowledged }
-	if index := slices.IndexFunc(update.alarms, isOpen); index >= 0 {
-		c.sendPreview(&alarmUpdate{alarms: update.alarms[index : index+1], lastIndex: update.lastIndex})
+	if open := update.listOpenAlarms(); len(open) > 0 {
+		oldest := slices.MinFunc(open, func(a, b alarm.Info) int { return a.ReceivedAt.Compare(b.ReceivedAt) })
+		c.sendPreview(&alarmUpdate{alarms: []alarm.Info{oldest}, lastIndex: update.lastIndex})
 	}
 }
 

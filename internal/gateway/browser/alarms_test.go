@@ -240,3 +240,23 @@ func TestFirstAlarmOfASurgePrecedesItsLargeUpdate(t *testing.T) {
 		})
 	}
 }
+
+// A page pins the alarms that it receives last, so a later alarm that preceded the update would be displaced.
+func TestAlarmThatPrecedesALargeUpdateIsItsOldest(t *testing.T) {
+	_, console := watchSurge(t, true)
+	var message struct {
+		Type    string
+		Content []byte
+		Alarms  []client.Alarm
+	}
+	for message.Type != "compressed" {
+		require.NoError(t, wsjson.Read(console.ctx, console.socket, &message))
+	}
+	require.Len(t, message.Alarms, 1)
+	previewedAt := message.Alarms[0].ReceivedAt
+	require.NoError(t, json.NewDecoder(flate.NewReader(bytes.NewReader(message.Content))).Decode(&message))
+	require.Len(t, message.Alarms, surgeCount)
+	for _, listed := range message.Alarms {
+		require.False(t, listed.ReceivedAt.Before(previewedAt), "received at %v, before %v", listed.ReceivedAt, previewedAt)
+	}
+}
