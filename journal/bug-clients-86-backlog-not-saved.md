@@ -6,3 +6,6 @@
 - **Fix.** A hold with a backlog above 0.5 s is saved at once, with that backlog. The format is unchanged.
 - **Tests.** `TestBacklogIsSavedWithItsBurst`, which failed before, and `TestRestoredBurstIncludesTheBacklogOfItsHold`. The tester's script misses no frame.
 - **Cost.** Such a burst is written every 500 ms while it grows. After the crash its rest is recorded, not played.
+- **Repetition.** For up to 1 s after the grant, both the speech file and the burst store have the speech. With real processes and a SIGKILL 50 ms after the first frame,
+  all 447 frames were recorded in the interrupted burst and again in a new one, and listeners heard 11 of them twice. That stays, and is documented:
+  emptying the speech file first would lose the speech in a crash between the two writes.

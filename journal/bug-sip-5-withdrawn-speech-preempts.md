@@ -7,5 +7,5 @@
   `overloaded` or `queue_full`, and speech beyond the maximum burst takes further holds, because servers accept a longer upload only for an emergency.
 - **Tests.** `TestQueuedSpeechOfAWithdrawnAlarmPreemptsNoHolder`, and three in `floorproxy/queued_speech_test.go`. All failed before.
 - **Cost.** Such speech waits in the floor's queue.
-- **Limits.** A request that is already sent keeps its priority, as on any handset. A gateway that starts over an hour after the acknowledgement
-  no longer has the alarm, and raises a new one for the speech.
+- **Limits.** A request that is already sent keeps its priority, as on any handset. For a start over an hour after the acknowledgement, see
+  [sip-6](bug-sip-6-new-alarm-for-saved-speech.md).

@@ -13,6 +13,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/floor"
+	"ringtalk/internal/gateway/sip/mcptt"
 )
 
 // deliverBacklog passes frames to the gateway's only call at once, as its socket does after a stall.
@@ -150,4 +151,19 @@ func TestBacklogIsSentLiveAfterTheEndOfItsCall(t *testing.T) {
 	receiveMatch(t, network.native.frames, func(frame []byte) bool {
 		return slices.ContainsFunc(lastFrames, func(expected []byte) bool { return bytes.Equal(frame, expected) })
 	})
+}
+
+func TestEmergencyBacklogIsSentLiveAfterARedial(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	console.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, mcptt.IndicatorEmergency))
+	console.waitForFloorMessage(mcptt.FloorGranted)
+	frames := createFrames("console", 200)
+	deliverBacklog(network.gateway, frames)
+	connectCaller(t, network.gateway, testGroup)
+	lastFrames := frames[len(frames)/2:]
+	receiveMatch(t, network.native.frames, func(frame []byte) bool {
+		return slices.ContainsFunc(lastFrames, func(expected []byte) bool { return bytes.Equal(frame, expected) })
+	})
+	requireStored(t, network, frames)
 }

@@ -2,6 +2,7 @@ package sip
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ import (
 
 // minStallDuration is the interval between ticks from which packets may have accumulated in the sockets.
 const minStallDuration = 100 * time.Millisecond
+
+const speechDiscardedMessage = "speech after an emergency request is not stored"
 
 // bridge connects the media sockets of one call to one group of a handset. It is safe for
 // concurrent use.
@@ -44,15 +47,22 @@ func newBridge(config *Config, group string, account *sharedHandset) (*bridge, e
 		message.SSRC = downlink.SSRC()
 		control.sendPacket(message)
 	}}
-	proxy.AlarmGroup = getAlarmGroup(group)
+	proxy.AlarmGroup, proxy.OnSpeechDiscarded = getAlarmGroup(group), newDiscardLogger(account, group)
 	return &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy}, nil
 }
 
 // newEndedBridge returns a bridge without a caller or sockets, which can only send queued speech.
 func newEndedBridge(group string, account *sharedHandset) *bridge {
-	proxy := &floorproxy.Proxy{Group: group, PlayTone: func(media.Tone) {}}
+	proxy := &floorproxy.Proxy{Group: group, PlayTone: func(media.Tone) {}, OnSpeechDiscarded: newDiscardLogger(account, group)}
 	proxy.SetSession(media.Session{Codec: media.Opus, CallerSends: true})
 	return &bridge{account: account, proxy: proxy, hasEnded: true}
+}
+
+// newDiscardLogger returns a function that logs the loss of speech that was queued for group.
+func newDiscardLogger(account *sharedHandset, group string) func(frameCount int, reason client.Reason) {
+	return func(frameCount int, reason client.Reason) {
+		account.logger.Warn(speechDiscardedMessage, "group", group, "frame_count", frameCount, "reason", reason)
+	}
 }
 
 // run exchanges media until ctx ends.
@@ -87,7 +97,12 @@ func (b *bridge) stop(ctx context.Context) (queuedSpeech [][]byte) {
 		<-ticks
 		b.updateState(b.proxy.Tick)
 	}
-	b.updateState(func() { queuedSpeech, b.isRunning = b.proxy.FlushAudio(), false })
+	b.updateState(func() {
+		if errors.Is(context.Cause(ctx), errReplaced) {
+			b.proxy.RequeueEmergencyBacklog()
+		}
+		queuedSpeech, b.isRunning = b.proxy.FlushAudio(), false
+	})
 	return queuedSpeech
 }
 

@@ -166,7 +166,7 @@ func (c *call) leaveGroup(listener *groupListener) {
 		if cause := context.Cause(c.listenerContext); cause == nil || errors.Is(cause, errReplaced) || errors.Is(cause, errShutdown) {
 			c.account.returnQueuedSpeech(listener, frames)
 		} else if len(frames) > 0 {
-			c.logger.Warn("speech after an emergency request is not stored", "frame_count", len(frames), "reason", cause)
+			c.logger.Warn(speechDiscardedMessage, "frame_count", len(frames), "reason", cause)
 		}
 		c.account.detachListener(listener)
 	}

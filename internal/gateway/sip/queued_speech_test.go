@@ -2,6 +2,7 @@ package sip
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -64,8 +66,8 @@ func TestQueuedSpeechOutlastsARestartOfTheGatewayInAnOutage(t *testing.T) {
 	file := network.gateway.handsets[testUser].getSpeechPath()
 	readSavedAudio := func() []byte {
 		saved, _ := file.Load()
-		groups, _ := decodeSpeech(saved)
-		return bytes.Join(groups[testGroup], nil)
+		speech, _ := decodeSpeech(saved)
+		return bytes.Join(speech.Groups[testGroup], nil)
 	}
 	require.Eventually(t, func() bool { return bytes.HasSuffix(readSavedAudio(), frames[len(frames)-1]) },
 		testTimeout, client.FrameDuration, "a crash would lose the speech")
@@ -110,7 +112,10 @@ func requireStoredAfterOutage(t *testing.T, network *network, frames [][]byte) {
 	for _, server := range network.cluster.Servers() {
 		require.NoError(t, server.Resume())
 	}
+	requireStored(t, network, frames)
+}
 
+func requireStored(t *testing.T, network *network, frames [][]byte) {
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		page, _ := network.native.ListRecordings(t.Context(), testGroup, 0)
 		var stored [][]byte
@@ -188,7 +193,7 @@ func TestBusyAccountDelaysNoSavedStateOfAnother(t *testing.T) {
 	gateway, err := Listen(config, slog.Default())
 	require.NoError(t, err)
 	frames := createFrames("emergency", 20)
-	content, err := json.Marshal(savedSpeech{speechFileVersion, map[string][][]byte{testGroup: frames}})
+	content, err := json.Marshal(savedSpeech{Version: speechFileVersion, Groups: map[string][][]byte{testGroup: frames}})
 	require.NoError(t, err)
 	require.NoError(t, gateway.handsets[testUser].getSpeechPath().Save(content))
 	for name, account := range gateway.handsets {
@@ -199,4 +204,77 @@ func TestBusyAccountDelaysNoSavedStateOfAnother(t *testing.T) {
 	}
 	runGateway(t, gateway)
 	requireStoredAfterOutage(t, network, frames)
+}
+
+// createGatewayWithSpeech returns a network whose gateway does not run yet, and has a speech file but no alarm file.
+func createGatewayWithSpeech(t *testing.T, groups map[string][][]byte, isAcknowledged bool, logger *slog.Logger) *network {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	require.NoError(t, cluster.PutGroup(t.Context(), testGroup, testUser, nativeUser))
+	credentials, err := cluster.IssueHandset(testUser, identity.RoleCrew)
+	require.NoError(t, err)
+	gateway := createGateway(t, credentials, cluster.ListAddressStrings(), logger)
+	content, err := json.Marshal(map[string]any{"version": speechFileVersion, "groups": groups, "isAcknowledged": isAcknowledged})
+	require.NoError(t, err)
+	require.NoError(t, gateway.handsets[testUser].getSpeechPath().Save(content))
+	return &network{cluster: cluster, gateway: gateway, native: connectNativeHandset(t, cluster)}
+}
+
+// A handset restores no alarm that was acknowledged over an hour ago.
+func TestRestoredSpeechRaisesAnAlarmOnlyIfItsOwnIsLost(t *testing.T) {
+	for isAcknowledged, expected := range map[bool]client.Priority{true: client.PriorityNormal, false: client.PriorityEmergency} {
+		t.Run(fmt.Sprint("isAcknowledged=", isAcknowledged), func(t *testing.T) {
+			frames := createFrames("emergency", 20)
+			network := createGatewayWithSpeech(t, map[string][][]byte{testGroup: frames}, isAcknowledged, slog.Default())
+			runGateway(t, network.gateway)
+			require.Equal(t, expected, network.native.waitForEvent(t, client.EventBurstStarted).Priority)
+			requireStored(t, network, frames)
+			if isAcknowledged {
+				alarms, err := network.cluster.Servers()[0].Admin.ListAlarms(t.Context(), true)
+				require.NoError(t, err)
+				require.Empty(t, alarms)
+			} else {
+				network.waitForAlarm(t, testGroup, false)
+			}
+		})
+	}
+}
+
+func TestSpeechFileRecordsTheAcknowledgement(t *testing.T) {
+	network := createGatewayWithSpeech(t, map[string][][]byte{testGroup: createFrames("emergency", 20)}, false, slog.Default())
+	account := network.gateway.handsets[testUser]
+	isSavedAsAcknowledged := func() bool {
+		account.syncSpeechFile()
+		content, _ := account.getSpeechPath().Load()
+		return bytes.Contains(content, []byte(`"isAcknowledged":true`))
+	}
+	require.False(t, isSavedAsAcknowledged())
+	raised := network.waitForAlarm(t, testGroup, false)
+	reference := admin.AlarmReference{Handset: testUser, ID: raised.ID, Sequence: raised.Sequence}
+	_, err := network.cluster.Servers()[0].Admin.AcknowledgeAlarm(t.Context(), reference)
+	require.NoError(t, err)
+	require.Eventually(t, isSavedAsAcknowledged, testTimeout, client.FrameDuration)
+	runGateway(t, network.gateway) // Its shutdown closes the handset and the socket.
+}
+
+// matchingLog calls signalMatch for each record that contains expected.
+type matchingLog struct {
+	expected    string
+	signalMatch func()
+}
+
+func (l matchingLog) Write(record []byte) (int, error) {
+	if bytes.Contains(record, []byte(l.expected)) {
+		l.signalMatch()
+	}
+	return len(record), nil
+}
+
+func TestQueuedSpeechThatItsGroupRefusesIsLogged(t *testing.T) {
+	logged, signalMatch := context.WithCancel(t.Context())
+	defer signalMatch()
+	logger := slog.New(slog.NewTextHandler(matchingLog{"group=closed frame_count=20", signalMatch}, nil))
+	network := createGatewayWithSpeech(t, map[string][][]byte{"closed": createFrames("emergency", 20)}, false, logger)
+	runGateway(t, network.gateway)
+	receiveValue(t, logged.Done())
 }

@@ -24,6 +24,8 @@ const (
 type savedSpeech struct {
 	Version int                 `json:"version"`
 	Groups  map[string][][]byte `json:"groups"`
+	// IsAcknowledged means that the account had no open alarm. It distinguishes an expired alarm from a lost one.
+	IsAcknowledged bool `json:"isAcknowledged,omitempty"`
 }
 
 // speechFile keeps an account's speech that waits for an emergency hold. Only maintainQueuedSpeech uses it, and then stop.
@@ -34,17 +36,17 @@ type speechFile struct {
 	hasFailed  bool
 }
 
-func decodeSpeech(content []byte) (map[string][][]byte, error) {
+func decodeSpeech(content []byte) (savedSpeech, error) {
 	saved := savedSpeech{Version: speechFileVersion}
 	if len(content) > 0 {
 		if err := json.Unmarshal(content, &saved); err != nil {
-			return nil, err
+			return savedSpeech{}, err
 		}
 	}
 	if saved.Version != speechFileVersion {
-		return nil, fmt.Errorf("version is %d, expected %d", saved.Version, speechFileVersion)
+		return savedSpeech{}, fmt.Errorf("version is %d, expected %d", saved.Version, speechFileVersion)
 	}
-	return saved.Groups, nil
+	return saved, nil
 }
 
 // maintainQueuedSpeech saves the queued speech and sends that of an earlier run, until the shutdown starts.
@@ -133,14 +135,21 @@ func (s *sharedHandset) loadSpeech() error {
 	if err != nil {
 		return err
 	}
-	groups, decodeErr := decodeSpeech(content)
+	saved, decodeErr := decodeSpeech(content)
 	if decodeErr != nil {
 		s.logger.Error("the file of queued speech is invalid", "path", path, "error", decodeErr)
 		content = nil
 	}
-	if len(groups) > 0 {
-		err = s.useHandset(func(*client.Handset) error {
-			for group, frames := range groups {
+	if len(saved.Groups) > 0 {
+		err = s.useHandset(func(handset *client.Handset) error {
+			if !saved.IsAcknowledged && len(handset.OwnAlarms()) == 0 {
+				for group := range saved.Groups {
+					if _, err := handset.RaiseAlarm(group); err != nil {
+						return err
+					}
+				}
+			}
+			for group, frames := range saved.Groups {
 				s.connection.queuedSpeech[group] = slices.Concat(frames, s.connection.queuedSpeech[group])
 			}
 			return nil
@@ -150,6 +159,14 @@ func (s *sharedHandset) loadSpeech() error {
 		s.speechFile.loadedPath, s.speechFile.content = path, content
 	}
 	return err
+}
+
+// areAlarmsAcknowledged returns false if the account has no handset.
+func (s *sharedHandset) areAlarmsAcknowledged() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isOpen := func(own client.Alarm) bool { return own.State != client.AlarmAcknowledged }
+	return s.connection != nil && !slices.ContainsFunc(s.connection.handset.OwnAlarms(), isOpen)
 }
 
 func (s *sharedHandset) saveSpeech() error {
@@ -164,7 +181,7 @@ func (s *sharedHandset) saveSpeech() error {
 	}
 	var content []byte
 	if len(groups) > 0 {
-		content, _ = json.Marshal(savedSpeech{speechFileVersion, groups}) // No field can fail.
+		content, _ = json.Marshal(savedSpeech{speechFileVersion, groups, s.areAlarmsAcknowledged()}) // No field can fail.
 	}
 	if bytes.Equal(content, s.speechFile.content) {
 		return nil

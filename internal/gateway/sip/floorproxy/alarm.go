@@ -53,15 +53,17 @@ func (p *Proxy) raiseAlarmUnlessPressed() {
 	}
 }
 
-// isAlarmWithdrawn reports whether the latest alarm in p.Group is withdrawn, which an earlier call may have done.
-func (p *Proxy) isAlarmWithdrawn() bool {
+// isAlarmWithdrawnOrExpired reports whether the latest alarm in p.Group is withdrawn, which an earlier call may have
+// done, or the handset has dropped all alarms, as it does an hour after their acknowledgement.
+func (p *Proxy) isAlarmWithdrawnOrExpired() bool {
 	var latest client.Alarm
-	for _, own := range p.Handset.OwnAlarms() {
+	alarms := p.Handset.OwnAlarms()
+	for _, own := range alarms {
 		if own.Group == p.Group && own.Sequence >= latest.Sequence {
 			latest = own
 		}
 	}
-	return latest.IsWithdrawn
+	return latest.IsWithdrawn || len(alarms) == 0
 }
 
 func (p *Proxy) withdrawAlarms() {

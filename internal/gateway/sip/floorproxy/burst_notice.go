@@ -73,7 +73,7 @@ func (p *Proxy) trackBurst(end client.Event) {
 	case end.FrameCount > 0:
 		a := &p.bursts
 		index := slices.IndexFunc(a.unconfirmed, func(burst ownBurst) bool { return burst.token == 0 })
-		if index >= 0 && !p.hasQueuedSpeech() {
+		if index >= 0 && !p.hasQueuedSpeech() && len(p.postponedSpeech) == 0 {
 			a.unconfirmed[index].token = end.Token
 		} else {
 			a.unconfirmed = append(a.unconfirmed, ownBurst{token: end.Token, deadline: p.now + confirmationTimeout})

@@ -73,6 +73,8 @@ type Proxy struct {
 	AlarmGroup  string
 	SendMessage func(mcptt.Message)
 	PlayTone    func(media.Tone)
+	// OnSpeechDiscarded receives the length of queued speech whose press is refused for good.
+	OnSpeechDiscarded func(frameCount int, reason client.Reason)
 
 	session  media.Session
 	notifier notifier
@@ -103,6 +105,8 @@ type Proxy struct {
 	nextUplink *media.Uplink
 	// nextUplink takes audio until nextDeadline, which is zero afterwards. nextInputEnd is zero until the caller releases.
 	nextDeadline, nextInputEnd time.Duration
+	// postponedSpeech has the queued frames whose press follows that of the caller.
+	postponedSpeech [][]byte
 	// sentFrameCount counts the frames of the hold that the handset has accepted, and refusedFrameCount the others.
 	sentFrameCount, refusedFrameCount int
 	// refusedFrames has those since the latest accepted frame.
@@ -174,7 +178,7 @@ func (p *Proxy) Tick() {
 	if p.state == stateRecording && p.now >= p.deadline {
 		p.finishRecording()
 	}
-	if p.state == stateRetrying && (p.now >= p.deadline || p.nextPriority == client.PriorityEmergency) {
+	if p.state == stateRetrying && (p.now >= p.deadline || p.nextPriority > p.priority) {
 		p.finishPress("")
 	}
 	if p.state != stateHolding && p.state != stateDraining {
@@ -211,8 +215,9 @@ func (p *Proxy) Tick() {
 // still wait for an emergency hold. No other method may follow it.
 func (p *Proxy) FlushAudio() (queuedSpeech [][]byte) {
 	if p.nextUplink != nil {
-		queuedSpeech = p.nextUplink.ConvertAllPackets()
+		p.postponeQueuedSpeech()
 	}
+	queuedSpeech = p.postponedSpeech
 	if !p.hasOpenBurst() {
 		return queuedSpeech
 	}
@@ -314,9 +319,12 @@ func (p *Proxy) finishRecording() {
 func (p *Proxy) requestFloor(priority client.Priority) {
 	if p.session.CallerSends {
 		if p.nextUplink != nil && p.nextInputEnd != 0 && priority < client.PriorityEmergency {
-			p.deferredPriority = max(p.deferredPriority, priority)
-			p.notifyQueuePosition()
-			return
+			if p.limitPriority(priority) <= max(p.priority, p.nextPriority) {
+				p.deferredPriority = max(p.deferredPriority, priority)
+				p.notifyQueuePosition()
+				return
+			}
+			p.postponeQueuedSpeech()
 		}
 		p.nextInputEnd, p.deferredPriority = 0, 0
 	}
@@ -370,8 +378,12 @@ func (p *Proxy) releaseFloor() {
 func (p *Proxy) startPress(priority client.Priority, isDeferred bool) {
 	var request client.RequestID
 	var err error
-	if p.nextUplink != nil && p.nextInputEnd != 0 && p.isAlarmWithdrawn() {
+	if p.nextUplink != nil && p.nextInputEnd != 0 && p.isAlarmWithdrawnOrExpired() {
 		priority = client.PriorityNormal
+		if p.limitPriority(p.deferredPriority) > priority {
+			priority, p.deferredPriority = p.deferredPriority, 0
+			p.postponeQueuedSpeech()
+		}
 	}
 	if isDeferred && priority == client.PriorityEmergency {
 		request, err = p.Handset.PressForAlarm(p.Group)
@@ -407,7 +419,10 @@ func (p *Proxy) finishPress(reason client.Reason) {
 		p.startPress(nextPriority, true)
 	}
 	if p.state == stateIdle {
-		p.discardNextUplink()
+		p.discardNextUplink(reason)
+		if p.ResumeQueuedSpeech(p.postponedSpeech) {
+			p.postponedSpeech = nil
+		}
 	}
 	p.AnnounceFloor()
 }

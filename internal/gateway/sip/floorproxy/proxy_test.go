@@ -39,11 +39,13 @@ type fixture struct {
 }
 
 func newFixture(session media.Session) *fixture {
-	f := &fixture{}
+	f := &fixture{alarms: []client.Alarm{{}}}
 	f.Proxy = &Proxy{
 		Handset:     f,
 		SendMessage: func(message mcptt.Message) { f.sent = append(f.sent, message) },
 		PlayTone:    func(tone media.Tone) { f.tones = append(f.tones, tone) },
+
+		OnSpeechDiscarded: func(int, client.Reason) {},
 	}
 	f.SetSession(session)
 	return f

@@ -1,6 +1,7 @@
 package floorproxy
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/client"
@@ -19,9 +20,23 @@ func (p *Proxy) hasQueuedSpeech() bool { return p.nextUplink != nil && !p.nextUp
 // ListQueuedSpeech returns the frames that wait for an emergency hold, and keeps them queued.
 func (p *Proxy) ListQueuedSpeech() [][]byte {
 	if p.nextUplink == nil {
-		return nil
+		return p.postponedSpeech
 	}
-	return p.nextUplink.ConvertBacklog()
+	return slices.Concat(p.postponedSpeech, p.nextUplink.ConvertBacklog())
+}
+
+// postponeQueuedSpeech separates the frames of nextUplink, which must not be nil, from the next hold.
+func (p *Proxy) postponeQueuedSpeech() {
+	p.postponedSpeech, p.nextUplink = slices.Concat(p.postponedSpeech, p.nextUplink.ConvertAllPackets()), nil
+}
+
+// RequeueEmergencyBacklog makes FlushAudio return the backlog of an emergency hold. Otherwise only the recording
+// gets it, which the group may not have.
+func (p *Proxy) RequeueEmergencyBacklog() {
+	isSending := p.state == stateHolding || p.state == stateDraining
+	if isSending && p.priority == client.PriorityEmergency && p.uplink.HasBacklog() {
+		p.postponedSpeech, p.uplink = slices.Concat(p.postponedSpeech, p.uplink.ConvertAllPackets()), media.NewUplink(p.session)
+	}
 }
 
 // isPressOnlyForQueuedSpeech reports whether the caller has released the request for which its speech is queued,
@@ -49,9 +64,10 @@ func (p *Proxy) stopQueueingSpeech() {
 }
 
 // discardNextUplink tells the caller that its speech after an emergency request is not stored.
-func (p *Proxy) discardNextUplink() {
+func (p *Proxy) discardNextUplink(reason client.Reason) {
 	if p.hasQueuedSpeech() {
 		p.reportFinalFailure()
+		p.OnSpeechDiscarded(len(p.nextUplink.ConvertAllPackets()), reason)
 	}
 	p.nextUplink, p.deferredPriority = nil, 0
 }

@@ -191,3 +191,60 @@ func TestWithdrawnSpeechBeyondTheMaximumBurstTakesSeveralHolds(t *testing.T) {
 	f.reportPress(client.EventGranted, "")
 	require.Contains(t, f.tones, media.ToneGranted, "the caller's own request follows")
 }
+
+func TestHighPriorityRequestOvertakesWithdrawnSpeech(t *testing.T) {
+	highPriority := mcptt.NewField(mcptt.FieldPriority, highFloorPriority, 0)
+	for name, requestFloor := range map[string]func() *fixture{
+		"queued": func() *fixture {
+			f := queueWithdrawnSpeech(20)
+			f.receiveMessage(mcptt.FloorRequest, highPriority)
+			f.reportPress(client.EventRefused, client.ReasonCancelled)
+			return f
+		},
+		"retrying": func() *fixture {
+			f := queueWithdrawnSpeech(20)
+			f.reportPress(client.EventRefused, client.ReasonOverloaded)
+			f.receiveMessage(mcptt.FloorRequest, highPriority)
+			f.Tick()
+			return f
+		},
+		"not requested yet": func() *fixture {
+			f := newFixture(phoneSession)
+			f.acquireFloor()
+			f.HandleKey('9')
+			f.advanceTime(releaseDelay)
+			f.receiveAudio(20)
+			f.HandleKey('#')
+			f.alarms = []client.Alarm{{Sequence: 1, IsWithdrawn: true}}
+			f.receiveMessage(mcptt.FloorRequest, highPriority)
+			f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+			return f
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := requestFloor()
+			require.Equal(t, client.PriorityHigh, f.presses[len(f.presses)-1])
+			f.tones = nil
+			f.reportPress(client.EventGranted, "")
+			require.Equal(t, []media.Tone{media.ToneGranted}, f.tones)
+			f.receiveAudio(3)
+			f.HandleKey('#')
+			f.advanceTime(time.Second)
+			require.Equal(t, 3, f.frameCount)
+			require.Len(t, f.ListQueuedSpeech(), 20, "a crash would lose the speech")
+
+			f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+			require.Equal(t, client.PriorityNormal, f.presses[len(f.presses)-1])
+			f.reportPress(client.EventGranted, "")
+			f.advanceTime(time.Second)
+			require.Equal(t, 3+20, f.frameCount)
+			require.Empty(t, f.FlushAudio())
+		})
+	}
+}
+
+func TestOvertakenSpeechOutlastsItsCall(t *testing.T) {
+	f := queueWithdrawnSpeech(20)
+	f.receiveMessage(mcptt.FloorRequest, mcptt.NewField(mcptt.FieldPriority, highFloorPriority, 0))
+	require.Len(t, f.FlushAudio(), 20)
+}
