@@ -43,17 +43,12 @@ func TestDamagedRecordingIndexIsReportedAndTheDrainEnds(t *testing.T) {
 		return storedCount >= groupCount
 	})
 	damaged := s.cluster.Servers()[0]
-	// A start turns the index's log into a table. The last one must find an empty log: the compaction of a new table
-	// would race with the drain for the damage, which is the known issue compaction-1.
-	const maxRestartCount, emptyLogSize = 10, 11
+	// A start turns the index's log into a table. After the next start, a compaction may find the damage before the drain does.
 	index := filepath.Join(damaged.DataDirectory, "recordings", "index")
 	require.NoError(t, damaged.Stop(t.Context()))
-	for restartCount := 0; findLargestFile(t, index, "*.log").Size() > emptyLogSize; restartCount++ {
-		require.Less(t, restartCount, maxRestartCount)
-		require.NoError(t, damaged.Start())
-		require.NoError(t, damaged.WaitUntilReady(t.Context()))
-		require.NoError(t, damaged.Stop(t.Context()))
-	}
+	require.NoError(t, damaged.Start())
+	require.NoError(t, damaged.WaitUntilReady(t.Context()))
+	require.NoError(t, damaged.Stop(t.Context()))
 	table := filepath.Join(index, findLargestFile(t, index, "*.sst").Name())
 	content, err := os.ReadFile(table)
 	require.NoError(t, err)

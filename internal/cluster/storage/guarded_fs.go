@@ -26,6 +26,9 @@ var exhaustionErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, sy
 type guardedFS struct {
 	vfs.FS
 	logger *slog.Logger
+	// ownerChecksFailure says that the owner starts no operation after a failure. Otherwise the first failed
+	// compaction blocks the store, so that its owner sees a stalled disk.
+	ownerChecksFailure bool
 	// isServing is false while the store opens and loads, so that startup returns its errors.
 	isServing atomic.Bool
 	// failure is the error that has halted the store, and exhaustion one that is being retried.
@@ -53,10 +56,14 @@ func (f *guardedFS) recordFailure(err error) {
 	}
 }
 
-// delayBackgroundRetry keeps Pebble from repeating a failed flush or compaction at once, or after a failure at all.
+// delayBackgroundRetry keeps Pebble from repeating failed background work at once. After a flush or a compaction,
+// it runs with the store's mutex held.
 func (f *guardedFS) delayBackgroundRetry(err error) {
-	_ = f.haltOnError(f.getFailure())
-	f.logger.Error("pebble", "detail", err.Error())
+	if failure := f.getFailure(); failure == nil {
+		f.logger.Error("pebble", "detail", err.Error())
+	} else if !f.ownerChecksFailure {
+		_ = f.haltOnError(failure)
+	}
 	time.Sleep(exhaustionRetryInterval)
 }
 

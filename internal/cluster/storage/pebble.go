@@ -86,7 +86,8 @@ func (f *guardedFS) openDisk(directory string, options *pebble.Options, post fun
 }
 
 // OpenDatabase opens a Pebble store with the sizes and ReadOnly of options, whose other fields it sets. As in a
-// PebbleDisk, a failed write blocks the store instead of ending the process.
+// PebbleDisk, a failed write blocks the store instead of ending the process. A failed read, also by a compaction,
+// blocks no operation in progress, so the caller must check GetFailure before each one.
 func OpenDatabase(
 	fileSystem vfs.FS, directory string, options *pebble.Options, logger *slog.Logger,
 ) (*Database, error) {
@@ -96,7 +97,7 @@ func OpenDatabase(
 			return nil, fmt.Errorf("open store in %s: %w", directory, err)
 		}
 	}
-	guarded := &guardedFS{FS: fileSystem, logger: logger}
+	guarded := &guardedFS{FS: fileSystem, logger: logger, ownerChecksFailure: true}
 	database, err := guarded.openDatabase(directory, options)
 	if err != nil {
 		return nil, err
@@ -125,7 +126,9 @@ func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pe
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 	// The default scheduler wakes the process ten times per second, only to notice a change of the
 	// concurrency limit. The limit is constant here, so the end of a compaction can start the next.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = guardedScheduler{
+		pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), f,
+	}
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", directory, err)
