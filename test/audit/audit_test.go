@@ -101,11 +101,11 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	})
 	injectFault("quorum_loss", "restart", func() { controlServers(config.Sites, "start") })
 	launchedAt := time.Now()
-	runningAt := launchedAt.Add(measureStartDuration(t, config.URLs))
+	startDuration := measureStartDuration(t, config.URLs)
 	require.NoError(t, <-finished)
-	isHostSlow := stopHostProbe()
+	isHostSlow, maxStartDelay := stopHostProbe(launchedAt)
 	if isHostSlow { // The recovery timeout counts from the return of a majority, which a slow disk delays by seconds.
-		recordFault("quorum_loss", "slow_start", launchedAt, runningAt)
+		recordFault("quorum_loss", "slow_start", launchedAt, launchedAt.Add(min(startDuration, maxStartDelay)))
 	}
 
 	entries, err := record.ReadEntries(&output)

@@ -19,10 +19,13 @@ const (
 	// A host is slow if a timer or a synchronous write takes longer than these, even once.
 	maxTimerLateness = 50 * time.Millisecond
 	maxSyncDuration  = 100 * time.Millisecond
+	// maxStartSyncCount is twice the number of consecutive synchronous writes in a server's start.
+	maxStartSyncCount = 60
 )
 
 // startHostProbe measures the delays that the host causes without the product, until stop is called.
-func startHostProbe(t *testing.T) (stop func() (isSlow bool)) {
+// maxStartDelay is how much those after launchedAt, and the slowest write, can have delayed a server's start.
+func startHostProbe(t *testing.T) (stop func(launchedAt time.Time) (isSlow bool, maxStartDelay time.Duration)) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "probe"))
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -38,11 +41,12 @@ func startHostProbe(t *testing.T) (stop func() (isSlow bool)) {
 			longestSync = max(longestSync, time.Since(start))
 		}
 	})
-	return func() bool {
+	return func(launchedAt time.Time) (bool, time.Duration) {
 		cancel()
 		group.Wait()
 		longestStall := timerProbe.FindLongestStall()
 		t.Logf("host: timers up to %v late, synchronous writes up to %v", longestStall, longestSync)
-		return longestStall > maxTimerLateness || longestSync > maxSyncDuration
+		return longestStall > maxTimerLateness || longestSync > maxSyncDuration,
+			timerProbe.SumStalls(launchedAt) + maxStartSyncCount*longestSync
 	}
 }

@@ -9,6 +9,11 @@ import (
 )
 
 func TestUndrainedServerStaysRemovedAfterItReachesAnUninformedPeer(t *testing.T) {
-	isStillRemoved := restartRemovedServer(t, false)
+	isStillRemoved := restartRemovedServer(t, false, false)
+	knownissue.ExpectFailure(t, "fix-141", func(t knownissue.T) { assert.True(t, isStillRemoved) })
+}
+
+func TestDrainedServerWithAnOldDiskStaysRemovedAfterItReachesAnUninformedPeer(t *testing.T) {
+	isStillRemoved := restartRemovedServer(t, true, true)
 	knownissue.ExpectFailure(t, "fix-141", func(t knownissue.T) { assert.True(t, isStillRemoved) })
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // restartRemovedServer removes a server, which then restarts and reaches only a peer that has missed the removal.
-func restartRemovedServer(t *testing.T, isDrained bool) (isStillRemoved bool) {
+// With hasOldDisk, it does not know of its drain.
+func restartRemovedServer(t *testing.T, isDrained, hasOldDisk bool) (isStillRemoved bool) {
 	f := startAuditFixture(t)
 	removed, uninformed := f.Servers[1], f.Servers[2]
 	fetchRemovedServers := func() (servers map[string]time.Time) {
@@ -29,7 +30,9 @@ func restartRemovedServer(t *testing.T, isDrained bool) (isStillRemoved bool) {
 	if isDrained {
 		removed.Call(func() { require.NoError(t, removed.Node.Operations.BeginDrain()) })
 		require.True(t, f.WaitUntil(func() bool { return removed.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
-		removed.InitialState = overlay.StateLeft
+		if !hasOldDisk {
+			removed.InitialState = overlay.StateLeft
+		}
 	}
 	f.RunFor(5 * time.Second)
 	outage := f.InjectServerFault(workload.ActionKill, removed, uninformed)
@@ -49,5 +52,5 @@ func restartRemovedServer(t *testing.T, isDrained bool) (isStillRemoved bool) {
 }
 
 func TestDrainedAndRemovedServerStaysRemovedAfterItReachesAnUninformedPeer(t *testing.T) {
-	assert.True(t, restartRemovedServer(t, true))
+	assert.True(t, restartRemovedServer(t, true, false))
 }
