@@ -120,3 +120,33 @@ func TestMemberWithoutCoverageWasOfflineInAnIncidentThatReusesAName(t *testing.T
 	join()
 	f.requireOutcome(listener, press, recording.OutcomeOffline)
 }
+
+// The first burst after a crash is the known issue use-6.
+func TestBurstsAfterACloseAndTheSecondAfterACrashAreOffline(t *testing.T) {
+	for _, action := range []workload.Action{workload.ActionKill, workload.ActionDrain} {
+		t.Run(string(action), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			listener := f.members[1]
+			heard := f.storeBurst(f.members[0])
+			f.RunFor(10 * time.Second)
+			if action == workload.ActionDrain {
+				listener.Call(func() { listener.Core.Close(func() {}) })
+				f.RunFor(10 * time.Second)
+			}
+			first := f.startTalking(f.members[0])
+			f.RunFor(3 * time.Second)
+			crash := f.InjectHandsetFault(workload.ActionKill, listener)
+			f.RunFor(time.Second)
+			first.ReleaseButton()
+			f.RunFor(time.Second)
+			second := f.storeBurst(f.members[0])
+			f.RunFor(10 * time.Second)
+			crash.End()
+			listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
+			if action == workload.ActionDrain {
+				f.requireOutcome(listener, first, recording.OutcomeOffline)
+			}
+			f.requireOutcome(listener, second, recording.OutcomeOffline)
+		})
+	}
+}
