@@ -57,17 +57,8 @@ func TestOperationReturnsAfterACompactionHasFoundCorruption(t *testing.T) {
 func TestCompactionOfADamagedTableIsNotRepeated(t *testing.T) {
 	database := openDamagedDatabase(t, &pebble.Options{})
 	require.Eventually(t, func() bool { return database.GetFailure() != nil }, time.Minute, 10*time.Millisecond)
-	countAttempts := func() (attemptCount int64) {
-		require.NoError(t, awaitResult(t, func() error {
-			compactions := database.Metrics().Compact
-			attemptCount = compactions.FailedCount + compactions.NumInProgress
-			return nil
-		}))
-		return attemptCount
-	}
-	attemptCount := countAttempts()
-	require.Positive(t, attemptCount)
+	require.Eventually(t, func() bool { return database.Metrics().Compact.NumInProgress == 0 }, 20*time.Second, 10*time.Millisecond)
 	time.Sleep(3 * exhaustionRetryInterval)
-	require.Equal(t, attemptCount, countAttempts())
+	require.EqualValues(t, 1, database.Metrics().Compact.FailedCount)
 	require.NoError(t, awaitResult(t, database.Close))
 }
