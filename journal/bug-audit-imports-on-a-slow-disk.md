@@ -6,3 +6,5 @@
 - **Fix.** The imports that arrive during one commit share the next. A record that occurs twice in a commit gets one arrival number.
 - **Test.** `TestImportsThatWaitForTheDiskShareOneCommit`: 12 commits before, 2 now. The audit has no such 503 in eight runs at 250 or 400 ms; it had them in all four runs before.
 - **Cost.** None is known.
+- **A lead that was no bug.** An error fails every import of its commit, but the only one that depends on an import's content is invalid UTF-8 in `proto.Marshal`. Both callers decode JSON, which replaces such bytes.
+  Invalid bytes, a lone surrogate, a null member, a malformed ID and 9,990 nested records each shared a commit with a valid import, and all were stored.

@@ -196,4 +196,23 @@ known issues had one that ran, without a skip, and the reverse. It read their as
 | `TestSpeechAfterAHoldersEmergency…` | `PrepareEnd` is false one second later | Accepted: a hang-up now waits for the backlog, which the changelog states |
 | `sim.Server`: `InitialState`, `linkLimit`; `.ci/run` | New stored state; the model check runs earlier | As strict: its exit status is still awaited |
 
-This reviewer's own changes, in [tests on slow hosts](bug-tests-on-slow-hosts.md), need another reviewer.
+## Second review of that range, and the changes after 5785adee
+
+A model that wrote none of them read the previous reviewer's [own changes](bug-tests-on-slow-hosts.md), and every later removed line. "Detects" means that the test failed when the fix was disabled.
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| `TestLocalOverlayKeepsPromises…` (f16a319) | On a slow host, the recovery counts from the servers' first answers | **Looser:** one timer that was 50 ms late excused a start of up to a minute. Repaired: at most the measured stalls plus 60 of the slowest write. It passes 3 of 3 on two cores, and one run with writes of 250 ms |
+| `TestDamagedRecordingIndex…` (f43f6f5) | Restarts until nothing is compacted; also damages the first block | **An easier workload,** which avoided compaction-1. Restored with that bug's fix: 80 of 80 pass. The further damage is accepted |
+| `requireLiveFrames` (98cd275) | A gap also needs a measured stall | Stricter. The probe shares the gateway's process, so a stall of that whole process is still excused |
+| `AcquireFloor`, `sendTone` (f16a319) | Repeated after measured stalls | Accepted: without a stall there is one attempt, and any other refusal fails at once. After a stall, the tone's 50 frames may come from three bursts |
+| `runHosts` (f16a319) | A later start time on a slow host | Accepted: it is the set-up's time, and no promise |
+| `TestStalledLinksAndServerLinkLimit` (f16a319) | Lost frames are required only in a second workload | Accepted: that is a precondition, and the first workload keeps the other assertions. 5 of 5 pass on two cores |
+| The expected failure of fix-141 | The drained server restarts as drained | **Looser:** the old case, which is a disk from before the drain, still fails and was in no test or known issue. Restored in both. The new test detects the fix |
+| That of fix-142 | The import is refused | Accepted: both new tests detect the refusal's absence, and require the revocation afterwards |
+| That of fix-143 | 2,548 command sequences, and a harder expected failure | Stricter, except that a result is compared with a run without the outage instead of a constant |
+| That of operator-79 | A real delayed sender | Accepted: it detects the fix, so its errors are not mere timeouts |
+| `TestSpeechAfterAHoldersEmergency…` | `PrepareEnd` is false one second later | Accepted: the call now waits for its backlog, and the counts of frames and releases are unchanged |
+| The simulator's stored revocation list (seeds-10) | Servers load it at a start | Accepted: the process has the same delay and retry. The simulated write takes no time. Only `TestFirstDatagramsAfterARestart…` detects the product's fix; the 16 seeds of the revoked listener pass without it |
+| `TestOnlyTheFirstBurstAfterACrash…` (82aa84b) | Deleted with the fix of use-6, which is an expected failure again | **Looser:** its three other assertions still hold. Restored as `TestBurstsAfterACloseAndTheSecondAfterACrashAreOffline` |
+| `TestDelayedRefusalDoesNotEnd…` (3bb6946) | A successor accepts the copy, and the refusal is replayed | As strict: the same limits, and both cases detect the handset's check |
