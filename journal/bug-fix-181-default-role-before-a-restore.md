@@ -6,3 +6,4 @@
 - **Fix.** Only a named role counts, so the restore returns the backup's.
 - **Test.** `TestImportReplacesTheDefaultRoleOfAHandsetThatWasCreatedAgain` failed on the old code. The tester's script passes its checks after the restore.
 - **Rejected.** Leaving the earlier certificate its role until the restore, which the script also demands. The handset is listed as crew, so it would administer unseen: that is operator-81.
+  A roster that then named the role crew would agree with the record, and so send no change either.

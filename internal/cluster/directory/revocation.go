@@ -66,6 +66,8 @@ type revocationCache struct {
 	service  *Service
 	revision *wire.DirectoryRevision
 	entries  map[wire.ID]*wire.Revocation
+	// crewVersions indexes the entries that new crews share.
+	crewVersions crewVersions
 	// confirmed holds the revision that each server last reported.
 	confirmed      map[wire.ID]*wire.DirectoryRevision
 	pushTimer      *clock.Timer
@@ -85,6 +87,7 @@ func newRevocationCache(service *Service) *revocationCache {
 	c := &revocationCache{
 		service:        service,
 		entries:        map[wire.ID]*wire.Revocation{},
+		crewVersions:   crewVersions{},
 		confirmed:      map[wire.ID]*wire.DirectoryRevision{},
 		gossipInterval: minRevocationGossipInterval,
 	}
@@ -199,6 +202,7 @@ func (c *revocationCache) mergeList(list *wire.RevocationList) {
 		} else if revocation.Version > knownVersion {
 			c.entries[id], isChanged = copyAsUnlisted(revocation), true
 		}
+		c.crewVersions.addEntry(revocation)
 		if strings.HasPrefix(revocation.Handset, serverEntryPrefix) {
 			c.serverVersion = max(c.serverVersion, revocation.Version)
 		}
@@ -269,7 +273,7 @@ func (c *revocationCache) repairRanges() {
 	}
 	for _, local := range s.shards {
 		if generation := local.replica.Generation(); local.replica.IsLeader() && generation > local.publishedGeneration {
-			missing := local.listUnpublishedAccess(c.entries)
+			missing := local.listUnpublishedAccess(c.entries, c.crewVersions)
 			if len(missing) == 0 {
 				missing = s.listMissingRolesEntry(local.replica.ID())
 			}

@@ -89,15 +89,16 @@ func (t *transaction) reportUndeliveredRevocations(command *wire.DirectoryComman
 	if t.minorVersion < accessMinorVersion || command.OperationId == 0 || queue == nil {
 		return
 	}
-	isNamed := map[string]bool{t.result.Approval.GetHandset(): true}
+	isNamed := map[idPrefix]bool{computeIDPrefix(t.result.Approval.GetHandset()): true}
 	for _, change := range command.Changes {
-		isNamed[change.GetHandset().GetName()] = true
+		isNamed[computeIDPrefix(change.GetHandset().GetName())] = true
 	}
-	for _, revocation := range t.result.Revocations {
-		delete(isNamed, revocation.Handset)
+	for _, prefix := range listAffectedHandsets(t.result.Revocations...) {
+		delete(isNamed, prefix)
 	}
+	isNamedHandset := func(prefix idPrefix) bool { return isNamed[prefix] }
 	for _, entry := range queue.entries {
-		if entry.revocation != nil && isNamed[entry.revocation.Handset] {
+		if entry.revocation != nil && slices.ContainsFunc(listAffectedHandsets(entry.revocation), isNamedHandset) {
 			t.result.Revocations = append(t.result.Revocations, entry.revocation)
 		}
 	}
