@@ -22,6 +22,9 @@ type groupHistory struct {
 	// creations has the version of each creation, by its Unix time in milliseconds.
 	creations map[int64]uint64
 	deletions []uint64
+	// deletedMembers has the versions of the deletions that name each member. unnamedDeletions may omit members.
+	deletedMembers   map[string][]uint64
+	unnamedDeletions []uint64
 	// members has the changes of each member, in any order.
 	members map[string][]membershipChange
 }
@@ -72,7 +75,9 @@ func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
 		h.groups = map[string]*groupHistory{}
 	}
 	if h.groups[name] == nil {
-		h.groups[name] = &groupHistory{creations: map[int64]uint64{}, members: map[string][]membershipChange{}}
+		h.groups[name] = &groupHistory{
+			creations: map[int64]uint64{}, deletedMembers: map[string][]uint64{}, members: map[string][]membershipChange{},
+		}
 	}
 	return h.groups[name]
 }
@@ -91,6 +96,12 @@ func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 	group := h.getOrAddGroup(entry.Target)
 	if isAction("delete") {
 		group.deletions = append(group.deletions, version)
+		if entry.Members == nil {
+			group.unnamedDeletions = append(group.unnamedDeletions, version)
+		}
+		for _, member := range entry.Members.GetRemoved() {
+			group.deletedMembers[member.Name] = append(group.deletedMembers[member.Name], version)
+		}
 		return
 	}
 	if isAction("create") {
@@ -203,6 +214,38 @@ func (g *groupHistory) findCreatedVersion(endVersion uint64) (createdVersion uin
 	return createdVersion
 }
 
+// isSubstituted reports whether the first creation after groupVersion follows no deletion. The name was then free only
+// because the group had been lost, and a deletion until createdVersion has removed only the members that it names.
+func (g *groupHistory) isSubstituted(groupVersion, createdVersion uint64) bool {
+	firstVersion := createdVersion
+	for _, version := range g.creations {
+		if version > groupVersion {
+			firstVersion = min(firstVersion, version)
+		}
+	}
+	return createdVersion > groupVersion && findLatestVersion(g.deletions, firstVersion) <= groupVersion &&
+		findLatestVersion(g.unnamedDeletions, createdVersion) <= groupVersion
+}
+
+// findLatestVersion returns the highest of versions that does not exceed maxVersion, or zero.
+func findLatestVersion(versions []uint64, maxVersion uint64) (latest uint64) {
+	for _, version := range versions {
+		if version <= maxVersion {
+			latest = max(latest, version)
+		}
+	}
+	return latest
+}
+
+// addRemoval counts a removal by name at version, which may be zero.
+func (m *memberHistory) addRemoval(version uint64) {
+	if version > m.latest.version {
+		m.latest = membershipChange{version: version, isRemoval: true}
+		m.named = m.latest
+	}
+	m.removedVersion = max(m.removedVersion, version)
+}
+
 // ListGroupsByRange returns the names of the groups that have a history.
 func (h *AccessHistory) ListGroupsByRange(rangeCount int) map[wire.RangeID][]string {
 	byRange := map[wire.RangeID][]string{}
@@ -217,9 +260,8 @@ func (h *AccessHistory) ListGroupsByRange(rangeCount int) map[wire.RangeID][]str
 // has no record of it, and must not return with the next holder of the name.
 func (h *AccessHistory) summarizeMember(group *groupHistory, handset string, endVersion uint64) memberHistory {
 	summary := group.summarizeMember(handset, endVersion)
-	if version := h.handsets.deletedVersions[handset]; version > summary.latest.version && version < endVersion {
-		summary.latest = membershipChange{version: version, isRemoval: true}
-		summary.named = summary.latest
+	if version := h.handsets.deletedVersions[handset]; version < endVersion {
+		summary.addRemoval(version)
 	}
 	summary.removedVersion = max(summary.removedVersion, h.handsets.deletedVersions[handset])
 	return summary
@@ -252,14 +294,14 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 	if history.findCreatedVersion(math.MaxUint64) > endVersion {
 		correction.closedVersion = endVersion
 	}
-	// Without a deletion, the name was free only because the group had been lost. Its members were not removed.
-	isDeletedBefore := func(version uint64) bool { return version > group.Version && version <= createdVersion }
-	isSubstituted := createdVersion > group.Version && !slices.ContainsFunc(history.deletions, isDeletedBefore)
+	var substituteVersion uint64
+	isSubstituted := history.isSubstituted(group.Version, createdVersion)
 	if isSubstituted {
-		createdVersion = 0
+		substituteVersion, createdVersion = createdVersion, 0
 	}
 	for _, member := range group.Members {
 		summary := h.summarizeMember(history, member.Name, endVersion)
+		summary.addRemoval(findLatestVersion(history.deletedMembers[member.Name], substituteVersion))
 		change := summary.latest
 		if max(change.version, createdVersion) <= group.Version {
 			continue

@@ -25,18 +25,16 @@ func TestReusedNameIsEnrolledAfterAnOlderAndTheLatestRestore(t *testing.T) {
 	knownissue.ExpectFailure(t, "fix-124", func(t knownissue.T) { assert.Equal(t, directory.StateEnrolled, info.State) })
 }
 
-func TestRestoreReturnsTheMembersOfALostGroupWhoseNameWasUsedTwice(t *testing.T) {
+func TestMembersOfALostGroupKeepItsBurstsAfterItsNameWasUsedAgain(t *testing.T) {
 	s := startSimulation(t, 1, 0)
 	s.putGroup("south")
 	loseGroup := s.backUpForRestore("north", true)
 	s.putGroup("north", directory.NewMembers("ann", "bob")...)
-	restore := s.backUpForRestore("north", true)
+	firstVersion, restore := s.fetchVersion("north"), s.backUpForRestore("north", true)
 	loseGroup()
 	s.putGroup("north", directory.NewMembers("ann")...)
-	s.changeGroups(directory.GroupChange{Mode: directory.ModeDelete, Name: "north"})
-	s.putGroup("north", directory.NewMembers("ann")...)
 	restore()
-	members := s.fetchMembers("north")
-	require.NotEmpty(t, members)
-	knownissue.ExpectFailure(t, "fix-182", func(t knownissue.T) { assert.Len(t, members, 2) })
+	require.Len(t, s.fetchMembers("north"), 2)
+	entitled := s.listEntitled("north", firstVersion)
+	knownissue.ExpectFailure(t, "substitute-1", func(t knownissue.T) { assert.Equal(t, []string{"ann", "bob"}, entitled) })
 }
