@@ -7,4 +7,4 @@
 - **Test.** `TestMemberAddedDuringABurstReportsWhatItPlayed`.
 - **Cost.** One report for such a burst, also for a partly played one in a group without recording.
 - **Failed attempt.** A report at the first answer had too few frames, because the query precedes the end of the playout. The fixed seeds detected it.
-- **Limit.** Without the burst's last batch the count could still grow, so such a member reports nothing, and `heard` says so.
+- **Limit.** Without the burst's last batch the count could still grow, so such a member reported nothing. That became fix-205, which has its own file.

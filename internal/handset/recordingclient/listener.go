@@ -53,6 +53,8 @@ type listener struct {
 	// Every token up to latestToken is resolved, is in tokenRanges, or precedes the join.
 	latestToken    uint64
 	hasLatestToken bool
+	// endedToken is the highest token whose hold a refresh has called ended.
+	endedToken uint64
 	// maxRangeToken is the highest token that any range has had.
 	maxRangeToken uint64
 	// firstToken is the latest token that precedes the join.
@@ -181,6 +183,7 @@ func (g *groupState) observeRefresh(reply *wire.SubscribeReply) {
 	if !g.isTracked() {
 		return
 	}
+	g.endedToken = max(g.endedToken, reply.GetEndedToken())
 	g.advanceTo(reply.GetEndedToken(), reply.GetEndedToken())
 	g.queryEnded(reply.GetEndedToken())
 	if reply.IsHeld {

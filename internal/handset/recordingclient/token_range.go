@@ -193,15 +193,9 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 	if len(reply.Bursts) == 0 && r.hasEnd { // The group may have recording turned off.
 		r.reportOutcome(r.frameCount)
 	}
-	// A member that was added during a burst plays its rest, but may not list it.
-	if len(reply.Bursts) == 0 && r.hasEnd && !reply.IsPartial && reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE {
-		if r.isPlaying() {
-			r.queryAfter(r.getPlayoutEnd().Sub(r.group.client.getTime()))
-			return
-		}
-		if r.getPlayedCount() > 0 {
-			r.addMissedReceipt(r.frameCount, r.precedesRun)
-		}
+	isComplete := !reply.IsPartial && reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE
+	if len(reply.Bursts) == 0 && isComplete && r.reportUnlisted(reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED) {
+		return
 	}
 	switch isOneBurst := r.isSingle() && len(reply.Bursts) == 1; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
@@ -338,7 +332,10 @@ func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 	age := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
 	isDatedInRun := age >= 0 && age <= c.env.Scheduler.Since(c.startedAt)
 	followsLiveAudio := g.firstLiveToken != 0 && info.Token >= g.firstLiveToken
-	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !g.knowsEarlierRuns
+	// The earlier run may have crashed during the first burst after the one that the application has named.
+	followsEarlierRuns := g.knowsEarlierRuns &&
+		(c.config.ReportsPlayout || slices.ContainsFunc(g.reportedTokens, func(token uint64) bool { return token < info.Token }))
+	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !followsEarlierRuns
 }
 
 func (r *tokenRange) getReason() Reason {
@@ -354,12 +351,20 @@ func (r *tokenRange) getReason() Reason {
 	return r.reason
 }
 
-// addMissedReceipt reports the played count if that is new. The servers compare it with whatever the burst has later.
+// addMissedReceipt reports a burst of frameCount frames that was not played whole.
 func (r *tokenRange) addMissedReceipt(frameCount uint32, isLowerBound bool) {
-	if !isLowerBound {
+	// After ReportMissedAfter, the application has said that no earlier run played the burst whole.
+	if !isLowerBound || r.group.knowsEarlierRuns && r.getPlayedCount() == 0 {
 		r.reportOutcome(frameCount)
 	}
-	if r.isPlayedCountKnown() && (r.receipt == nil || r.receipt.PlayedFrameCount != r.getPlayedCount()) {
+	r.addCountReceipt(isLowerBound)
+}
+
+// addCountReceipt reports the played count if that is new or has become final. The servers compare it with whatever
+// the burst has later.
+func (r *tokenRange) addCountReceipt(isLowerBound bool) {
+	hasBecomeFinal := r.receipt.GetIsLowerBound() && !isLowerBound && r.getPlayedCount() > 0
+	if r.isPlayedCountKnown() && (r.receipt == nil || r.receipt.PlayedFrameCount != r.getPlayedCount() || hasBecomeFinal) {
 		r.receipt = &wire.Receipt{
 			Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
 			IsLowerBound: isLowerBound && !r.group.client.config.ReportsPlayout,

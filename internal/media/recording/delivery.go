@@ -210,8 +210,13 @@ func (e *evidence) judge(handset string) Delivery {
 		delivery.PlayedFrameCount = max(delivery.PlayedFrameCount, int(playedCount))
 	}
 	var phrase string
-	if delivery.Outcome, phrase = e.explainReport(delivery, receipts); phrase == "" {
+	if delivery.Outcome, phrase = e.explainReport(delivery, dropSupersededBounds(receipts)); phrase == "" {
 		delivery.Outcome, phrase, delivery.Since = e.explainSilence(handset, receipts)
+	} else if delivery.Outcome == OutcomeUnknown && delivery.PlayedFrameCount == 0 && !e.isRecent && !e.mayLackReports {
+		// The report is from a later run. The stored states can show that no earlier one was joined.
+		if outcome, statePhrase, since := e.explainState(receipts); statePhrase != "" {
+			delivery.Outcome, phrase, delivery.Since = outcome, statePhrase, since
+		}
 	}
 	switch {
 	case delivery.Outcome == OutcomeLive || delivery.Outcome == OutcomeTalker:
@@ -243,7 +248,7 @@ func (e *evidence) explainReport(delivery Delivery, receipts []*wire.Receipt) (O
 	case hasPlayedAll:
 		return OutcomeLive, "played live all that reached the servers; the talker may have said more"
 	case slices.ContainsFunc(receipts, (*wire.Receipt).GetIsLowerBound):
-		return OutcomeUnknown, unknownPhrase + "it was started or closed during it, and one run " + share
+		return OutcomeUnknown, unknownPhrase + "no report covers all of it, and one run " + share
 	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP):
 		return OutcomeOtherGroup, "was on another group and " + share
 	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST), delivery.PlayedFrameCount > 0:
@@ -254,11 +259,33 @@ func (e *evidence) explainReport(delivery Delivery, receipts []*wire.Receipt) (O
 	return OutcomeUnknown, ""
 }
 
+// dropSupersededBounds omits each lower bound that an exact count reaches. The run of that count covered the whole burst.
+func dropSupersededBounds(receipts []*wire.Receipt) []*wire.Receipt {
+	return slices.DeleteFunc(slices.Clone(receipts), func(bound *wire.Receipt) bool {
+		return bound.IsLowerBound && slices.ContainsFunc(receipts, func(other *wire.Receipt) bool {
+			isExactCount := other.Token != 0 && !other.IsLowerBound && other.Type != wire.ReceiptType_RECEIPT_TYPE_REPLAYED
+			return isExactCount && other.PlayedFrameCount >= bound.PlayedFrameCount
+		})
+	})
+}
+
+// explainState returns what follows from a state that lasted throughout the burst. phrase is empty without one.
+func (e *evidence) explainState(receipts []*wire.Receipt) (_ Outcome, phrase string, since time.Time) {
+	switch state := e.findLastingState(receipts); state.GetType() {
+	case wire.ReceiptType_RECEIPT_TYPE_CLOSED:
+		return OutcomeOffline, "had disconnected before the burst", time.UnixMilli(state.ChangedAtMs).UTC()
+	case wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED:
+		return OutcomeOtherGroup, "was not listening to this group", time.UnixMilli(state.ChangedAtMs).UTC()
+	default:
+		return OutcomeUnknown, "", since
+	}
+}
+
 // explainSilence returns what follows for a handset that has said nothing about the burst's live audio.
 func (e *evidence) explainSilence(
 	handset string, receipts []*wire.Receipt,
 ) (_ Outcome, phrase string, since time.Time) {
-	state := e.findLastingState(receipts)
+	stateOutcome, statePhrase, stateSince := e.explainState(receipts)
 	switch _, isMember := slices.BinarySearch(e.members, handset); {
 	case len(e.members) > 0 && !isMember:
 		return OutcomeNotMember, "was not a member of the group at the start of the burst, and has reported nothing", since
@@ -268,10 +295,8 @@ func (e *evidence) explainSilence(
 		phrase = "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
 	case e.isRecent:
 		phrase = fmt.Sprintf("it has not reported yet, which takes up to %.0f s with coverage", reportDuration.Seconds())
-	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_CLOSED:
-		return OutcomeOffline, "had disconnected before the burst", time.UnixMilli(state.ChangedAtMs).UTC()
-	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED:
-		return OutcomeOtherGroup, "was not listening to this group", time.UnixMilli(state.ChangedAtMs).UTC()
+	case statePhrase != "":
+		return stateOutcome, statePhrase, stateSince
 	default:
 		phrase = "it has reported nothing about it"
 	}

@@ -20,6 +20,8 @@ func TestDeliveryIsTrueOrUnknown(t *testing.T) {
 	left := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED, ChangedAtMs: startMillis - 5000}
 	replayed := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: 1}
 	restarted := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_OFFLINE, Token: 1, IsLowerBound: true}
+	closed := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_CLOSED, ChangedAtMs: startMillis - 5000}
+	bound := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST, Token: 1, PlayedFrameCount: 20, IsLowerBound: true}
 	for name, test := range map[string]struct {
 		evidence
 		own      receipts
@@ -30,6 +32,14 @@ func TestDeliveryIsTrueOrUnknown(t *testing.T) {
 		"a part, corrected":                {own: receipts{played(49), played(50)}, expected: OutcomeLive},
 		"a part and a replay":              {own: receipts{played(49), replayed}, expected: OutcomeReplayed},
 		"a restart during the burst":       {own: receipts{restarted}, expected: OutcomeUnknown},
+		"a lower bound, then its count":    {own: receipts{bound, played(20)}, expected: OutcomeFramesLost},
+		"a lower bound above a count":      {own: receipts{bound, played(19)}, expected: OutcomeUnknown},
+		"a lower bound after a close":      {own: receipts{closed, bound}, expected: OutcomeUnknown},
+		"a part and a later run":           {own: receipts{played(49), restarted}, expected: OutcomeFramesLost},
+		"closed before a later run":        {own: receipts{closed, restarted}, expected: OutcomeOffline},
+		"closed, a join may be hidden":     {evidence{mayLackReports: true}, receipts{closed, restarted}, OutcomeUnknown},
+		"closed, and started during":       {own: receipts{closed, joined(500), restarted}, expected: OutcomeUnknown},
+		"left before a later run":          {own: receipts{left, restarted}, expected: OutcomeOtherGroup},
 		"left before":                      {own: receipts{joined(-9000), left}, expected: OutcomeOtherGroup},
 		"joined again before":              {own: receipts{left, joined(-1000)}, expected: OutcomeUnknown},
 		"joined again during":              {own: receipts{left, joined(500)}, expected: OutcomeUnknown},

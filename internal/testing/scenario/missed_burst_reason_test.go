@@ -121,7 +121,7 @@ func TestMemberWithoutCoverageWasOfflineInAnIncidentThatReusesAName(t *testing.T
 	f.requireOutcome(listener, press, recording.OutcomeOffline)
 }
 
-// The first burst after a crash is the known issue use-6.
+// The first burst after a crash is in TestBurstThatACrashedRunPlayedInPartIsUnknown.
 func TestBurstsAfterACloseAndTheSecondAfterACrashAreOffline(t *testing.T) {
 	for _, action := range []workload.Action{workload.ActionKill, workload.ActionDrain} {
 		t.Run(string(action), func(t *testing.T) {
