@@ -216,3 +216,12 @@ A model that wrote none of them read the previous reviewer's [own changes](bug-t
 | The simulator's stored revocation list (seeds-10) | Servers load it at a start | Accepted: the process has the same delay and retry. The simulated write takes no time. Only `TestFirstDatagramsAfterARestart…` detects the product's fix; the 16 seeds of the revoked listener pass without it |
 | `TestOnlyTheFirstBurstAfterACrash…` (82aa84b) | Deleted with the fix of use-6, which is an expected failure again | **Looser:** its three other assertions still hold. Restored as `TestBurstsAfterACloseAndTheSecondAfterACrashAreOffline` |
 | `TestDelayedRefusalDoesNotEnd…` (3bb6946) | A successor accepts the copy, and the refusal is replayed | As strict: the same limits, and both cases detect the handset's check |
+
+The following changes, up to ee504332, were read and not run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The expected failures of use-6, fix-182 and fix-203 | Normal tests, and harder expected failures | As strict: the old cases remain, with exact counts. That of fix-182 has a third member |
+| That of heard-1 | Shared setup | As strict: the same two bursts |
+| That of fix-183 | 100 enrollments instead of 500 new records | Accepted: it is what remains of the bug, with the same limit per handset |
+| `access_repair_test.go`, `queued_speech_test.go`; the fixture of `floorproxy` | New parameters; the fixture starts with an alarm | The assertions are unchanged. Whether that alarm eases an existing test was not checked |
