@@ -223,5 +223,5 @@ The following changes, up to ee504332, were read and not run.
 |---|---|---|
 | The expected failures of use-6, fix-182 and fix-203 | Normal tests, and harder expected failures | As strict: the old cases remain, with exact counts. That of fix-182 has a third member |
 | That of heard-1 | Shared setup | As strict: the same two bursts |
-| That of fix-183 | 100 enrollments instead of 500 new records | Accepted: it is what remains of the bug, with the same limit per handset |
+| That of fix-183 | 100 enrollments instead of 500 new records | **Looser, and not repaired.** The new expected failure keeps the limit of 1 byte per handset. But the normal test of the 500 records allows 10, and names their role; the old case, without a role, was not rerun |
 | `access_repair_test.go`, `queued_speech_test.go`; the fixture of `floorproxy` | New parameters; the fixture starts with an alarm | The assertions are unchanged. Whether that alarm eases an existing test was not checked |
