@@ -38,3 +38,37 @@ func TestReportsLeaveAFailedServerWithALongRoundTrip(t *testing.T) {
 	})
 	require.True(t, f.RunUntil(func() bool { return isReported }, 1500*time.Millisecond))
 }
+
+func TestReportReachesAServerWhoseTurnsOtherRequestsTake(t *testing.T) {
+	f, isReported := newFixture(t), false
+	runningHost := f.AddHost(simnet.HostConfig{Name: "west"})
+	_, server := f.bootEndpoint(runningHost, identity.KindServer)
+	server.Handle(wire.KindAlarmReport, transport.FromHandsets, func(*transport.Session, []byte) { isReported = true })
+	runningHost.SetLink(netem.Profile{Delay: 10 * time.Millisecond})
+	var running *transport.Session
+	f.handsetHost.Call(func() {
+		f.pool.Acquire(wire.ServerID("east"), f.serverHost.Address())
+		running = f.pool.Acquire(wire.ServerID("west"), runningHost.Address())
+	})
+	f.RunFor(time.Second)
+	f.serverHost.SetDisconnected(true)
+	// These picks represent requests that the running server cannot answer, as without a majority.
+	runOtherRequests := func(duration time.Duration) {
+		for range duration / time.Millisecond {
+			f.RunFor(time.Millisecond)
+			f.handsetHost.Call(func() {
+				if f.pool.PickEntry(1) != running {
+					f.pool.PickEntry(1)
+				}
+			})
+		}
+	}
+	runOtherRequests(time.Second)
+	f.handsetHost.Call(func() {
+		sender, err := NewSender(f.env, f.endpoint, f.pool, f.exchanges, SenderConfig{Handset: testHandsetName, OnChange: func(alarm.Info) {}})
+		require.NoError(t, err)
+		sender.RaiseAlarm("north")
+	})
+	runOtherRequests(1500 * time.Millisecond)
+	require.True(t, isReported)
+}

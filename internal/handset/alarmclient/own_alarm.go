@@ -14,6 +14,10 @@ import (
 // An acknowledged alarm is followed for followDuration, because the acknowledgement may become void.
 const followDuration = time.Hour
 
+// An unconfirmed alarm goes to every live session once per broadcastPeriod attempts. The rotation of PickEntry is shared
+// with the handset's other requests, which can take every turn of the only running server.
+const broadcastPeriod = 4
+
 // reportPolicies has the repetition of an alarm in each state.
 var reportPolicies = map[alarm.State]exchange.Policy{
 	alarm.StateNotSent: {Backoff: 30 * time.Millisecond, PromptCount: 4, MaxInterval: time.Second},
@@ -133,6 +137,10 @@ func (a *ownAlarm) sendReport() {
 	case !a.exchange.BeginAttempt(session, policy):
 	case isFinished: // A report would raise the alarm again on a server that no longer keeps it.
 		session.Send(wire.KindAlarmQuery, []byte(a.record.Id))
+	case a.isUnconfirmed() && attempt > 0 && attempt%broadcastPeriod == 0:
+		for _, live := range s.pool.ListLiveSessions() {
+			live.SendProto(wire.KindAlarmReport, alarm.ExtractReport("", a.record))
+		}
 	default:
 		session.SendProto(wire.KindAlarmReport, alarm.ExtractReport("", a.record))
 	}

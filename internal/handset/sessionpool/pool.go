@@ -179,9 +179,7 @@ func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
 // has answered recently. After attempt 0, or without such a server, it also dials bootstrap and former addresses.
 func (p *Pool) PickEntry(attempt int) *transport.Session {
 	now := p.env.Scheduler.Now()
-	candidates := slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool {
-		return !p.isLive(entry)
-	})
+	candidates := p.listLiveEntries()
 	if attempt > 0 || len(candidates) == 0 {
 		p.startBootstrapSeries()
 		p.startFormerSearch()
@@ -202,6 +200,18 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 	}
 	picked.pickedAt = now
 	return picked.session
+}
+
+// ListLiveSessions returns the sessions among which PickEntry selects.
+func (p *Pool) ListLiveSessions() (sessions []*transport.Session) {
+	for _, entry := range p.listLiveEntries() {
+		sessions = append(sessions, entry.session)
+	}
+	return sessions
+}
+
+func (p *Pool) listLiveEntries() []*pooledSession {
+	return slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool { return !p.isLive(entry) })
 }
 
 func (p *Pool) isLive(entry *pooledSession) bool {
