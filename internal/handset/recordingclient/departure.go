@@ -66,6 +66,16 @@ func (g *groupState) limitDepartures(lastToken uint64) {
 	}
 }
 
+// advanceDepartures runs before ranges are opened from latestToken up to token. One parent can still forward audio after
+// another's refusal, and a second range of that burst would count only some of its frames.
+func (g *groupState) advanceDepartures(token uint64) {
+	for _, pending := range g.departures {
+		if g.isRefused && pending.leftAt > g.joinedAt && pending.afterToken == g.latestToken {
+			pending.afterToken = max(pending.afterToken, min(token, pending.lastToken))
+		}
+	}
+}
+
 // resumeClosedGroup applies ReportMissedAfter to a group that is neither joined nor in the profile. The user of a
 // gateway calls ReportMissedIn for those.
 func (g *groupState) resumeClosedGroup() {

@@ -284,6 +284,7 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 	if token <= g.latestToken {
 		return
 	}
+	g.advanceDepartures(token)
 	if token-1 > g.latestToken {
 		g.addTokenRange(g.latestToken, token-1).queryAfter(0)
 	}

@@ -268,3 +268,16 @@ func TestBurstBeforeAJoinThatItsFirstParentLacksWasInAnotherGroup(t *testing.T) 
 		assert.Equal(t, ReasonOtherGroup, open.getReason(), "ageMillis is %d", ageMillis)
 	}
 }
+
+func TestBurstThatPlaysAfterARefusalHasOneRange(t *testing.T) {
+	for _, lastToken := range []uint64{1, 2} {
+		f := newFixture(t, Config{})
+		f.ObserveSubscribeReply(wire.ServerID("west"), &wire.SubscribeReply{Group: f.group.id.Bytes(), Refusal: wire.Reason_REASON_NOT_MEMBER})
+		f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1, Frames: make([]wire.Frame, 1)})
+		played := f.group.findTokenRange(1)
+		f.group.departures[0].handleReply(&wire.ListReply{OlderToken: &lastToken})
+		assert.Same(t, played, f.group.findTokenRange(1))
+		assert.NotNil(t, f.group.findTokenRange(lastToken))
+		assert.Len(t, f.group.tokenRanges, int(lastToken))
+	}
+}
