@@ -70,12 +70,21 @@ func (s *Session) EstimateSendBias() time.Duration {
 
 // EstimateReceiveBias returns by how much ConvertPeerTime may underestimate the age of a peer's time.
 func (s *Session) EstimateReceiveBias() time.Duration {
-	if !s.peerClock.hasEcho && !s.isPeerServer && !s.IsDialed() {
-		// Without a clock record from this end, the peer's EstimateSendBias lacks the difference of the midpoints.
-		roundTrip := s.MinRoundTripTime()
-		return max(min(roundTrip/2, roundTrip-2*maxSymmetricUncertainty), 0)
+	bias := s.combineBiases(s.asymmetry.receiveBias)
+	if s.peerClock.hasEcho {
+		return bias
 	}
-	return s.combineBiases(s.asymmetry.receiveBias)
+	roundTrip := s.MinRoundTripTime()
+	maxBias := max(roundTrip-2*maxSymmetricUncertainty, 0)
+	switch {
+	case !s.isPeerServer && !s.IsDialed():
+		// Without a clock record from this end, the peer's EstimateSendBias lacks the difference of the midpoints.
+		return min(roundTrip/2, maxBias)
+	case !s.endpoint.isServer:
+		// The handshake is the only sample, so EstimateClockBias cannot distinguish a queue from distance.
+		return max(bias, min((roundTrip-s.endpoint.leastRoundTrip.value)/2, maxBias))
+	}
+	return bias
 }
 
 // GetAssumedReceiveBias returns EstimateReceiveBias if it must not silence the link, and otherwise zero.

@@ -120,3 +120,24 @@ func TestSendBiasCoversAnUplinkThatSlowsAfterTheInitiation(t *testing.T) {
 	require.Greater(t, offsetError, 100*time.Millisecond)
 	require.InDelta(t, offsetError, session.EstimateSendBias(), float64(10*time.Millisecond))
 }
+
+// Frames can overtake the peer's clock records, so the bias must cover the handshake's error without them.
+func TestReceiveBiasCoversADelayedHandshakeResponseBeforeTheFirstClockRecord(t *testing.T) {
+	const responseDelay = 180 * time.Millisecond
+	for name, uplinkDelay := range map[string]time.Duration{"queue": 0, "symmetric link": responseDelay / 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.handset.host.SetLink(netem.Profile{Delay: uplinkDelay})
+			f.connectHandset().Close()
+			f.RunFor(time.Second)
+			f.handset.host.Downlink.Profile.Delay = responseDelay - uplinkDelay
+			session := f.dialServer()
+			f.waitUntil(session.IsEstablished)
+
+			converted, _ := session.ConvertPeerTime(f.server.host.Now())
+			offsetError := converted.Sub(f.handset.host.Now())
+			require.InDelta(t, responseDelay/2-uplinkDelay, offsetError, float64(time.Millisecond))
+			require.InDelta(t, offsetError, session.EstimateReceiveBias(), float64(15*time.Millisecond))
+		})
+	}
+}
