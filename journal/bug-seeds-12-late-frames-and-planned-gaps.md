@@ -11,10 +11,11 @@ The checker found these seeds at `4fcb03f7`. Each was traced with a scratch buil
 | 1502785 | A gap of 740 ms (460 ms at an earlier commit) | Three servers reached only the draining one. Two received the talker's frames, and the two listeners got none until frame 107. Why the servers forwarded none was not traced | Open |
 
 - **No regression was found.** The suspect was `8458a016`, since 20,000 earlier seeds had no late frame. The three late frames come from clock estimation, which that commit does not change.
-  With its reminders, hints, activation of standbys and prompt repetitions switched off 1 to 2 s before the violation, 1605354, 1607791, 1620869 and 1502785 fail alike.
+  With its reminders, hints, activation of standbys and prompt repetitions switched off 1.1 to 2.3 s before the violation, 1605354, 1607791, 1620869 and 1502785 fail alike.
   Switched off earlier, all five seeds can pass, but then their random jitter and losses differ too. Whether that commit makes such handshakes more frequent was not measured.
 - **Fix.** Until the first echo of a clock record, a handset attributes the excess of a session's round trip over its least one to the downlink. As for other biases, the first 100 ms are exempt.
 - **Cost.** On a link that has just become slower, frames count as older until the first echo, which usually precedes them.
+  With seed 2, `delay_spikes`, `busy_stalls` and an LTE trace have the same violations (0, 0 and 32), lost frames and frame delays before and after.
 - **Tests.** `TestReceiveBiasCoversADelayedHandshakeResponseBeforeTheFirstClockRecord` had a bias of 0 for an error of 90 ms before.
   `TestRandomScenariosHaveNoLateFrameOrPlannedGap` is expected to fail with the four open seeds.
 - **Not tried.** Any fix of the open seeds. The entries of handshake-1 and audio-2 tell why a larger bias silences slow links.
