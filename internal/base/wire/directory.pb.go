@@ -1173,7 +1173,6 @@ type Revocation struct {
 	DefaultRetention *DefaultRetention      `protobuf:"bytes,8,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // Only in the entry that distributes this setting.
 	FormerAccess     []*Revocation          `protobuf:"bytes,9,rep,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`             // As in HandsetRecord.
 	ReplacedAtMs     int64                  `protobuf:"varint,10,opt,name=replaced_at_ms,json=replacedAtMs,proto3" json:"replaced_at_ms,omitempty"`         // Only in former_access.
-	CrewIdPrefixes   []byte                 `protobuf:"bytes,11,opt,name=crew_id_prefixes,json=crewIdPrefixes,proto3" json:"crew_id_prefixes,omitempty"`    // Only in an entry that new crews share: 6 bytes of each ID. From minor version 3.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1276,13 +1275,6 @@ func (x *Revocation) GetReplacedAtMs() int64 {
 		return x.ReplacedAtMs
 	}
 	return 0
-}
-
-func (x *Revocation) GetCrewIdPrefixes() []byte {
-	if x != nil {
-		return x.CrewIdPrefixes
-	}
-	return nil
 }
 
 // The latest restore or forced recovery of a range, and the progress of its repair.
@@ -4791,7 +4783,7 @@ const file_directory_proto_rawDesc = "" +
 	"\vretention_s\x18\x01 \x01(\x03R\n" +
 	"retentionS\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12)\n" +
-	"\x10includes_default\x18\x03 \x01(\bR\x0fincludesDefault\"\xba\x03\n" +
+	"\x10includes_default\x18\x03 \x01(\bR\x0fincludesDefault\"\x90\x03\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
@@ -4804,8 +4796,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\x129\n" +
 	"\rformer_access\x18\t \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12$\n" +
 	"\x0ereplaced_at_ms\x18\n" +
-	" \x01(\x03R\freplacedAtMs\x12(\n" +
-	"\x10crew_id_prefixes\x18\v \x01(\fR\x0ecrewIdPrefixes\"\xe9\x05\n" +
+	" \x01(\x03R\freplacedAtMs\"\xe9\x05\n" +
 	"\bRollback\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -10,7 +10,7 @@ import (
 
 // listUnpublishedAccess returns what the records say about access and list does not, as after the restore of a backup
 // that read the list first.
-func (s *state) listUnpublishedAccess(list map[wire.ID]*wire.Revocation, crews crewVersions) (missing []*wire.Revocation) {
+func (s *state) listUnpublishedAccess(list map[wire.ID]*wire.Revocation) (missing []*wire.Revocation) {
 	for id, record := range s.handsets {
 		expected, listed := newRevocation(record), list[id]
 		// A handset without a code has no version yet, and may have enrolled after the backup.
@@ -18,7 +18,7 @@ func (s *state) listUnpublishedAccess(list map[wire.ID]*wire.Revocation, crews c
 		minimum, mayConnect := listed.GetMinIssuedAtS(), hasValidCertificate(record) || record.IsDefined && !record.IsRevoked
 		differs := expected.MinIssuedAtS != minimum || expected.ExpiresAtMs != listed.GetExpiresAtMs() ||
 			expected.RevokedAtMs != listed.GetRevokedAtMs() ||
-			mayConnect && expected.Role != cmp.Or(crews.applyToEntry(id, listed).GetRole(), identity.RoleCrew.String())
+			mayConnect && expected.Role != cmp.Or(listed.GetRole(), identity.RoleCrew.String())
 		if minimum == math.MaxInt64 {
 			minimum = int64(listed.GetVersion() / versionsPerSecond)
 		}

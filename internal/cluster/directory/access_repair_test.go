@@ -9,7 +9,7 @@ import (
 func TestRevokedRecordIsUnpublishedUntilListed(t *testing.T) {
 	f := newStateFixture()
 	f.applyChanges(HandsetChange{Mode: ModeRevoke, Name: "alice"}.encode())
-	require.Len(t, f.listUnpublishedAccess(f.revocations, nil), 1)
+	require.Len(t, f.listUnpublishedAccess(f.revocations), 1)
 	f.applyChanges(f.listOutbox()...)
-	require.Empty(t, f.listUnpublishedAccess(f.revocations, nil))
+	require.Empty(t, f.listUnpublishedAccess(f.revocations))
 }

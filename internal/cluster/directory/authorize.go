@@ -70,7 +70,7 @@ func (s *Service) mayLackEnrollment(peer identity.Identity, revocation *wire.Rev
 
 // GetRole returns the role in peer's certificate, unless it has been changed since.
 func (s *Service) GetRole(peer identity.Identity) identity.Role {
-	if role, err := identity.ParseRole(s.findRoleEntry(peer).GetRole()); err == nil {
+	if role, err := identity.ParseRole(s.findRevocation(peer).GetRole()); err == nil {
 		return role
 	}
 	return s.getUnlistedRole(peer)

@@ -43,13 +43,13 @@ func isSameAccess(a, b *wire.Revocation) bool {
 
 // GetAccessVersion returns the version of the entry by which this server authorizes peer, or zero.
 func (s *Service) GetAccessVersion(peer identity.Identity) uint64 {
-	return s.findRoleEntry(peer).GetVersion()
+	return s.findRevocation(peer).GetVersion()
 }
 
 // WasRefusedAsDispatcher reports whether peer's certificate was revoked, expired or without its role at the Unix time
 // atMillis. The server that accepted it then knew accessVersion, so no earlier restriction applies, whatever its clock said.
 func (s *Service) WasRefusedAsDispatcher(peer identity.Identity, atMillis int64, accessVersion uint64) bool {
-	current := s.findRoleEntry(peer)
+	current := s.findRevocation(peer)
 	refuses := func(entry *wire.Revocation) bool {
 		isRestricted := peer.IssuedAt.Unix() < entry.MinIssuedAtS || entry.Role == identity.RoleCrew.String()
 		changedAtMillis := int64(entry.Version / 1000) // An expiry in the past takes effect when it is set.

@@ -1,7 +1,6 @@
 package directory_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -26,22 +25,20 @@ func (s *simulation) markOverlayReplaced() (getEarlierRole func(name string) ide
 	}
 }
 
-func TestNewCrewsOfAReplacementOverlayShareAnEntryOfTheRevocationList(t *testing.T) {
-	const crewCount = 500
+func TestPromotionOfANewCrewValidatesNoEarlierAcknowledgement(t *testing.T) {
 	s := startSimulation(t, 1, 0)
 	getEarlierRole := s.markOverlayReplaced()
-	var changes []directory.HandsetChange
-	for index := range crewCount {
-		changes = append(changes, directory.HandsetChange{Name: fmt.Sprint("crew-", index), Role: "crew"})
+	dana := identity.Identity{
+		ID: wire.HandsetID("dana"), Kind: identity.KindHandset, Name: "dana", Role: identity.RoleDispatcher, IssuedAt: s.WallClock().Add(-time.Hour),
 	}
-	require.NoError(t, s.changeHandsets(append(changes, directory.HandsetChange{Name: "crew-0", Role: "dispatcher"})...))
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: dana.Name, Role: "crew"}))
+	s.RunFor(10 * time.Second)
+	require.Equal(t, identity.RoleCrew, getEarlierRole(dana.Name))
+	acknowledgedAt := s.WallClock()
+	s.RunFor(10 * time.Second)
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: dana.Name, Role: "dispatcher"}))
 	s.RunFor(2 * time.Second)
-	assert.Less(t, len(s.Servers[0].Node.Directory.ExportRevocations()), 10*crewCount)
-	assert.Equal(t, identity.RoleDispatcher, getEarlierRole("crew-0"))
-	for _, change := range changes[1:] {
-		require.Equal(t, identity.RoleCrew, getEarlierRole(change.Name), change.Name)
-	}
-	assert.Equal(t, identity.RoleOperator, getEarlierRole("olga"), "the import does not name olga")
+	assert.True(t, s.Servers[1].Node.Directory.WasRefusedAsDispatcher(dana, acknowledgedAt.UnixMilli(), 0))
 }
 
 func TestRestoreKeepsOnlyTheNamedRoleOfANewCrew(t *testing.T) {

@@ -66,8 +66,6 @@ type revocationCache struct {
 	service  *Service
 	revision *wire.DirectoryRevision
 	entries  map[wire.ID]*wire.Revocation
-	// crewVersions indexes the entries that new crews share.
-	crewVersions crewVersions
 	// confirmed holds the revision that each server last reported.
 	confirmed      map[wire.ID]*wire.DirectoryRevision
 	pushTimer      *clock.Timer
@@ -87,7 +85,6 @@ func newRevocationCache(service *Service) *revocationCache {
 	c := &revocationCache{
 		service:        service,
 		entries:        map[wire.ID]*wire.Revocation{},
-		crewVersions:   crewVersions{},
 		confirmed:      map[wire.ID]*wire.DirectoryRevision{},
 		gossipInterval: minRevocationGossipInterval,
 	}
@@ -202,7 +199,6 @@ func (c *revocationCache) mergeList(list *wire.RevocationList) {
 		} else if revocation.Version > knownVersion {
 			c.entries[id], isChanged = copyAsUnlisted(revocation), true
 		}
-		c.crewVersions.addEntry(revocation)
 		if strings.HasPrefix(revocation.Handset, serverEntryPrefix) {
 			c.serverVersion = max(c.serverVersion, revocation.Version)
 		}
@@ -273,7 +269,7 @@ func (c *revocationCache) repairRanges() {
 	}
 	for _, local := range s.shards {
 		if generation := local.replica.Generation(); local.replica.IsLeader() && generation > local.publishedGeneration {
-			missing := local.listUnpublishedAccess(c.entries, c.crewVersions)
+			missing := local.listUnpublishedAccess(c.entries)
 			if len(missing) == 0 {
 				missing = s.listMissingRolesEntry(local.replica.ID())
 			}

@@ -89,16 +89,15 @@ func (t *transaction) reportUndeliveredRevocations(command *wire.DirectoryComman
 	if t.minorVersion < accessMinorVersion || command.OperationId == 0 || queue == nil {
 		return
 	}
-	isNamed := map[idPrefix]bool{computeIDPrefix(t.result.Approval.GetHandset()): true}
+	isNamed := map[string]bool{t.result.Approval.GetHandset(): true}
 	for _, change := range command.Changes {
-		isNamed[computeIDPrefix(change.GetHandset().GetName())] = true
+		isNamed[change.GetHandset().GetName()] = true
 	}
-	for _, prefix := range listAffectedHandsets(t.result.Revocations...) {
-		delete(isNamed, prefix)
+	for _, revocation := range t.result.Revocations {
+		delete(isNamed, revocation.Handset)
 	}
-	isNamedHandset := func(prefix idPrefix) bool { return isNamed[prefix] }
 	for _, entry := range queue.entries {
-		if entry.revocation != nil && slices.ContainsFunc(listAffectedHandsets(entry.revocation), isNamedHandset) {
+		if entry.revocation != nil && isNamed[entry.revocation.Handset] {
 			t.result.Revocations = append(t.result.Revocations, entry.revocation)
 		}
 	}

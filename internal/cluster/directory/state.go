@@ -83,8 +83,6 @@ type transaction struct {
 	changedProfiles  map[wire.ID]struct{}
 	// mayLackRecords means that a handset can have a valid certificate of which its record does not know.
 	mayLackRecords bool
-	// newCrews is nil until the first sendNewCrew.
-	newCrews *wire.Revocation
 	// isUnchecked has the members whose SourceCheck has failed.
 	isUnchecked map[incidentMember]bool
 }

@@ -126,21 +126,14 @@ func (t *transaction) changePrivileges(record *wire.HandsetRecord, change *wire.
 		record.Role = ""
 	}
 	isPublished := false
-	changesExpiry := change.ExpiresAtMs != nil && *change.ExpiresAtMs != record.ExpiresAtMs
 	if role := cmp.Or(change.Role, record.Role, defaultRole); role != record.Role {
 		record.Role, isPublished = role, record.IsDefined || isCertified || mayLackRecord
-		switch {
-		case !isPublished || record.IsRevoked || role != identity.RoleCrew.String():
-		case record.IsDefined || isCertified || changesExpiry || record.AccessVersion != 0:
+		if isPublished && !record.IsRevoked && role == identity.RoleCrew.String() {
 			record.RevokedAtMs = t.timeMillis
-		default:
-			isPublished = false
-			t.sendNewCrew(record)
-			t.touchProfile(record)
 		}
 		details = append(details, "role "+role)
 	}
-	if changesExpiry {
+	if change.ExpiresAtMs != nil && *change.ExpiresAtMs != record.ExpiresAtMs {
 		record.ExpiresAtMs, isPublished = *change.ExpiresAtMs, true
 		details = append(details, "expires "+formatExpiry(record.ExpiresAtMs))
 	}

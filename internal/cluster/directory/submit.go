@@ -207,10 +207,10 @@ func (b *batch) confirmRevocations(part *batchPart, revocations []*wire.Revocati
 		return
 	}
 	b.service.storeRevocations(revocations, func(err error) {
-		affected := listAffectedHandsets(revocations...)
+		names := sortUnique(convertAll(revocations, (*wire.Revocation).GetHandset))
 		for index, change := range part.changes {
 			name := cmp.Or(change.GetHandset().GetName(), change.GetRenewal().GetHandset(), b.actor)
-			if err != nil && slices.Contains(affected, computeIDPrefix(name)) {
+			if _, isAffected := slices.BinarySearch(names, name); isAffected && err != nil {
 				part.outcomes[index].Err = fmt.Errorf(
 					"the change of handset %q is stored, but takes effect only when the revocation list is writable: %w", name, err)
 			}
