@@ -56,20 +56,26 @@ func (s *simulation) fetchHandset(name string) (directory.HandsetInfo, error) {
 	return callNode(s, func(n *node.Node, done func(directory.HandsetInfo, error)) { n.Directory.FetchHandset(name, done) })
 }
 
+func (s *simulation) exportRange(rangeID wire.RangeID) []byte {
+	snapshot, err := callNode(s, func(n *node.Node, done func([]byte, error)) { n.Host.ExportRange(rangeID, done) })
+	require.NoError(s.t, err)
+	return snapshot
+}
+
+func (s *simulation) importRange(rangeID wire.RangeID, snapshot []byte) {
+	_, err := callNode(s, func(n *node.Node, done func(bool, error)) {
+		n.Host.ImportRange(rangeID, snapshot, func(err error) { done(true, err) })
+	})
+	require.NoError(s.t, err)
+}
+
 // backUpRanges returns a function that restores one range to its present state.
 func (s *simulation) backUpRanges() (restoreRange func(wire.RangeID)) {
 	var snapshots [][]byte
 	for rangeID := range wire.RangeID(simulatedRangeCount) {
-		snapshot, err := callNode(s, func(n *node.Node, done func([]byte, error)) { n.Host.ExportRange(rangeID, done) })
-		require.NoError(s.t, err)
-		snapshots = append(snapshots, snapshot)
+		snapshots = append(snapshots, s.exportRange(rangeID))
 	}
-	return func(rangeID wire.RangeID) {
-		_, err := callNode(s, func(n *node.Node, done func(bool, error)) {
-			n.Host.ImportRange(rangeID, snapshots[rangeID], func(err error) { done(true, err) })
-		})
-		require.NoError(s.t, err)
-	}
+	return func(rangeID wire.RangeID) { s.importRange(rangeID, snapshots[rangeID]) }
 }
 
 // loseRange destroys all replicas of a range, and returns the ranges that were recovered empty.

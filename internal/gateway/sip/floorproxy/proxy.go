@@ -105,7 +105,7 @@ type Proxy struct {
 	nextUplink *media.Uplink
 	// nextUplink takes audio until nextDeadline, which is zero afterwards. nextInputEnd is zero until the caller releases.
 	nextDeadline, nextInputEnd time.Duration
-	// postponedSpeech has the queued frames whose press follows that of the caller.
+	// postponedSpeech has the queued frames of a withdrawn alarm, whose press follows that of the caller.
 	postponedSpeech [][]byte
 	// sentFrameCount counts the frames of the hold that the handset has accepted, and refusedFrameCount the others.
 	sentFrameCount, refusedFrameCount int
@@ -214,10 +214,10 @@ func (p *Proxy) Tick() {
 // FlushAudio passes all queued audio to the handset, at the end of the call. It returns the frames that
 // still wait for an emergency hold. No other method may follow it.
 func (p *Proxy) FlushAudio() (queuedSpeech [][]byte) {
-	if p.nextUplink != nil {
-		p.postponeQueuedSpeech()
-	}
 	queuedSpeech = p.postponedSpeech
+	if p.nextUplink != nil {
+		queuedSpeech = slices.Concat(p.nextUplink.ConvertAllPackets(), p.postponedSpeech)
+	}
 	if !p.hasOpenBurst() {
 		return queuedSpeech
 	}
@@ -420,7 +420,7 @@ func (p *Proxy) finishPress(reason client.Reason) {
 	}
 	if p.state == stateIdle {
 		p.discardNextUplink(reason)
-		if p.ResumeQueuedSpeech(p.postponedSpeech) {
+		if p.requestHoldForSpeech(p.postponedSpeech, client.PriorityNormal) {
 			p.postponedSpeech = nil
 		}
 	}

@@ -17,12 +17,12 @@ const retryDelay = time.Second
 
 func (p *Proxy) hasQueuedSpeech() bool { return p.nextUplink != nil && !p.nextUplink.IsEmpty() }
 
-// ListQueuedSpeech returns the frames that wait for an emergency hold, and keeps them queued.
+// ListQueuedSpeech returns the frames that wait for an emergency hold, then the postponed ones, and keeps all queued.
 func (p *Proxy) ListQueuedSpeech() [][]byte {
 	if p.nextUplink == nil {
 		return p.postponedSpeech
 	}
-	return slices.Concat(p.postponedSpeech, p.nextUplink.ConvertBacklog())
+	return slices.Concat(p.nextUplink.ConvertBacklog(), p.postponedSpeech)
 }
 
 // postponeQueuedSpeech separates the frames of nextUplink, which must not be nil, from the next hold.
@@ -35,7 +35,11 @@ func (p *Proxy) postponeQueuedSpeech() {
 func (p *Proxy) RequeueEmergencyBacklog() {
 	isSending := p.state == stateHolding || p.state == stateDraining
 	if isSending && p.priority == client.PriorityEmergency && p.uplink.HasBacklog() {
-		p.postponedSpeech, p.uplink = slices.Concat(p.postponedSpeech, p.uplink.ConvertAllPackets()), media.NewUplink(p.session)
+		frames := p.uplink.ConvertAllPackets()
+		if p.nextUplink != nil {
+			frames = slices.Concat(frames, p.nextUplink.ConvertAllPackets())
+		}
+		p.uplink, p.nextUplink = media.NewUplink(p.session), media.NewUplink(p.session, frames...)
 	}
 }
 
@@ -99,11 +103,14 @@ func (p *Proxy) delayRetry(reason client.Reason) {
 	}
 }
 
-// requeueExcessSpeech leaves released speech beyond maxBurst for a further hold, unless this hold is an emergency.
-// The servers refuse a longer upload of any other.
+// requeueExcessSpeech leaves released speech beyond maxBurst for a further hold, because the servers refuse a longer
+// upload. That of an emergency may be maxQueueingTime longer.
 func (p *Proxy) requeueExcessSpeech(maxBurst time.Duration) {
-	if p.nextInputEnd == 0 || p.permittedPriority == client.PriorityEmergency {
+	if p.nextInputEnd == 0 {
 		return
+	}
+	if p.permittedPriority == client.PriorityEmergency {
+		maxBurst += maxQueueingTime
 	}
 	frames, frameLimit := p.uplink.ConvertBacklog(), int(maxBurst/media.FrameDuration)
 	if frameLimit > 0 && len(frames) > frameLimit {
@@ -128,12 +135,16 @@ func (p *Proxy) IsIdle() bool { return p.state == stateIdle }
 // ResumeQueuedSpeech requests a hold for frames, which FlushAudio returned in an earlier call to the group.
 // It requires IsIdle, and reports whether it has retained frames.
 func (p *Proxy) ResumeQueuedSpeech(frames [][]byte) (isRequested bool) {
+	return p.requestHoldForSpeech(frames, client.PriorityEmergency)
+}
+
+func (p *Proxy) requestHoldForSpeech(frames [][]byte, priority client.Priority) (isRequested bool) {
 	if len(frames) == 0 {
 		return false
 	}
 	p.nextUplink, p.nextDeadline = media.NewUplink(p.session, frames...), 0
 	p.releaseFloor()
-	if p.startPress(client.PriorityEmergency, true); p.IsIdle() {
+	if p.startPress(priority, true); p.IsIdle() {
 		p.nextUplink = nil
 	}
 	return !p.IsIdle()

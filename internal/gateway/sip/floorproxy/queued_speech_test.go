@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
@@ -247,4 +248,51 @@ func TestOvertakenSpeechOutlastsItsCall(t *testing.T) {
 	f := queueWithdrawnSpeech(20)
 	f.receiveMessage(mcptt.FloorRequest, mcptt.NewField(mcptt.FieldPriority, highFloorPriority, 0))
 	require.Len(t, f.FlushAudio(), 20)
+}
+
+// overtakeWithdrawnSpeech returns a proxy with 20 frames of withdrawn speech, whose caller has then spoken emergencyFrame
+// three times after another emergency request.
+func overtakeWithdrawnSpeech(emergencyFrame []byte) *fixture {
+	f := queueWithdrawnSpeech(20)
+	f.receiveMessage(mcptt.FloorRequest, mcptt.NewField(mcptt.FieldPriority, highFloorPriority, 0))
+	f.reportPress(client.EventRefused, client.ReasonCancelled)
+	f.reportPress(client.EventGranted, "")
+	f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
+	f.HandleKey('9')
+	f.advanceTime(releaseDelay)
+	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+	for range 3 {
+		f.sequence++
+		f.HandleAudio(&rtp.Packet{Header: rtp.Header{SequenceNumber: f.sequence}, Payload: emergencyFrame})
+	}
+	f.HandleKey('#')
+	f.advanceTime(time.Second)
+	return f
+}
+
+func TestEmergencySpeechPrecedesWithdrawnSpeechInTheNextCall(t *testing.T) {
+	emergencyFrame := []byte{0xf8, 1, 2}
+	f := overtakeWithdrawnSpeech(emergencyFrame)
+	for _, frames := range [][][]byte{f.ListQueuedSpeech(), f.FlushAudio()} {
+		require.Len(t, frames, 3+20)
+		require.Equal(t, emergencyFrame, frames[0])
+	}
+}
+
+func TestWithdrawnSpeechKeepsNormalPriorityAfterAnotherEmergency(t *testing.T) {
+	f := overtakeWithdrawnSpeech([]byte{0xf8, 1, 2})
+	require.Equal(t, client.PriorityEmergency, f.presses[len(f.presses)-1])
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+	require.Equal(t, client.PriorityNormal, f.presses[len(f.presses)-1])
+}
+
+func TestResumedEmergencySpeechBeyondTheUploadLimitTakesAnotherHold(t *testing.T) {
+	frameLimit := int((time.Minute + maxQueueingTime) / media.FrameDuration)
+	f := newFixture(phoneSession)
+	require.True(t, f.ResumeQueuedSpeech(slices.Repeat([][]byte{{0xf8, 1, 2}}, frameLimit+5)))
+	f.reportPress(client.EventGranted, "")
+	require.Equal(t, frameLimit, f.backlogLength)
+	require.Len(t, f.ListQueuedSpeech(), 5)
 }
