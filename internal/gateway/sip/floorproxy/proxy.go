@@ -318,13 +318,14 @@ func (p *Proxy) finishRecording() {
 // higher permitted priority replaces a press that is still waiting, and an emergency also replaces a hold.
 func (p *Proxy) requestFloor(priority client.Priority) {
 	if p.session.CallerSends {
-		if p.nextUplink != nil && p.nextInputEnd != 0 && priority < client.PriorityEmergency {
-			if p.limitPriority(priority) <= max(p.priority, p.nextPriority) {
-				p.deferredPriority = max(p.deferredPriority, priority)
-				p.notifyQueuePosition()
-				return
-			}
+		switch {
+		case p.nextUplink == nil || p.nextInputEnd == 0:
+		case p.limitPriority(priority) > max(p.priority, p.nextPriority):
 			p.postponeQueuedSpeech()
+		case priority < client.PriorityEmergency:
+			p.deferredPriority = max(p.deferredPriority, priority)
+			p.notifyQueuePosition()
+			return
 		}
 		p.nextInputEnd, p.deferredPriority = 0, 0
 	}

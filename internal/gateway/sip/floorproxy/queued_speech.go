@@ -123,10 +123,10 @@ func (p *Proxy) requeueExcessSpeech(maxBurst time.Duration) {
 // PrepareEnd reports whether an ended call needs further ticks, because its audio waits for a hold or is a backlog.
 func (p *Proxy) PrepareEnd() (needsTick bool) {
 	hasBacklog := p.state == stateHolding && p.uplink.HasBacklog() || p.state == stateDraining && !p.uplink.IsEmpty()
-	if p.nextUplink != nil || hasBacklog {
+	if needsTick = p.nextUplink != nil || hasBacklog || len(p.postponedSpeech) > 0 && !p.IsIdle(); needsTick {
 		p.releaseFloor()
 	}
-	return p.nextUplink != nil || hasBacklog
+	return needsTick
 }
 
 // IsIdle reports whether no press is open.

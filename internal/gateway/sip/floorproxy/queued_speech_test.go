@@ -172,8 +172,15 @@ func TestNewEmergencyOvertakesThePressOfWithdrawnSpeech(t *testing.T) {
 		}
 		require.Equal(t, []client.Priority{client.PriorityNormal, client.PriorityEmergency}, f.presses[2:])
 		f.reportPress(client.EventGranted, "")
-		require.Equal(t, 20, f.backlogLength)
+		require.Zero(t, f.backlogLength, "withdrawn speech would delay the emergency")
 		require.Contains(t, f.tones, media.ToneGranted)
+
+		f.HandleKey('#')
+		f.advanceTime(time.Second)
+		f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+		require.Equal(t, client.PriorityNormal, f.presses[len(f.presses)-1])
+		f.reportPress(client.EventGranted, "")
+		require.Equal(t, 20, f.backlogLength)
 	}
 }
 
@@ -295,4 +302,28 @@ func TestResumedEmergencySpeechBeyondTheUploadLimitTakesAnotherHold(t *testing.T
 	f.reportPress(client.EventGranted, "")
 	require.Equal(t, frameLimit, f.backlogLength)
 	require.Len(t, f.ListQueuedSpeech(), 5)
+}
+
+func TestEmergencyRequestOvertakesWithdrawnSpeech(t *testing.T) {
+	f := queueWithdrawnSpeech(20)
+	f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
+	f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
+	f.reportPress(client.EventRefused, client.ReasonCancelled)
+	require.Equal(t, client.PriorityEmergency, f.presses[len(f.presses)-1])
+	f.reportPress(client.EventGranted, "")
+	require.Zero(t, f.backlogLength)
+	require.Len(t, f.ListQueuedSpeech(), 20)
+}
+
+func TestEndedCallSendsOvertakenSpeechAtNormalPriority(t *testing.T) {
+	f := overtakeWithdrawnSpeech([]byte{0xf8, 1, 2})
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	require.True(t, f.PrepareEnd())
+	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+	require.Equal(t, client.PriorityNormal, f.presses[len(f.presses)-1])
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	require.False(t, f.PrepareEnd())
+	require.Equal(t, 3+20, f.frameCount)
 }
