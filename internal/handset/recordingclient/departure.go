@@ -134,9 +134,12 @@ func (d *departure) finishPage(isPartial bool) {
 
 func (d *departure) addRange(lastToken uint64) {
 	g := d.group
-	missed := g.addTokenRange(d.afterToken, lastToken)
-	missed.notBefore, missed.mayPrecedeAssignment, missed.unassignedAt = d.joinedAt, d.mayPrecedeAssignment, d.unassignedAt
-	missed.queryAfter(0)
+	// A second range of a burst with live audio would count only some of its frames. split applies that to longer ranges.
+	if live := g.findTokenRange(lastToken); d.afterToken+1 < lastToken || live == nil || live.lastArrival == 0 {
+		missed := g.addTokenRange(d.afterToken, lastToken)
+		missed.notBefore, missed.mayPrecedeAssignment, missed.unassignedAt = d.joinedAt, d.mayPrecedeAssignment, d.unassignedAt
+		missed.queryAfter(0)
+	}
 	if !g.hasLatestToken || g.latestToken >= d.afterToken { // ReportMissedAfter can ask for earlier bursts.
 		g.latestToken = max(g.latestToken, lastToken)
 	}

@@ -281,3 +281,13 @@ func TestBurstThatPlaysAfterARefusalHasOneRange(t *testing.T) {
 		assert.Len(t, f.group.tokenRanges, int(lastToken))
 	}
 }
+
+func TestDepartureOpensNoSecondRangeForABurstThatPlays(t *testing.T) {
+	f, token := newFixture(t, Config{}), uint64(1)
+	f.group.startDeparture(&departure{})
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: token, Frames: make([]wire.Frame, 1)})
+	played := f.group.findTokenRange(token)
+	f.group.departures[0].handleReply(&wire.ListReply{OlderToken: &token})
+	assert.Len(t, f.group.tokenRanges, 1)
+	assert.Same(t, played, f.group.findTokenRange(token))
+}
