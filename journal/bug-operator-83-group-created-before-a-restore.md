@@ -6,3 +6,5 @@
 - **Fix.** A creation counts as that only after a deletion. Removals and restrictions in the substitute still apply. If the audit log lacks a deletion, the members' tombstones still count as removals.
 - **Test.** `TestRestoreReturnsTheMembersOfALostGroupWhoseNameWasUsedAgain` failed on the old code. The tester's script passes.
 - **Cost.** None.
+
+An independent tester (a model) of the core reported operator-83 too, as core-80. Its script passes.

@@ -225,3 +225,8 @@ The following changes, up to ee504332, were read and not run.
 | That of heard-1 | Shared setup | As strict: the same two bursts |
 | That of fix-183 | 100 enrollments instead of 500 new records | **Looser, and not repaired.** The new expected failure keeps the limit of 1 byte per handset. But the normal test of the 500 records allows 10, and names their role; the old case, without a role, was not rerun |
 | `access_repair_test.go`, `queued_speech_test.go`; the fixture of `floorproxy` | New parameters; the fixture starts with an alarm | The assertions are unchanged. Whether that alarm eases an existing test was not checked |
+
+## After `ee504332`
+
+A reviewer (a model) who wrote none of them read the changes to existing tests up to `302420c0`, and found none looser.
+`TestNewEmergencyOvertakesThePressOfWithdrawnSpeech` required the bug fix-230 and is stricter now. Undoing `9ae6403b` restored the earlier test of fix-183.

@@ -25,3 +25,23 @@ func TestOvertakenSpeechKeepsNormalPriorityInTheNextCall(t *testing.T) {
 		assert.Equal(t, []client.Priority{client.PriorityNormal}, next.presses)
 	})
 }
+
+func TestEmergencyRequestEndsTheHoldOfWithdrawnSpeech(t *testing.T) {
+	f := queueWithdrawnSpeech(400)
+	f.reportPress(client.EventGranted, "")
+	releaseCount := f.releaseCount
+	f.HandleKey('9')
+	f.advanceTime(time.Second)
+	knownissue.ExpectFailure(t, "fix-240", func(t knownissue.T) { assert.Greater(t, f.releaseCount, releaseCount) })
+}
+
+func TestRedialKeepsTheRestOfWithdrawnSpeech(t *testing.T) {
+	const frameCount = 400
+	f := queueWithdrawnSpeech(frameCount)
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	sentCount := f.frameCount
+	f.RequeueEmergencyBacklog()
+	queuedSpeech := f.FlushAudio()
+	knownissue.ExpectFailure(t, "fix-242", func(t knownissue.T) { assert.Equal(t, frameCount, sentCount+len(queuedSpeech)) })
+}

@@ -321,7 +321,9 @@ func (p *Proxy) requestFloor(priority client.Priority) {
 		switch {
 		case p.nextUplink == nil || p.nextInputEnd == 0:
 		case p.limitPriority(priority) > max(p.priority, p.nextPriority):
-			p.postponeQueuedSpeech()
+			if p.postponeQueuedSpeech(); priority == client.PriorityEmergency && p.nextDeadline != 0 {
+				p.nextUplink = media.NewUplink(p.session) // The caller's audio is still queued until nextDeadline.
+			}
 		case priority < client.PriorityEmergency:
 			p.deferredPriority = max(p.deferredPriority, priority)
 			p.notifyQueuePosition()

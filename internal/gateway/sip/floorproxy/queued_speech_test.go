@@ -327,3 +327,16 @@ func TestEndedCallSendsOvertakenSpeechAtNormalPriority(t *testing.T) {
 	require.False(t, f.PrepareEnd())
 	require.Equal(t, 3+20, f.frameCount)
 }
+
+func TestRepeatedEmergencyInAnOutageQueuesItsOwnSpeech(t *testing.T) {
+	f := queueWithdrawnSpeech(20)
+	f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
+	f.HandleKey('9')
+	f.reportPress(client.EventRefused, client.ReasonCancelled)
+	f.receiveAudio(3)
+	f.reportPress(client.EventRefused, client.ReasonNoQuorum)
+	require.Equal(t, client.PriorityEmergency, f.presses[len(f.presses)-1])
+	f.reportPress(client.EventGranted, "")
+	require.Equal(t, 3, f.backlogLength)
+	require.Len(t, f.ListQueuedSpeech(), 20)
+}
