@@ -14,6 +14,10 @@ const (
 	ProtocolVersion2 ProtocolVersion = 2
 	// ProtocolVersion3 adds the messages and log commands that docs/transport.md lists.
 	ProtocolVersion3 ProtocolVersion = 3
+	// ProtocolVersion4 adds:
+	//
+	//   - the refusal of peers below ProtocolVersion3.
+	ProtocolVersion4 ProtocolVersion = 4
 	// CurrentProtocolVersion is the highest version of this release.
-	CurrentProtocolVersion = ProtocolVersion3
+	CurrentProtocolVersion = ProtocolVersion4
 )
