@@ -60,7 +60,7 @@ type Config struct {
 	AlarmStore AlarmStore
 	// DefersAlarmWrites makes Press, RaiseAlarm and WithdrawAlarms return before the write to AlarmStore. It is off
 	// because a crash just then loses an unsent alarm. Turn it on for a gateway, whose audio must not wait for a
-	// disk. See Handset.FlushAlarms and journal/bug-clients-32-slow-gateway-disk.md.
+	// disk. See Handset.FlushAlarms and journal/bugs/bug-clients-32-slow-gateway-disk.md.
 	// Connect then also leaves a stalled read of a file to the background.
 	DefersAlarmWrites bool
 	// BurstStore keeps the speech that no server has confirmed, which the next run uploads. Nil selects a file

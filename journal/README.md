@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options with their figures, and the failures. It describes the code of its
 time; [docs/](../docs/architecture.md) describes today's. The last column names the later entry that replaced a decision.
 
-Each `bug-*.md` records one bug: its finder, symptom, cause, fix, test and cost, or the attempts that failed.
+Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, test and cost, or the attempts that failed.
 
 ## Overlay and replication
 

@@ -1,6 +1,6 @@
 # A limited link's queue must drain before it overflows
 
-Problem: [K54, media-2 and core-52](bug-K54-link-backlog.md) were one collapse. A server learned of its full link from samples of 250 ms, after 500 to 750 ms.
+Problem: [K54, media-2 and core-52](bugs/bug-K54-link-backlog.md) were one collapse. A server learned of its full link from samples of 250 ms, after 500 to 750 ms.
 By then its queue was 100 ms long, and it dropped the batches that carried the news.
 
 Datagrams offered per second in K54's test, on two links that carry 10,000 together. The calls needed 9,000 before the failure.

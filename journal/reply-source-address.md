@@ -14,4 +14,4 @@ A host with one IPv4 address keeps the map empty for IPv4 peers. `BenchmarkFindR
 8 ns per datagram with one address (including the benchmark's own address construction), 43 ns with two. The kernel's cost of the
 control messages was not measured.
 
-That map is updated before authentication, so sessions use [a second one](bug-K37-reply-source.md). The portable poller (macOS) does not pin sources.
+That map is updated before authentication, so sessions use [a second one](bugs/bug-K37-reply-source.md). The portable poller (macOS) does not pin sources.

@@ -118,14 +118,14 @@ A model that wrote none of them read every removed line. It measured the queue t
 | `test/audit`: `check.go`, `check_test.go`, `audit_test.go` | No excuse in an upgrade; subsecond rules apply unless the host is slow | Stricter |
 | `TestRelayThatIsAboutToMove…`, `TestLargeGroupFollowsRestore…` | See above | Confirmed |
 | `server_outage` of one handset (f976d0e) | No alarm deadline while the sender knows no server that answers | **Looser:** it also excused drains and one stopped server, which f440436 did not. Repaired: at least two servers must have failed |
-| The copy of core-7's script | A second cut | **Vacuous:** f440436 passes it. [Replaced](bug-core-7-late-command.md) |
+| The copy of core-7's script | A second cut | **Vacuous:** f440436 passes it. [Replaced](bugs/bug-core-7-late-command.md) |
 | The expected failures of K66, K87 and restore-1 | Replaced with the fixes | Accepted. K66 now imports instead of comparing sizes; K87's test could not tell a step from a suspend, and its successors cover both |
 | The expected failures of K16 and K96 | Harder cases | Accepted: they show what remains of each bug |
 | The expected failures of core-12 and of three rows of seeds-1 | Removed with the fixes | As strict |
 | `TestRecordings`, `TestRandomRollbacks…`, `monitoring_test.go`, `silent_hold_test.go`, `verifyRepairsEnd`; three scenarios with many seeds | Fewer excuses, or more cases | Stricter |
 | `recordPresses`; the fixtures of the revocation, restart, slower-link and browser tests | Alternating alarms; shared setup | As strict |
 
-This reviewer's own change, a [warm-up burst](bug-K120-first-burst.md) in five browser tests, was an easier workload, so a second reviewer (a model) reverted it.
+This reviewer's own change, a [warm-up burst](bugs/bug-K120-first-burst.md) in five browser tests, was an easier workload, so a second reviewer (a model) reverted it.
 That one accepted the new copy of core-7's script: it changes only which datagrams the links drop.
 
 ## Changes from e5d3472 to 86a9fcc
@@ -162,7 +162,7 @@ Each ID in the README's known issues has an expected failure without a skip, and
 | Test or model | Change | Verdict |
 |---|---|---|
 | `requireUplink`, `requireDownlink` (9b06395) | A frame may be missing if it is 300 ms old | **Looser:** they miss a stall of the gateway itself. Restored for `TestStalledDiskDelaysNoAlarmOrSpeech`, which passes five runs on two cores. Accepted for the tests without a fault |
-| `TestDeletionEndsMemberships…` (dc430fc) | A crash, a reboot and a wait of 5 s, instead of two paused servers | **The dropped case still fails,** in 4 of 97 runs: the request reports no majority and ends no membership. The probable cause is that the check of the caller selects only ranges of the paused servers. Since then it is fixed and restored: [delete-1](bug-delete-1-caller-check-after-a-pause.md) |
+| `TestDeletionEndsMemberships…` (dc430fc) | A crash, a reboot and a wait of 5 s, instead of two paused servers | **The dropped case still fails,** in 4 of 97 runs: the request reports no majority and ends no membership. The probable cause is that the check of the caller selects only ranges of the paused servers. Since then it is fixed and restored: [delete-1](bugs/bug-delete-1-caller-check-after-a-pause.md) |
 | `known_issue_random_seed_test.go` | Deleted | **Looser.** All seven seeds pass, and six are now `TestFormerlyFailingSeedsPass`. The cause of 1214514 is open, and has a scripted expected failure |
 | The expected failure of K53 | Removed | Justified: seeds 1 to 40 pass. CI runs only seed 1, and the remaining failure on real processes has no test |
 | `TestPlanRefusesANewRow…` | An explicit role demotes the first operator | Accepted: the refusal contradicted access-2. A row without a role and a contractor's row are still refused |
@@ -185,7 +185,7 @@ known issues had one that ran, without a skip, and the reverse. It read their as
 | Test or model | Change | Verdict |
 |---|---|---|
 | `TestAlarmOfDefaultHandset…` (120324d) | Four fields instead of the whole alarm | **Looser:** only `AcknowledgedAt` may change. Restored: all other fields are equal, and that one may only advance |
-| `requireUplink`, `requireDownlink` (9b06395) | Accepted above | **Looser:** a gateway that blocks for 450 ms passed. [Repaired](bug-sip-tests-under-cpu-load.md) |
+| `requireUplink`, `requireDownlink` (9b06395) | Accepted above | **Looser:** a gateway that blocks for 450 ms passed. [Repaired](bugs/bug-sip-tests-under-cpu-load.md) |
 | The expected failures of seeds-9 and seeds-10 | Scripted tests instead of four seeds | **Looser:** no test ran those seeds. They pass, and are in `TestFormerlyFailingSeedsPass` |
 | The expected failure of fix-131 | Seed 7 at 1,200 packets per second, instead of seed 2 at 2,000 | **Looser:** the old case was dropped. It passes, and is a normal test |
 | `restore_renewal_test.go`, `busy_limited_link_test.go`, `state_test.go`, `link_backlog_test.go`, `unreachable_replica_test.go` | Shared setup | As strict: the same seeds, rates, durations and assertions |
@@ -198,7 +198,7 @@ known issues had one that ran, without a skip, and the reverse. It read their as
 
 ## Second review of that range, and the changes after 5785adee
 
-A model that wrote none of them read the previous reviewer's [own changes](bug-tests-on-slow-hosts.md), and every later removed line. "Detects" means that the test failed when the fix was disabled.
+A model that wrote none of them read the previous reviewer's [own changes](bugs/bug-tests-on-slow-hosts.md), and every later removed line. "Detects" means that the test failed when the fix was disabled.
 
 | Test or model | Change | Verdict |
 |---|---|---|
