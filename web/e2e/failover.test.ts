@@ -1,5 +1,5 @@
 import { expect, onTestFinished, test } from "vitest";
-import { FRAME_DURATION_MS } from "../src/core/protocol";
+import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
 import { computeSimilarity, MIN_SIMILARITY, trimSilence, WINDOW_MS } from "./speech";
 

@@ -2,7 +2,7 @@
 import fs from "node:fs";
 import path from "node:path";
 import { expect, test } from "vitest";
-import { FRAME_DURATION_MS } from "../src/core/protocol";
+import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
 
 const MAX_GAP_MS = 200;

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
-import { FRAME_DURATION_MS } from "../src/core/protocol";
+import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
 import type { User } from "./user";
 

@@ -19,7 +19,7 @@ async function buildBundle() {
     "assets/main": "src/main.tsx",
     "assets/styles": "src/styles/index.css",
     "assets/worklet": "src/audio/worklet.ts",
-    "assets/ticker": "src/core/ticker.ts",
+    "assets/ticker": "src/core/base/ticker.ts",
   });
   const hash = createHash("sha256");
   files.forEach((content) => hash.update(content));

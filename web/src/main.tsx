@@ -1,9 +1,9 @@
 import { render } from "preact";
 import { createAudioDevices } from "./audio/devices";
-import { restoreSignIn } from "./core/sign_in_backup";
-import { App } from "./ui/App";
-import { installServiceWorker } from "./ui/installation";
+import { restoreSignIn } from "./core/account/sign_in_backup";
+import { App } from "./App";
 import { Unsupported } from "./ui/SignIn";
+import { installServiceWorker } from "./ui/installation";
 import { describeError } from "./view/text";
 
 installServiceWorker();

@@ -9,7 +9,7 @@ import (
 	"ringtalk/client"
 )
 
-// The page's side of this protocol is web/src/core/protocol.ts. Control messages are JSON text and
+// The page's side of this protocol is web/src/core/protocol/protocol.ts. Control messages are JSON text and
 // frames are binary. Times are milliseconds on the gateway's clock, client.Now.
 const (
 	protocolVersion = 3

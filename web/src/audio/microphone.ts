@@ -1,6 +1,6 @@
 import type { OpusEncoderHandle } from "libopus-wasm";
-import { readClock } from "../core/clock";
-import { FRAME_DURATION_MS } from "../core/protocol";
+import { readClock } from "../core/base/clock";
+import { FRAME_DURATION_MS } from "../core/protocol/protocol";
 import { FRAME_SAMPLES, type CapturedSamples } from "./format";
 
 const CONSTRAINTS = {

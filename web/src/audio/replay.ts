@@ -1,5 +1,5 @@
-import { readClock } from "../core/clock";
-import type { RecordingInfo } from "../core/protocol";
+import { readClock } from "../core/base/clock";
+import type { RecordingInfo } from "../core/protocol/protocol";
 import { createOpusDecoder, decodePacket } from "./codec";
 import { FRAME_SAMPLES, SAMPLE_RATE } from "./format";
 

@@ -1,5 +1,5 @@
-import { readClock } from "../core/clock";
-import type { Frame } from "../core/protocol";
+import { readClock } from "../core/base/clock";
+import type { Frame } from "../core/protocol/protocol";
 import { createOpusDecoder, decodePacket } from "./codec";
 import { SAMPLE_RATE } from "./format";
 import type { DecodedFrame, PlayedFrame } from "./mixer";

@@ -1,6 +1,6 @@
-import { getAlarmKey } from "../core/alarms";
-import { countSpareRows } from "../ui/screen";
+import { getAlarmKey } from "../core/protocol/protocol";
 import { SearchList } from "../ui/SearchList";
+import { countSpareRows } from "../ui/screen";
 import { formatCount } from "../view/text";
 import { AlarmRow } from "./AlarmRow";
 import type { ConsoleContext } from "./context";

@@ -1,9 +1,9 @@
 import type { RefObject } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Alarm, AlarmLocation } from "../core/protocol";
+import type { Alarm, AlarmLocation } from "../core/protocol/protocol";
 import { ErrorBoundary } from "../ui/ErrorBoundary";
-import { useSettled } from "../ui/settling";
 import { useReportOutcome } from "../ui/Toast";
+import { useSettled } from "../ui/settling";
 import { getRejection } from "../view/page_view";
 import { formatTime } from "../view/text";
 import type { ConsoleContext } from "./context";

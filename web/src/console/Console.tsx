@@ -2,14 +2,14 @@ import { useMemo } from "preact/hooks";
 import type { Session } from "../core/session";
 import { History } from "../ui/History";
 import { Workspace } from "../ui/Workspace";
-import { AdminApi } from "./admin_api";
 import { AlarmPanel, canShowEarlierAlarms, EarlierAlarms } from "./AlarmPanel";
 import { GroupDetails } from "./GroupDetails";
 import { GroupGrid } from "./GroupGrid";
 import { IncidentPanel } from "./IncidentPanel";
-import { usePolling } from "./polling";
 import { RecordingPanel } from "./RecordingPanel";
 import { RingPanel } from "./RingPanel";
+import { AdminApi } from "./admin_api";
+import { usePolling } from "./polling";
 
 const CLUSTER_POLL_INTERVAL_MS = 1500;
 

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
-import { formatBothNames } from "../core/display_names";
-import type { RecordingInfo } from "../core/protocol";
+import { formatBothNames } from "../core/group/display_names";
+import type { RecordingInfo } from "../core/protocol/protocol";
 import { Dialog } from "../ui/Dialog";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
 import { formatTime } from "../view/text";

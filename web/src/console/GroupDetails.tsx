@@ -1,14 +1,14 @@
 import { Mic } from "lucide-preact";
 import { useRef, useState } from "preact/hooks";
-import { Priority, type FloorRequest } from "../core/protocol";
+import { Priority, type FloorRequest } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
-import { useSettled } from "../ui/settling";
 import { useReportOutcome } from "../ui/Toast";
+import { useSettled } from "../ui/settling";
+import { IncidentDialog } from "./IncidentDialog";
 import type { ClusterStatus } from "./admin_api";
 import type { ConsoleContext } from "./context";
-import { IncidentDialog } from "./IncidentDialog";
 import { usePolling } from "./polling";
 
 const POLL_INTERVAL_MS = 2000;

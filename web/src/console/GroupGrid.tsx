@@ -1,14 +1,14 @@
 import { Plus, RotateCcw, Volume2, VolumeX, X, Zap } from "lucide-preact";
 import { useState } from "preact/hooks";
-import { replayLatestRecording } from "../core/recordings";
+import { replayLatestRecording } from "../core/replay";
 import { Confirmation, Dialog } from "../ui/Dialog";
 import { GroupCard, useScanToggle } from "../ui/GroupCard";
 import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import { formatCount } from "../view/text";
-import type { ConsoleContext } from "./context";
 import { IncidentDialog } from "./IncidentDialog";
 import { ChosenNames, NamePicker, toggleName } from "./NamePicker";
+import type { ConsoleContext } from "./context";
 
 /** With more tiles, a line names the groups that can be heard, since their tiles may be scrolled away. */
 const MAX_TILES_IN_VIEW = 16;

@@ -1,6 +1,6 @@
 import { X } from "lucide-preact";
 import type { ComponentChild } from "preact";
-import { formatBothNames } from "../core/display_names";
+import { formatBothNames } from "../core/group/display_names";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
 import { formatCount } from "../view/text";
 import type { AdminApi, NameKind, NameMatch } from "./admin_api";

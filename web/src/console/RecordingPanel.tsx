@@ -1,18 +1,18 @@
 import { Download, Ear, X } from "lucide-preact";
 import { useState } from "preact/hooks";
-import { getBurstKey } from "../core/catch_up";
-import { formatBothNames } from "../core/display_names";
-import type { RecordingInfo } from "../core/protocol";
+import { formatBothNames } from "../core/group/display_names";
+import type { RecordingInfo } from "../core/protocol/protocol";
+import { getBurstKey } from "../core/recording/catch_up";
 import { Dialog } from "../ui/Dialog";
 import { PARTIAL_HISTORY_TEXT, RecordingRow } from "../ui/History";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import { parseTimeRange } from "../view/time_range";
-import type { AdminApi, NameKind, RecordingEntry } from "./admin_api";
-import type { ConsoleContext } from "./context";
 import { DeliveryDialog } from "./DeliveryDialog";
 import { NamePicker } from "./NamePicker";
 import { TimeField } from "./TimeField";
+import type { AdminApi, NameKind, RecordingEntry } from "./admin_api";
+import type { ConsoleContext } from "./context";
 
 /** Searches, plays and exports the recordings of all groups. */
 export function RecordingPanel({ session, api }: ConsoleContext) {

@@ -1,7 +1,7 @@
 // The part of the admin API that the console uses. Go encodes an empty list as null.
-import { CallError } from "../core/connection";
-import type { Priority } from "../core/protocol";
-import type { RecordedFrames } from "../core/recordings";
+import { CallError } from "../core/connection/connection";
+import type { Priority } from "../core/protocol/protocol";
+import type { RecordedFrames } from "../core/recording/recordings";
 import type { Session } from "../core/session";
 
 /** Keeps a message within the gateway's limit. */

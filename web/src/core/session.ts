@@ -1,20 +1,22 @@
 import type { Microphone } from "../audio/microphone";
 import type { Speaker } from "../audio/speaker";
 import type { Tone } from "../audio/tones";
-import { getBurstOwnerId, saveAccount, type Account } from "./account";
-import { AlarmCenter } from "./alarm_center";
-import { BurstOutcomes } from "./burst_outcomes";
-import { BurstStore } from "./burst_store";
-import { CertificateRenewal } from "./certificate_renewal";
-import { readClock } from "./clock";
-import type { Connection, ConnectionListener } from "./connection";
-import { ConnectionPool } from "./connection_pool";
-import { DisplayNames } from "./display_names";
-import { FloorWatch } from "./floor_watch";
-import { MissingKeyError, signDelegation } from "./identity";
-import { Membership, type MembershipListener } from "./membership";
-import { OtherTabs } from "./other_tabs";
-import type { Press } from "./press";
+import { getBurstOwnerId, saveAccount } from "./account/account";
+import type { Account } from "./account/account_format";
+import { CertificateRenewal } from "./account/certificate_renewal";
+import { MissingKeyError, signDelegation } from "./account/identity";
+import { AlarmCenter } from "./alarm/alarm_center";
+import { readClock } from "./base/clock";
+import { OtherTabs } from "./base/other_tabs";
+import type { Connection, ConnectionListener } from "./connection/connection";
+import { ConnectionPool } from "./connection/connection_pool";
+import { BurstOutcomes } from "./floor/burst_outcomes";
+import { BurstStore } from "./floor/burst_store";
+import type { Press } from "./floor/press";
+import { Transmitter } from "./floor/transmitter";
+import { DisplayNames } from "./group/display_names";
+import { FloorWatch } from "./group/floor_watch";
+import { Membership, type MembershipListener } from "./group/membership";
 import {
   Priority,
   type Floor,
@@ -22,9 +24,8 @@ import {
   type GatewayMessage,
   type Profile,
   type Rejection,
-} from "./protocol";
-import { Reception } from "./reception";
-import { Transmitter } from "./transmitter";
+} from "./protocol/protocol";
+import { Reception } from "./reception/reception";
 
 /** A shorter outage is a failover, which is not announced. */
 const OFFLINE_DELAY_MS = 1000;

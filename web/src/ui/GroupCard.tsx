@@ -1,5 +1,5 @@
 import type { ComponentChildren } from "preact";
-import { MAX_SCANNED_GROUPS } from "../core/membership";
+import { MAX_SCANNED_GROUPS } from "../core/group/membership";
 import type { Session } from "../core/session";
 import { viewGroup } from "../view/group_view";
 import { useReportOutcome } from "./Toast";

@@ -1,6 +1,6 @@
 import { LogOut, Settings, VolumeX } from "lucide-preact";
 import { useState } from "preact/hooks";
-import { isWithdrawalUnsent } from "../core/alarms";
+import { isWithdrawalUnsent } from "../core/alarm/alarms";
 import type { Session } from "../core/session";
 import { viewConnection } from "../view/page_view";
 import { Confirmation } from "./Dialog";

@@ -1,13 +1,15 @@
 import { Play, Square } from "lucide-preact";
 import type { ComponentChildren } from "preact";
-import { getBurstKey, type MissedEntry } from "../core/catch_up";
-import { FRAME_DURATION_MS, Priority, type RecordingInfo } from "../core/protocol";
-import { listRecordings, REFUSAL_TEXTS, replayRecording, type RecordedFrames } from "../core/recordings";
+import type { MissedEntry } from "../core/account/account_format";
+import { FRAME_DURATION_MS, Priority, type RecordingInfo } from "../core/protocol/protocol";
+import { getBurstKey } from "../core/recording/catch_up";
+import { listRecordings, REFUSAL_TEXTS, type RecordedFrames } from "../core/recording/recordings";
+import { replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
 import { formatTime } from "../view/text";
-import { useRecordingRevision } from "./recording_revision";
 import { SearchList, type PageFetcher } from "./SearchList";
 import { useReportOutcome } from "./Toast";
+import { useRecordingRevision } from "./recording_revision";
 
 const MISS_REASON_TEXTS: Record<string, string> = {
   offline: "you were offline",
@@ -25,7 +27,11 @@ export function History({ session }: { session: Session }) {
   const getText = ({ group, talker, startedAt }: RecordingInfo) =>
     `${group} ${session.names.lookUpBoth(talker)} ${formatTime(startedAt)}`;
   const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
-    const { recordings, nextToken, isPartial } = await listRecordings(session, selected ?? "", cursor || "0");
+    const { recordings, nextToken, isPartial } = await listRecordings(
+      session.pool,
+      selected ?? "",
+      cursor || "0",
+    );
     return {
       items: recordings,
       nextCursor: nextToken === "0" ? undefined : nextToken,

@@ -1,12 +1,12 @@
 import { ChevronUp } from "lucide-preact";
 import { useRef, useState } from "preact/hooks";
-import type { Alarm } from "../core/protocol";
+import type { Alarm } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "./Dialog";
+import { useReportOutcome } from "./Toast";
 import { listNotices, type Notice } from "./notice_list";
 import { countSpareRows } from "./screen";
 import { useSettled } from "./settling";
-import { useReportOutcome } from "./Toast";
 
 /** Shows as many notices as leave the tabs usable, and a button for the others. */
 export function Notices({ session }: { session: Session }) {

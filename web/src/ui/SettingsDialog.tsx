@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
-import { requestPersistentStorage } from "../core/storage";
-import { identifyKey, loadTalkKey, saveTalkKey } from "../core/talk_key";
+import { requestPersistentStorage } from "../core/base/storage";
+import { identifyKey, loadTalkKey, saveTalkKey } from "../core/floor/talk_key";
 import { Dialog } from "./Dialog";
 
 /** These keys operate the page, and Space already talks. */

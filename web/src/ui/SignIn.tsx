@@ -1,7 +1,8 @@
 import { useEffect, useState } from "preact/hooks";
-import { getBurstOwnerId, type Account } from "../core/account";
-import { hasSavedBursts } from "../core/burst_store";
-import { enrollAccount } from "../core/enrollment";
+import { getBurstOwnerId } from "../core/account/account";
+import type { Account } from "../core/account/account_format";
+import { enrollAccount } from "../core/account/enrollment";
+import { hasSavedBursts } from "../core/floor/burst_store";
 import { describeError } from "../view/text";
 import { Brand, UnstoredSpeechWarning } from "./Header";
 

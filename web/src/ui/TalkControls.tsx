@@ -1,13 +1,13 @@
 import { Mic, MicOff, RotateCcw, Siren, Square } from "lucide-preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import { readUptime } from "../core/clock";
-import { replayLatestRecording } from "../core/recordings";
+import { readUptime } from "../core/base/clock";
+import { loadTalkKey } from "../core/floor/talk_key";
+import { replayLatestRecording } from "../core/replay";
 import type { Session } from "../core/session";
-import { loadTalkKey } from "../core/talk_key";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
 import { getRejection } from "../view/page_view";
-import { watchFocusLoss } from "./talk_keys";
 import { useReportOutcome } from "./Toast";
+import { watchFocusLoss } from "./talk_keys";
 
 /** A shorter touch of the Emergency button, or one that slides further, is taken for an accident. */
 const EMERGENCY_HOLD_MS = 600;

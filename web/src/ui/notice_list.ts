@@ -1,8 +1,8 @@
 // Each notice is derived from the present state whenever it is rendered, so none can become outdated.
 import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap, type LucideIcon } from "lucide-preact";
-import { getAlarmKey, isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarms";
-import type { Alarm } from "../core/protocol";
-import { replayOldestMissedBurst } from "../core/recordings";
+import { isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarm/alarms";
+import { getAlarmKey, type Alarm } from "../core/protocol/protocol";
+import { replayOldestMissedBurst } from "../core/replay";
 import type { Session } from "../core/session";
 import {
   describeBurstOutcome,

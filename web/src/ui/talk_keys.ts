@@ -1,6 +1,6 @@
 import { useEffect } from "preact/hooks";
+import { identifyKey, loadTalkKey } from "../core/floor/talk_key";
 import type { Session } from "../core/session";
-import { identifyKey, loadTalkKey } from "../core/talk_key";
 
 /** Makes the space bar and the bound key talk buttons, and releases the floor whenever the page could miss a release. */
 export function useTalkKeys(session: Session): void {

@@ -1,5 +1,5 @@
 // Every place that shows the state of a group takes it from describeGroup, which says only what is known.
-import { Priority, type Floor } from "../core/protocol";
+import { Priority, type Floor } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
 import { getRejection } from "./page_view";
 import { describeReason } from "./text";

@@ -1,9 +1,10 @@
 // What the page says about its connection, its alarms and its latest burst.
-import { isWithdrawalLate } from "../core/alarms";
-import { needsNotice, type BurstOutcome } from "../core/burst_outcomes";
-import { readClock } from "../core/clock";
-import { Priority, type Alarm, type Rejection } from "../core/protocol";
-import { REJECTION_TEXTS } from "../core/rejection";
+import type { BurstOutcome } from "../core/account/account_format";
+import { isWithdrawalLate } from "../core/alarm/alarms";
+import { readClock } from "../core/base/clock";
+import { needsNotice } from "../core/floor/burst_outcomes";
+import { Priority, type Alarm, type Rejection } from "../core/protocol/protocol";
+import { REJECTION_TEXTS } from "../core/protocol/rejection";
 import type { Session } from "../core/session";
 import { describeReason, formatTime } from "./text";
 

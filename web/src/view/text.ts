@@ -1,4 +1,4 @@
-import { CallError } from "../core/connection";
+import { CallError } from "../core/connection/connection";
 
 /** What the user reads for each enumerated reason. */
 const REASON_TEXTS: Record<string, string> = {

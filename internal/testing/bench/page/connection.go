@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/gateway/browser"
 )
 
-// The constants of web/src/core/connection.ts and clock.ts.
+// The constants of web/src/core/connection/connection.ts and base/clock.ts.
 const (
 	protocolVersion          = 3
 	responseTimeout          = 200 * time.Millisecond

@@ -8,7 +8,7 @@ import (
 	"ringtalk/internal/gateway/browser"
 )
 
-// The constants of web/src/audio/mixer.ts and web/src/core/reception.ts.
+// The constants of web/src/audio/mixer.ts and web/src/core/reception/reception.ts.
 const (
 	jitterBufferDelay = 4 * client.FrameDuration
 	maxRefillGap      = 8 * client.FrameDuration

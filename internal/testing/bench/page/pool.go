@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/gateway/browser"
 )
 
-// The constants of web/src/core/connection_pool.ts and standby.ts.
+// The constants of web/src/core/connection/connection_pool.ts and standby.ts.
 const (
 	connectionCount      = 2
 	idlePingInterval     = 4 * time.Second

@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/gateway/browser"
 )
 
-// The constants of web/src/core/press.ts and own_bursts.ts.
+// The constants of web/src/core/floor/press.ts and own_bursts.ts.
 const (
 	answerTimeout         = 1900 * time.Millisecond
 	resendWindow          = 300 * time.Millisecond

@@ -1,0 +1,144 @@
+import {
+  allowAbsence,
+  checkList,
+  checkObject,
+  checkTuple,
+  filterList,
+  isNumber,
+  isString,
+  isToken,
+  type ShapeCheck,
+} from "../base/shapes";
+import type { MissedBurst, OpenRange, Role, Selection, Server } from "../protocol/protocol";
+
+/** Everything that a page needs in order to attach to any gateway. Gateways store nothing. */
+export interface Account {
+  /** Distinguishes two enrollments of one name. */
+  id: string;
+  name: string;
+  role: Role;
+  /** The PEM text of version 1, until identity.ts has moved its key out of localStorage. */
+  credentials?: string;
+  servers: Server[];
+  /** Undefined until the first profile has arrived. */
+  selection?: Selection;
+  /** The groups of the latest profile, incidents first. */
+  knownGroups?: string[];
+  receiveOnlyGroups?: string[];
+  /** The first profile of the latest version: its groups, its highest endedAt, and the Date.now() of its arrival. */
+  latestProfile?: { version: string; groups: string[]; endedAt: number; receivedAt: number };
+  /** The groups that were selected before the current one, the latest first. */
+  recentGroups?: string[];
+  talkGroupChange?: TalkGroupChange;
+  /** Says who is missing from an incident that this console opened. */
+  groupNotice?: string;
+  /** For each monitored group, the token up to which only openRanges has not been accounted for. */
+  lastTokens?: [group: string, token: string][];
+  /** The groups of lastTokens that the user has left, until a floor says at which token. */
+  departedGroups?: string[];
+  /** The joins whose first bursts have not been listed yet. The times are Date.now() values. */
+  pendingJoins?: { group: string; selectedAt: number; leftAt?: number; isUnseen?: boolean }[];
+  /** Oldest first. */
+  openRanges?: OpenRange[];
+  /** How many frames have been played of the bursts that have not been accounted for, by getBurstKey. */
+  playedCounts?: [burstKey: string, frameCount: number][];
+  /** The Date.now() up to which playedCounts is complete. */
+  playedCountsSavedAt?: number;
+  /** Equals playedCountsSavedAt if that save was the last action of a page load. */
+  closedAt?: number;
+  missedBursts?: MissedEntry[];
+  burstOutcomes?: BurstOutcome[];
+  /** The finished replays that no gateway has had the time to pass on. */
+  unreportedReplays?: Replay[];
+  /** The same for the bursts that were played whole and live, whose tokens are closed. */
+  unreportedPlayouts?: Replay[];
+}
+
+/** Why the talk button left previousGroup without the user's action. */
+export interface TalkGroupChange {
+  previousGroup: string;
+  cause: "incident_opened" | "incident_ended" | "removed";
+}
+
+/** Why a recording cannot be played, however often that is tried. */
+export type ReplayRefusal = "forbidden" | "not_found" | "undecodable";
+
+export type MissedEntry = MissedBurst & { refusal?: ReplayRefusal; wasReplayed?: boolean };
+
+/** What became of one of the page's own bursts. */
+export interface BurstOutcome {
+  group: string;
+  token: string;
+  /** In RFC 3339. */
+  startedAt: string;
+  /** "storing" until a gateway reports "stored" or the reason why it is not; "unknown" if none does in time. */
+  storage: string;
+  /** Whether some of it did not go out live. */
+  wasDelayed: boolean;
+  /** Whether the end of what the user said is missing. */
+  isTruncated: boolean;
+  /** Whether capture was paused within it. */
+  hasGap?: boolean;
+}
+
+/** A replay that the user has heard to its end. */
+export interface Replay {
+  group: string;
+  token: string;
+  frameCount: number;
+}
+
+const isServer = checkObject({ name: isString, site: isString, url: isString });
+const isSelection = checkObject({
+  selected: allowAbsence(isString),
+  scanned: allowAbsence(checkList(isString)),
+  incidents: allowAbsence(checkList(checkObject({ group: isString }))),
+});
+const isReportList = checkList(checkObject({ group: isString, token: isToken, frameCount: isNumber }));
+const BURST_FIELDS = { group: isString, token: isToken, startedAt: isString };
+
+const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
+  credentials: isString,
+  selection: isSelection,
+  knownGroups: checkList(isString),
+  receiveOnlyGroups: checkList(isString),
+  latestProfile: checkObject({
+    version: isString,
+    groups: checkList(isString),
+    endedAt: isNumber,
+    receivedAt: isNumber,
+  }),
+  recentGroups: checkList(isString),
+  talkGroupChange: checkObject({ previousGroup: isString, cause: isString }),
+  groupNotice: isString,
+  lastTokens: checkList(checkTuple(isString, isToken)),
+  departedGroups: checkList(isString),
+  openRanges: checkList(checkTuple(isString, isToken, isToken)),
+  playedCounts: checkList(checkTuple((key) => /^\d+ /.test(String(key)), isNumber)),
+  playedCountsSavedAt: isNumber,
+  closedAt: isNumber,
+  pendingJoins: checkList(
+    checkObject({ group: isString, selectedAt: isNumber, leftAt: allowAbsence(isNumber) }),
+  ),
+  missedBursts: checkList(checkObject({ ...BURST_FIELDS, talker: isString, frameCount: isNumber })),
+  burstOutcomes: checkList(checkObject({ ...BURST_FIELDS, storage: isString })),
+  unreportedReplays: isReportList,
+  unreportedPlayouts: isReportList,
+};
+
+/** Returns value without its malformed fields, or undefined if it names no enrollment. */
+export function parseAccount(value: unknown): Account | undefined {
+  if (!checkObject({ id: isString, name: isString, role: isString })(value)) return undefined;
+  const isValid = ([name, field]: [string, unknown]) =>
+    OPTIONAL_FIELDS[name as keyof Account]?.(field) ?? true;
+  const account = Object.fromEntries(Object.entries(value as object).filter(isValid)) as unknown as Account;
+  return { ...account, servers: parseServers(account.servers) };
+}
+
+export function parseServers(value: unknown): Server[] {
+  return filterList(value, isServer);
+}
+
+export function parseSelection(value: unknown): Selection | undefined {
+  return isSelection(value) ? (value as Selection) : undefined;
+}

@@ -1,0 +1,422 @@
+import { ClockOffset, getJumpTotal, hasJumpedSince, readClock } from "../base/clock";
+import {
+  getAlarmKey,
+  decodeFrame,
+  encodeFrame,
+  formatMessage,
+  parseMessage,
+  PREVIOUS_PROTOCOL_VERSION,
+  PROTOCOL_VERSION,
+  type Alarm,
+  type Call,
+  type Delegation,
+  type Floor,
+  type Frame,
+  type Hello,
+  type Mode,
+  type OpenRange,
+  type Rejection,
+  type Reply,
+  type Request,
+  type GatewayMessage,
+  type HandsetEvent,
+  type PageMessage,
+  type Profile,
+  type Selection,
+  type Server,
+} from "../protocol/protocol";
+import { FragmentSizer, INITIAL_FRAGMENT_SIZE, sliceFragment } from "./fragments";
+
+/** A gateway is unresponsive when a ping is unanswered for this long plus two round trips. */
+const RESPONSE_TIMEOUT_MS = 200;
+const CONGESTED_RESPONSE_TIMEOUT_MS = 500;
+const CLOSE_TIMEOUT_MS = 3000;
+/** TCP, TLS, the upgrade and the hello take four round trips, which is long on a satellite link. */
+const CONNECT_TIMEOUT_MS = 5000;
+/** The gateway computes the frames' deadlines from the link's delay, and is told when that changes by more. */
+const MAX_DELAY_ERROR_MS = 2;
+/** A jump of the wall clock shortens leases and the frames' lifetimes until the next pong. A larger one causes a ping. */
+const MAX_UNMEASURED_JUMP_MS = 20;
+const MAX_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
+const UPLOAD_PAUSE_MS = 100;
+const CLOSED_REPLY = {
+  error: "The connection closed before the server answered, so the outcome is unknown.",
+};
+const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
+
+export interface ConnectionListener {
+  /** An upload leaves the link to the user's live speech. */
+  readonly isButtonDown: boolean;
+  /** Why the servers refuse this page, if they do. */
+  readonly rejection: Rejection | undefined;
+  /** Resolves to undefined if the page refuses request. */
+  signDelegation(request: string): Promise<Delegation | undefined>;
+  getHello(): Hello;
+  listOpenRanges(): OpenRange[];
+  /** Returns the messages that follow the hello, before any press. */
+  listGreetings(): PageMessage[];
+  handleMessage(connection: Connection, message: GatewayMessage): void;
+  /** expiry is on the local clock. */
+  handleFrame(frame: Frame, expiry: number): void;
+}
+
+/** The failure of a call. status is that of the admin API, or undefined if the call did not reach it. */
+export class CallError extends Error {
+  constructor(
+    message: string,
+    readonly status?: number,
+  ) {
+    super(message);
+  }
+}
+
+/** One WebSocket to one gateway, which runs a handset on the page's behalf. */
+export class Connection {
+  readonly offset = new ClockOffset();
+  readonly joinedGroups = new Set<string>();
+  /** The gateway's latest report of each watched floor, by group, and of each alarm, by getAlarmKey. */
+  readonly floors = new Map<string, Floor>();
+  readonly alarms = new Map<string, Alarm>();
+  /** The groups in which the gateway is delivering a burst. */
+  readonly activeGroups = new Set<string>();
+  /** When it last sent a frame of each of those bursts. */
+  readonly latestFrameAt = new Map<string, number>();
+  /** When the gateway last sent anything of each group's bursts. */
+  readonly activityAt = new Map<string, number>();
+  receivedAt = readClock();
+  mode: Mode = "standby";
+  isAlarmWatchCurrent = false;
+  unreachable: { servers: Server[]; isSample: boolean } = { servers: [], isSample: false };
+  /** Whether the gateway's handset has a session with a server. */
+  isAttached = false;
+  isResponsive = true;
+  /** Whether the gateway has said that load makes its audio late, which copies and pings would make worse. */
+  isCongested = false;
+  /** Until then the page prefers another gateway, because this one has left a press unanswered. */
+  stalledUntil = 0;
+  /** Smoothed, in milliseconds. Zero until the first pong. */
+  roundTripTime = 0;
+  isClosed = false;
+  /** Whether a profile has answered the latest selection. */
+  hasConfirmedSelection = false;
+  /** The upload whose fragments are being sent. No other upload may start meanwhile. */
+  unsentUpload: { group: string; token: string } | undefined;
+  private acceptsFragments = false;
+  private probedRoundTrip = 0;
+  private readonly socket: WebSocket;
+  private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
+  private unreadProfile: Profile | undefined;
+  private watchedGroups: string[] = [];
+  private isWatchingAlarms = false;
+  isDraining = false;
+  private isBusy = false;
+  private version = PREVIOUS_PROTOCOL_VERSION;
+  private hasSentHello = false;
+  private reportedDelay = 0;
+  private lastCallId = 0;
+  private selectionRevision = 0;
+  private lastPingAt = readClock();
+  private jumpTotalAtPing = getJumpTotal();
+  /** The age of the oldest unanswered ping, or undefined if there is none. */
+  private unansweredTime: number | undefined = 0;
+
+  /** query lets a busy gateway refuse a page that has another one ("spare"), or two others ("moving"). */
+  constructor(
+    public server: Server,
+    private readonly listener: ConnectionListener,
+    query: string,
+  ) {
+    this.socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/browser/socket${query}`);
+    this.socket.binaryType = "arraybuffer";
+    this.socket.onmessage = (event: MessageEvent<string | ArrayBuffer>) => this.receiveData(event.data);
+    this.socket.onclose = () => this.close();
+  }
+
+  get isUsable(): boolean {
+    return this.isAttached && this.isResponsive && !this.isClosed;
+  }
+
+  /** Whether the gateway has asked the page to move to another one. */
+  get isLeaving(): boolean {
+    return this.isDraining || this.isBusy;
+  }
+
+  get hasPendingCall(): boolean {
+    return this.pendingCalls.size > 0;
+  }
+
+  get hasCurrentVersion(): boolean {
+    return this.version === PROTOCOL_VERSION;
+  }
+
+  setMode(mode: Mode): void {
+    if (mode === this.mode || !this.hasSentHello) return;
+    this.mode = mode;
+    if (!this.hasCurrentVersion) return;
+    if (mode === "standby") this.activeGroups.forEach((group) => this.endBurst(group));
+    const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
+    const openRanges = mode === "primary" ? this.listener.listOpenRanges() : [];
+    this.send({ type: "mode", mode, lastTokens, openRanges: openRanges.length > 0 ? openRanges : undefined });
+  }
+
+  send(message: PageMessage): void {
+    if (message.type === "upload" && this.acceptsFragments) void this.sendFragments(message);
+    else this.sendData(formatMessage(message));
+  }
+
+  /** Returns the gateway's latest profile once. Each sendSelection is answered with a new one. */
+  takeProfile(): Profile | undefined {
+    const profile = this.unreadProfile;
+    this.unreadProfile = undefined;
+    return profile;
+  }
+
+  sendSelection(selection: Selection): void {
+    if (!this.hasSentHello) return;
+    this.unreadProfile = undefined;
+    this.hasConfirmedSelection = false;
+    this.send({ type: "selection", selection, revision: ++this.selectionRevision });
+  }
+
+  watchFloors(groups: string[]): void {
+    if (!this.isAttached || groups.join("\n") === this.watchedGroups.join("\n")) return;
+    this.watchedGroups = groups;
+    for (const group of this.floors.keys()) {
+      if (!groups.includes(group)) this.floors.delete(group);
+    }
+    this.send({ type: "watch", groups });
+  }
+
+  watchAlarms(): void {
+    if (!this.hasSentHello || this.isWatchingAlarms) return;
+    this.isWatchingAlarms = true;
+    this.send({ type: "watch_alarms" });
+  }
+
+  sendFrame(frame: Frame): void {
+    this.sendData(encodeFrame(frame));
+  }
+
+  /** The gateway executes call with the page's credentials. A failure is a CallError. */
+  async sendCall(call: Call): Promise<unknown> {
+    const id = ++this.lastCallId;
+    const reply = await this.readFragments(
+      id,
+      await this.sendRequest({ ...call, fragmentSize: INITIAL_FRAGMENT_SIZE }, id),
+    );
+    if (reply.error) throw new CallError(reply.error, reply.status);
+    return reply.body;
+  }
+
+  /** Counts elapsedTime against the timeouts, and sends a ping once per pingInterval. */
+  checkLiveness(elapsedTime: number, pingInterval: number): void {
+    if (this.unansweredTime !== undefined) {
+      this.unansweredTime += elapsedTime;
+      const timeout = this.isCongested ? CONGESTED_RESPONSE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
+      this.isResponsive = this.unansweredTime <= timeout + 2 * this.roundTripTime;
+      if (this.unansweredTime > (this.roundTripTime ? CLOSE_TIMEOUT_MS : CONNECT_TIMEOUT_MS)) this.close();
+    }
+    const isDue = readClock() - this.lastPingAt >= pingInterval;
+    if (isDue || getJumpTotal() - this.jumpTotalAtPing > MAX_UNMEASURED_JUMP_MS) this.sendPing();
+  }
+
+  /** isLate says that audio has just become overdue. The gateway then makes TCP retransmit sooner. */
+  sendPing(isLate = false): void {
+    this.lastPingAt = readClock();
+    this.jumpTotalAtPing = getJumpTotal();
+    this.unansweredTime ??= 0;
+    this.reportedDelay = this.offset.estimateDelay();
+    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay, isLate });
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.socket.onmessage = this.socket.onclose = null;
+    this.socket.close();
+    this.pendingCalls.forEach((settle) => settle(CLOSED_REPLY));
+    this.pendingCalls.clear();
+  }
+
+  private sendRequest(request: Request, id = ++this.lastCallId): Promise<Reply> {
+    if (this.isClosed) return Promise.resolve(CLOSED_REPLY);
+    return new Promise((resolve) => {
+      this.pendingCalls.set(id, resolve);
+      this.send({ ...request, id });
+    });
+  }
+
+  /** Returns the whole message of which reply may be the first fragment. */
+  private async readFragments(id: number, reply: Reply): Promise<Reply> {
+    const sizer = new FragmentSizer(() => this.probeRoundTrip(), this.probedRoundTrip);
+    let text = "";
+    while (reply.fragment !== undefined && !reply.isLast) {
+      text += reply.fragment;
+      const sentAt = readClock();
+      reply = await this.sendRequest({ type: "read_reply", fragmentSize: sizer.size }, id);
+      if (!reply.isLast) await this.adaptFragmentSize(sizer, sentAt);
+    }
+    return reply.fragment === undefined ? reply : (parseMessage(text + reply.fragment) as Reply);
+  }
+
+  private async readLargeMessage(id: number): Promise<void> {
+    const message = await this.readFragments(id, { fragment: "" });
+    if (!this.isClosed) this.dispatchMessage(message as GatewayMessage);
+  }
+
+  private async sendFragments(message: Extract<PageMessage, { type: "upload" }>): Promise<void> {
+    this.unsentUpload = message;
+    const sizer = new FragmentSizer(() => this.probeRoundTrip(), this.probedRoundTrip);
+    for (let remainder = formatMessage(message); remainder !== "" && !this.isClosed;) {
+      if (this.listener.isButtonDown) {
+        await new Promise((resolve) => setTimeout(resolve, UPLOAD_PAUSE_MS));
+        continue;
+      }
+      const [text, sentAt] = [sliceFragment(remainder, sizer.size), readClock()];
+      remainder = remainder.slice(text.length);
+      await this.sendRequest({ type: "fragment", text, isLast: remainder === "" });
+      if (remainder !== "") await this.adaptFragmentSize(sizer, sentAt);
+    }
+    this.unsentUpload = undefined;
+  }
+
+  private adaptFragmentSize(sizer: FragmentSizer, sentAt: number): Promise<void> {
+    return sizer.adaptSize(readClock() - sentAt, 2 * this.offset.estimateDelay());
+  }
+
+  /** The gateway confirms an empty fragment at once, and it changes no message. */
+  private async probeRoundTrip(): Promise<number> {
+    const sentAt = readClock();
+    await this.sendRequest({ type: "fragment", text: "", isLast: false });
+    this.probedRoundTrip = readClock() - sentAt;
+    return this.probedRoundTrip;
+  }
+
+  private sendData(data: string | Uint8Array): void {
+    if (this.socket.bufferedAmount > MAX_SEND_BUFFER_BYTES) this.close();
+    if (this.hasSentHello && !this.isClosed) this.socket.send(data);
+  }
+
+  private receiveData(data: string | ArrayBuffer): void {
+    this.receivedAt = readClock();
+    if (typeof data !== "string") {
+      const frame = decodeFrame(data);
+      this.activityAt.set(frame.group, this.receivedAt);
+      if (this.activeGroups.has(frame.group)) this.latestFrameAt.set(frame.group, this.receivedAt);
+      this.listener.handleFrame(frame, this.offset.convertToLocal(frame.time));
+      return;
+    }
+    this.dispatchMessage(parseMessage(data));
+  }
+
+  private dispatchMessage(message: GatewayMessage): void {
+    this.applyMessage(message);
+    if (!INTERNAL_MESSAGE_TYPES.includes(message.type)) this.listener.handleMessage(this, message);
+  }
+
+  private applyMessage(message: GatewayMessage): void {
+    switch (message.type) {
+      case "pong":
+        this.applyPong(message.sentAt, message.now);
+        break;
+      case "reply":
+        this.pendingCalls.get(message.id)?.(message);
+        this.pendingCalls.delete(message.id);
+        break;
+      case "selection_request":
+        this.sendSelection(this.listener.getHello().selection);
+        break;
+      case "large_message":
+        void this.readLargeMessage(message.id);
+        break;
+      case "servers":
+        // The gateway lists its own server first. The URL in use is known to be reachable, so it is kept.
+        this.server = { ...this.server, ...message.servers[0], url: this.server.url };
+        break;
+      case "profile":
+        this.hasConfirmedSelection = message.revision === this.selectionRevision;
+        if (this.hasConfirmedSelection) this.unreadProfile = message;
+        break;
+      case "delegation_request":
+        this.acceptsFragments = message.acceptsFragments ?? false;
+        void this.answerDelegationRequest(message.request, message.version);
+        break;
+      case "floor":
+        if (this.watchedGroups.includes(message.floor.group))
+          this.floors.set(message.floor.group, message.floor);
+        break;
+      case "alarms":
+        this.isAlarmWatchCurrent = message.isCurrent;
+        for (const alarm of message.alarms) this.alarms.set(getAlarmKey(alarm), alarm);
+        break;
+      case "unreachable_servers":
+        this.unreachable = message;
+        break;
+      case "draining":
+        this.isDraining = true;
+        break;
+      case "busy":
+        this.isBusy = message.isBusy;
+        break;
+      case "congestion":
+        this.isCongested = message.isCongested;
+        break;
+      case "announcement":
+        this.activityAt.set(message.group, this.receivedAt);
+        break;
+      case "event":
+        this.applyEvent(message.event);
+    }
+  }
+
+  /** The gateway's first message is such a request, and the hello answers it. */
+  private async answerDelegationRequest(request: string, version = PREVIOUS_PROTOCOL_VERSION): Promise<void> {
+    const delegation = await this.listener.signDelegation(request);
+    if (!delegation) {
+      this.close();
+    } else if (this.hasSentHello) {
+      this.send({ type: "delegation", delegation });
+    } else {
+      this.hasSentHello = true;
+      this.version = Math.min(version, PROTOCOL_VERSION);
+      this.send({
+        type: "hello",
+        version: this.version,
+        sentAt: readClock(),
+        delegation,
+        readsFragments: true,
+        readsCompressed: true,
+        confirmsIncidents: true,
+        ...this.listener.getHello(),
+      });
+      for (const message of this.listener.listGreetings()) this.send(message);
+    }
+  }
+
+  private applyPong(sentAt: number, gatewayTime: number): void {
+    const now = readClock();
+    this.offset.addSample(sentAt, gatewayTime, now);
+    if (!hasJumpedSince(sentAt))
+      this.roundTripTime += (now - sentAt - this.roundTripTime) / (this.roundTripTime ? 4 : 1);
+    this.unansweredTime = undefined;
+    this.isResponsive = true;
+    if (Math.abs(this.offset.estimateDelay() - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();
+  }
+
+  private endBurst(group: string): void {
+    this.activeGroups.delete(group);
+    this.latestFrameAt.delete(group);
+  }
+
+  private applyEvent({ type, group, alarm }: HandsetEvent): void {
+    // A new gateway reports "not_sent" until its own copy is confirmed, which says nothing about earlier copies.
+    if (alarm && alarm.state !== "not_sent") this.alarms.set(getAlarmKey(alarm), alarm);
+    if (type === "connected" || type === "disconnected") this.isAttached = type === "connected";
+    if (type === "burst_started") {
+      this.activeGroups.add(group);
+      this.activityAt.set(group, this.receivedAt);
+    }
+    if (type === "burst_ended" || type === "left") this.endBurst(group);
+    if (type === "joined") this.joinedGroups.add(group);
+    if (["left", "interrupted", "join_refused"].includes(type)) this.joinedGroups.delete(group);
+  }
+}

@@ -1,0 +1,262 @@
+import { readClock } from "../base/clock";
+import type { Call, PageMessage, Server } from "../protocol/protocol";
+import { RejectionError } from "../protocol/rejection";
+import { CallError, Connection, type ConnectionListener } from "./connection";
+import { CutOffServers, selectCutOffServers } from "./cut_off_servers";
+import { sendProbe } from "./server_probe";
+import { StandbyPolicy } from "./standby";
+
+/** A primary gateway, and a standby that takes over before the frames of a failed one expire. */
+const CONNECTION_COUNT = 2;
+/** Pings are most of an idle page's cost. A gateway of the previous release needs one every 5 s. */
+const IDLE_PING_INTERVAL_MS = 4000;
+const STANDBY_PING_INTERVAL_MS = 8000;
+/** Applies to a connection that carries a press or a call, or whose audio is late. */
+const ACTIVE_PING_INTERVAL_MS = 500;
+/** Applies to a connection whose answer a press awaits. */
+const URGENT_PING_INTERVAL_MS = 80;
+/** A longer interval between ticks means that the page stalled, which must not count against a gateway. */
+const MAX_TICK_INTERVAL_MS = 100;
+/** A gateway is replaced when it has been detached, or has lacked a group that another receives, for this long. */
+const DEGRADED_TIMEOUT_MS = 5000;
+const REDIAL_WINDOW_MS = 30_000;
+/** Servers that a gateway no longer lists are remembered, because they may return before the others. */
+const MAX_KNOWN_SERVERS = 32;
+/** The wait before a standby is replaced. At once, the handshakes of many pages would delay their audio. */
+const MIN_SPARE_DIAL_DELAY_MS = 500;
+const SPARE_DIAL_SPREAD_MS = 3000;
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 3000;
+/** After this many refused attempts, a server is dialed only when a probe is not refused. */
+const MAX_UNPROBED_ATTEMPTS = 3;
+/** A WebSocket that lasts longer was not refused, even if it then times out. */
+const MAX_REFUSAL_DELAY_MS = 4000;
+/** One in this many attempts dials nevertheless, in case a proxy blocks only the probes. */
+const UNPROBED_ATTEMPT_INTERVAL = 50;
+
+/** What the pool must know of the latest press. */
+export interface PressActivity {
+  readonly awaitsGateway: boolean;
+  usesConnection(connection: Connection): boolean;
+  isStalledAt(connection: Connection): boolean;
+}
+
+/** Keeps connections to two gateways, in different sites if possible, and chooses the primary one. */
+export class ConnectionPool {
+  connections: Connection[] = [];
+  /** Carries presses and admin calls. */
+  primary: Connection | undefined;
+  private readonly lastHealthyAt = new WeakMap<Connection, number>();
+  private readonly lastDialedAt = new Map<string, number>();
+  /** The dials and probes of each URL since its last WebSocket that was not refused. */
+  private readonly attemptCounts = new Map<string, number>();
+  /** Has not refused a probe, and is dialed next. */
+  private probedUrl: string | undefined;
+  private readonly standbyPolicy = new StandbyPolicy();
+  private readonly cutOffServers: CutOffServers;
+  private lastTickAt = readClock();
+  private nextDialAt = 0;
+  private nextSpareDialAt = 0;
+  private backoff = MIN_BACKOFF_MS;
+
+  constructor(
+    private origin: Server,
+    private servers: Server[],
+    private readonly listener: ConnectionListener,
+  ) {
+    this.cutOffServers = new CutOffServers(listener);
+  }
+
+  /** All connections that can report alarms to a console. */
+  get alarmConnections(): Connection[] {
+    return [...this.connections, ...this.cutOffServers.connections];
+  }
+
+  /** Detects failures and replaces connections. press is the latest one. */
+  maintainConnections(press: PressActivity | undefined): void {
+    const carriesPress = (connection: Connection) => press?.usesConnection(connection) ?? false;
+    const now = readClock();
+    const elapsedTime = Math.min(now - this.lastTickAt, MAX_TICK_INTERVAL_MS);
+    this.lastTickAt = now;
+    for (const connection of this.connections) {
+      connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
+      if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
+      if (connection.server.url === this.origin.url) this.origin = connection.server;
+      if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
+      const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
+      if (!carriesPress(connection) && (isDegraded || this.isReplaced(connection))) connection.close();
+      const age = now - (this.lastDialedAt.get(connection.server.url) ?? now);
+      if (connection.roundTripTime > 0 || age > MAX_REFUSAL_DELAY_MS)
+        this.attemptCounts.delete(connection.server.url);
+    }
+    this.connections = this.connections.filter((connection) => !connection.isClosed);
+    const unreachableServers = selectCutOffServers(this.connections).filter((server) => this.canDial(server));
+    this.cutOffServers.maintainConnections(unreachableServers, this.connections, elapsedTime);
+    // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
+    const isAvailable = (connection: Connection) =>
+      !connection.isLeaving && (connection.isResponsive || !connection.isAttached);
+    const available = this.connections.filter(isAvailable);
+    if (available.length < CONNECTION_COUNT) {
+      this.dialServer(now);
+    } else if (available.every((connection) => connection.isUsable)) {
+      this.backoff = MIN_BACKOFF_MS;
+      this.nextSpareDialAt = now + MIN_SPARE_DIAL_DELAY_MS + SPARE_DIAL_SPREAD_MS * Math.random();
+      if (available.length === CONNECTION_COUNT) return;
+      available.findLast((connection) => connection !== this.primary && !carriesPress(connection))?.close();
+    }
+  }
+
+  /** Chooses the primary connection for group, and tells each gateway whether to send audio. */
+  assignModes(group: string): void {
+    this.choosePrimary(group);
+    const { primary, connections } = this;
+    const wasLate = this.standbyPolicy.isPrimaryLate;
+    const standbyMode = this.standbyPolicy.selectStandbyMode(primary, connections, readClock());
+    if (this.standbyPolicy.isPrimaryLate && !wasLate && !primary?.isCongested) primary?.sendPing(true);
+    for (const connection of connections) {
+      if (connection === primary) connection.setMode("primary");
+      else if (!connection.isCongested || connection.mode !== "standby") connection.setMode(standbyMode);
+    }
+  }
+
+  /** Changes the primary connection only if another one serves group strictly better. */
+  private choosePrimary(group: string): void {
+    if (this.primary?.isClosed) this.primary = undefined;
+    for (const connection of this.connections) {
+      if (rankConnection(connection, group) > rankConnection(this.primary, group)) this.primary = connection;
+    }
+    if (!this.isPrimaryCutOff(group)) return;
+    const primaryRank = rankConnection(this.primary, group);
+    const reachesFloor = (connection: Connection) =>
+      connection.floors.get(group)?.isAvailable && rankConnection(connection, group) >= primaryRank;
+    this.primary = this.connections.find(reachesFloor) ?? this.primary;
+  }
+
+  /** Returns whether the primary gateway cannot reach the controller of group. Another one may, in a partition. */
+  isPrimaryCutOff(group: string): boolean {
+    return this.primary?.floors.get(group)?.isAvailable === false;
+  }
+
+  /** Adds a gateway's list to the servers that may be dialed, and returns them all. */
+  addServers(servers: Server[]): Server[] {
+    const unlisted = this.servers.filter((known) => !servers.some(({ name }) => name === known.name));
+    return (this.servers = [...servers, ...unlisted].slice(0, MAX_KNOWN_SERVERS));
+  }
+
+  /** Tests the connections, and dials without waiting for the backoff that the previous network caused. */
+  handleNetworkChange(): void {
+    for (const connection of this.connections) connection.sendPing();
+    this.nextDialAt = 0;
+    this.backoff = MIN_BACKOFF_MS;
+  }
+
+  broadcast(message: PageMessage): void {
+    for (const connection of this.connections) connection.send(message);
+  }
+
+  /** Returns the connection for a call. A large reply delays what follows it, so a bulk call avoids the primary. */
+  findConnection(isBulk: boolean): Connection | undefined {
+    const usable = this.connections.filter((connection) => connection.isUsable);
+    return usable.find((candidate) => (candidate !== this.primary) === isBulk) ?? usable[0];
+  }
+
+  /** Is like findConnection, but throws if there is none. */
+  selectConnection(isBulk: boolean): Connection {
+    const connection = this.findConnection(isBulk);
+    if (connection) return connection;
+    const { rejection } = this.listener;
+    throw rejection ? new RejectionError(rejection) : new CallError("No server is reachable.");
+  }
+
+  async sendCall<Result>(call: Call, isBulk = false): Promise<Result> {
+    return (await this.selectConnection(isBulk).sendCall(call)) as Result;
+  }
+
+  close(): void {
+    this.alarmConnections.forEach((connection) => connection.close());
+  }
+
+  /** A page that was loaded over HTTPS may not open an unencrypted WebSocket. */
+  private canDial(server: Server): boolean {
+    return server.url.startsWith("https:") || this.origin.url.startsWith("http:");
+  }
+
+  private selectPingInterval(connection: Connection, press: PressActivity | undefined): number {
+    const isPrimary = connection === this.primary;
+    if (isPrimary && !connection.isCongested && press?.awaitsGateway) return URGENT_PING_INTERVAL_MS;
+    const isLate = isPrimary && this.standbyPolicy.isPrimaryLate;
+    if (isLate || connection.hasPendingCall || press?.usesConnection(connection))
+      return ACTIVE_PING_INTERVAL_MS;
+    const isStandby = connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;
+    return isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
+  }
+
+  private isHealthy(connection: Connection): boolean {
+    return connection.isAttached && this.connections.every((other) => hasAllGroups(connection, other));
+  }
+
+  private isReplaced(connection: Connection): boolean {
+    const canReplace = (other: Connection) =>
+      other.isUsable && !other.isLeaving && hasAllGroups(other, connection);
+    return connection.isLeaving && connection.mode === "standby" && this.connections.some(canReplace);
+  }
+
+  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
+  private dialServer(now: number): void {
+    if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
+    const isSpare = this.findConnection(false) !== undefined;
+    if (isSpare && now < this.nextSpareDialAt) return;
+    const isUsed = (server: Server, key: keyof Server) =>
+      this.connections.some((connection) => connection.server[key] === server[key]);
+    const getDialTime = (server: Server) =>
+      Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
+    const candidates = [this.origin, ...this.servers]
+      .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
+      .filter((candidate) => this.canDial(candidate))
+      .sort(
+        (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
+      );
+    const probedServer = candidates.find(({ url }) => url === this.probedUrl);
+    const server = probedServer ?? candidates[0];
+    if (!server) return;
+    this.probedUrl = undefined;
+    this.lastDialedAt.set(server.url, now);
+    this.nextDialAt = now + this.backoff * (0.5 + Math.random());
+    this.backoff = Math.min(this.backoff * 1.5, MAX_BACKOFF_MS);
+    const attemptCount = (this.attemptCounts.get(server.url) ?? 0) + 1;
+    this.attemptCounts.set(server.url, attemptCount);
+    if (
+      probedServer ||
+      attemptCount <= MAX_UNPROBED_ATTEMPTS ||
+      attemptCount % UNPROBED_ATTEMPT_INTERVAL === 0
+    )
+      this.openConnection(server, isSpare, now);
+    else void this.probeServer(server.url);
+  }
+
+  private async probeServer(url: string): Promise<void> {
+    if ((await sendProbe(url)) === "refused") return;
+    this.probedUrl = url;
+    this.nextDialAt = 0;
+  }
+
+  private openConnection(server: Server, isSpare: boolean, now: number): void {
+    const stayingCount = this.connections.filter(
+      ({ isUsable, isDraining }) => isUsable && !isDraining,
+    ).length;
+    const spareQuery = stayingCount >= CONNECTION_COUNT ? "?spare&moving" : "?spare";
+    const connection = new Connection(server, this.listener, isSpare ? spareQuery : "");
+    this.connections.push(connection);
+    this.lastHealthyAt.set(connection, now);
+  }
+}
+
+function hasAllGroups(connection: Connection, other: Connection): boolean {
+  return [...other.joinedGroups].every((group) => connection.joinedGroups.has(group));
+}
+
+function rankConnection(connection: Connection | undefined, group: string): number {
+  if (!connection?.isUsable) return 0;
+  const isAvoided = connection.isLeaving || readClock() < connection.stalledUntil;
+  return 1 + (connection.joinedGroups.has(group) ? 2 : 0) + (isAvoided ? 0 : 1);
+}

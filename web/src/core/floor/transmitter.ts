@@ -1,0 +1,155 @@
+import type { Microphone } from "../../audio/microphone";
+import type { Tone } from "../../audio/tones";
+import { hasJumpedSince, readClock, readUptime } from "../base/clock";
+import type { HandsetEvent, Priority } from "../protocol/protocol";
+import { OwnBursts } from "./own_bursts";
+import { Press, type PressConnection } from "./press";
+
+const FAILURE_DISPLAY_MS = 4000;
+/** A hold ends if the microphone delivers nothing for this long, so that a permission prompt does not block the group. */
+const MICROPHONE_TIMEOUT_MS = 3000;
+/** A shorter loss of the gateway is a failover, whose frames are sent again. */
+const MAX_UNREACHABLE_MS = 400;
+/** Exceeds the buffer of any audio device. A longer time without a frame means that speech is missing. */
+const MAX_CAPTURE_INTERVAL_MS = 500;
+
+/** Connects the talk controls to presses, the microphone and the floor tones. */
+export class Transmitter {
+  /** The latest press, which may have ended. */
+  press: Press | undefined;
+  readonly bursts = new OwnBursts();
+  /** False while the speech of the current hold does not reach the listeners in time. */
+  isLive = true;
+  private lastRequest = 0;
+  /** The buttons and keys that are down. The press lasts until the last one is released. */
+  private readonly heldControls = new Set<string>();
+  private failedAt = -Infinity;
+  private lastCaptureAt = 0;
+  private lastReachableAt = 0;
+
+  constructor(
+    private readonly microphone: Pick<
+      Microphone,
+      "acquireDevice" | "startCapture" | "flushCapture" | "pauseCapture" | "stopCapture"
+    >,
+    private readonly playTone: (tone: Tone) => void,
+    private readonly onChange: (press: Press) => void,
+  ) {}
+
+  get isButtonDown(): boolean {
+    return this.heldControls.size > 0;
+  }
+
+  /** Why the latest press failed, while the user should see it. */
+  get recentFailure(): string | undefined {
+    return this.isButtonDown || readClock() - this.failedAt < FAILURE_DISPLAY_MS
+      ? this.press?.reason
+      : undefined;
+  }
+
+  pressButton(control: string, group: string, priority: Priority): void {
+    const wasButtonDown = this.isButtonDown;
+    this.heldControls.add(control);
+    if (wasButtonDown && this.press?.isOpen && priority <= this.press.priority) return;
+    this.microphone.flushCapture(() => this.startPress(group, priority));
+  }
+
+  /** Releases control, or every control if it is undefined. eventTime is the readUptime() of the input. */
+  releaseButton(control?: string, eventTime = readUptime()): void {
+    if (control === undefined) this.heldControls.clear();
+    else this.heldControls.delete(control);
+    if (this.isButtonDown || !this.press) return;
+    const releasedAt = readClock() - Math.max(0, readUptime() - eventTime);
+    this.press.releasedAt = Math.min(this.press.releasedAt, releasedAt);
+    // A browser delivers input before the frames that have queued during a stall.
+    this.microphone.flushCapture(() => {
+      const { press } = this;
+      if (press?.isOpen && hasCaptureGap(press, releasedAt)) this.bursts.pauseCapture(press);
+      press?.release();
+    });
+  }
+
+  /** Ends the press without waiting for the microphone. Its end is missing unless the user has just released. */
+  handleUnload(): void {
+    const { press } = this;
+    if (press?.isOpen && (this.isButtonDown || hasCaptureGap(press, press.releasedAt)))
+      this.bursts.pauseCapture(press);
+    press?.end();
+  }
+
+  handleEvent(connection: PressConnection, event: HandsetEvent): void {
+    this.press?.handleEvent(connection, event);
+    this.bursts.handleEvent(connection, event);
+  }
+
+  checkDeadlines(): void {
+    const { press } = this;
+    const now = readUptime();
+    press?.checkDeadlines();
+    if (press?.phase !== "holding") return;
+    if (now - this.lastCaptureAt > MICROPHONE_TIMEOUT_MS) {
+      press.end(press.frames.length > 0 ? "no_microphone" : "microphone_timeout");
+      return;
+    }
+    if (press.hasTimelyRoute) this.lastReachableAt = now;
+    const isLive = !press.isReportedLate && now - this.lastReachableAt <= MAX_UNREACHABLE_MS;
+    if (this.isLive && !isLive) this.playTone("notLive");
+    if (!isLive) this.bursts.markDelayed(press);
+    this.isLive = isLive;
+  }
+
+  private startPress(group: string, priority: Priority): void {
+    this.press?.end();
+    const deviceReady = this.microphone.acquireDevice(() => press.end("no_microphone"));
+    const press: Press = new Press(group, ++this.lastRequest, priority, () => {
+      if (press.phase === "holding") void deviceReady.then(() => this.startCapture(press));
+      this.handlePhaseChange(press);
+    });
+    this.press = press;
+    this.onChange(press);
+  }
+
+  private startCapture(press: Press): void {
+    press.checkDeadlines();
+    if (press.phase !== "holding") return;
+    this.playTone("granted");
+    this.bursts.resumeCapture(press);
+    this.microphone.startCapture((payload, capturedAt) => {
+      this.lastCaptureAt = readUptime();
+      if (capturedAt > press.releasedAt) return;
+      if (hasCaptureGap(press, capturedAt)) this.bursts.resumeCapture(press);
+      press.sendFrame(payload, capturedAt);
+      if (press.phase !== "holding") return;
+      this.bursts.addFrame(press, payload);
+      if (press.frames.length === 1) this.onChange(press);
+    });
+  }
+
+  private handlePhaseChange(press: Press): void {
+    if (press.phase === "queued") this.playTone("queued");
+    if (press.phase === "holding") {
+      this.lastCaptureAt = this.lastReachableAt = readUptime();
+      this.isLive = true;
+    }
+    if (press.phase === "paused") {
+      this.microphone.pauseCapture();
+      this.bursts.pauseCapture(press);
+      if (press.frames.length > 0) this.playTone("notLive");
+    }
+    if (!press.isOpen) {
+      this.microphone.stopCapture();
+      this.bursts.endCapture(press);
+    }
+    if (press.reason) {
+      this.failedAt = readClock();
+      this.playTone(press.token === 0n ? "refused" : "revoked");
+    }
+    this.onChange(press);
+  }
+}
+
+/** Returns whether the microphone has omitted speech between the last frame of press and time. */
+function hasCaptureGap(press: Press, time: number): boolean {
+  const capturedAt = press.frames.at(-1)?.capturedAt ?? time;
+  return time - capturedAt > MAX_CAPTURE_INTERVAL_MS && !hasJumpedSince(capturedAt);
+}

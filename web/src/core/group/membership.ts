@@ -1,0 +1,183 @@
+import type { Tone } from "../../audio/tones";
+import type { Account } from "../account/account_format";
+import { readClock } from "../base/clock";
+import type { Priority, Profile, Selection } from "../protocol/protocol";
+
+/** Equals client.MaxScannedGroups. */
+export const MAX_SCANNED_GROUPS = 200;
+const MAX_RECENT_GROUPS = 8;
+/** Once the handset's record changes again, it has this long to catch up with the groups' records. */
+const PROFILE_CATCH_UP_MS = 30_000;
+
+/** A membership of this handset that the page has changed through the admin API. */
+export type MembershipChange = "added" | "added_to_incident" | "removed";
+
+export interface MembershipListener {
+  playTone(tone: Tone): void;
+  /** Stores the account. If isLocal, the gateways do not have its selection yet. */
+  handleSelectionChange(isLocal: boolean): void;
+}
+
+/** The handset's groups and which of them are selected and scanned. The state is in the account. */
+export class Membership {
+  /** False while the groups are those of an earlier page load, as when the handset's record has no majority. */
+  isConfirmed = false;
+  /** Has the groups in which an emergency is known not to pre-empt. */
+  priorityLimits = new Map<string, Priority>();
+  private profileVersion = "";
+  private profileGroups: string[];
+  /**
+   * The changes that a group's record has confirmed and no profile has shown yet, by group. The handset's
+   * record is in another range, which may have no majority.
+   */
+  private readonly pendingChanges = new Map<string, { change: MembershipChange; expiresAt: number }>();
+
+  constructor(
+    private readonly account: Account,
+    private readonly listener: MembershipListener,
+  ) {
+    this.profileGroups = this.groups;
+  }
+
+  get selection(): Selection {
+    return this.account.selection ?? {};
+  }
+
+  get groups(): string[] {
+    return this.account.knownGroups ?? [];
+  }
+
+  get isDispatcher(): boolean {
+    return this.account.role !== "crew";
+  }
+
+  get isScanListFull(): boolean {
+    return (this.selection.scanned?.length ?? 0) >= MAX_SCANNED_GROUPS;
+  }
+
+  isIncident(group: string): boolean {
+    return this.isFollowedIncident(group) || this.pendingChanges.get(group)?.change === "added_to_incident";
+  }
+
+  isScanned(group: string): boolean {
+    return this.selection.scanned?.includes(group) ?? false;
+  }
+
+  /** Returns whether the selection makes the gateways join group. */
+  isMonitored(group: string): boolean {
+    const isWorkingGroup = this.selection.incidents?.some(({ previous }) => previous === group) ?? false;
+    return (
+      group === this.selection.selected ||
+      this.isScanned(group) ||
+      this.isFollowedIncident(group) ||
+      isWorkingGroup
+    );
+  }
+
+  selectGroup(group: string): void {
+    this.account.talkGroupChange = undefined;
+    this.setSelection({ ...this.selection, selected: group }, true);
+  }
+
+  toggleScan(group: string): void {
+    const others = this.selection.scanned?.filter((name) => name !== group) ?? [];
+    const scanned = this.isScanned(group) ? others : [...others, group];
+    this.setSelection({ ...this.selection, scanned }, true);
+  }
+
+  dismissTalkGroupChange(): void {
+    this.account.talkGroupChange = undefined;
+    this.listener.handleSelectionChange(false);
+  }
+
+  /** Shows text until it is dismissed, which undefined does. */
+  showNotice(text: string | undefined): void {
+    this.account.groupNotice = text;
+    this.listener.handleSelectionChange(false);
+  }
+
+  applyProfile({ role, groups, receiveOnly, priorityLimits, selection, version }: Profile): void {
+    if (version < this.profileVersion) return; // A new primary gateway can be behind the previous one.
+    const hasRecordChanged = this.isConfirmed && version > this.profileVersion;
+    for (const [group, pending] of this.pendingChanges) {
+      if (hasRecordChanged)
+        pending.expiresAt = Math.min(pending.expiresAt, readClock() + PROFILE_CATCH_UP_MS);
+      if (groups.includes(group) === (pending.change !== "removed")) this.pendingChanges.delete(group);
+    }
+    this.profileVersion = version;
+    this.profileGroups = groups;
+    this.isConfirmed = true;
+    this.priorityLimits = new Map(priorityLimits);
+    if (role) this.account.role = role;
+    this.account.receiveOnlyGroups = receiveOnly;
+    this.updateGroups(selection);
+  }
+
+  /** Applies a change that the admin API has confirmed, without waiting for the profile. */
+  applyChange(groups: string[], change: MembershipChange): void {
+    for (const group of groups) {
+      const isInProfile = this.isConfirmed && this.profileGroups.includes(group) === (change !== "removed");
+      if (isInProfile) this.pendingChanges.delete(group);
+      else this.pendingChanges.set(group, { change, expiresAt: Infinity });
+    }
+    this.updateGroups(this.selection);
+  }
+
+  /** Drops the changes that the profile will never show, because someone else has reverted them. */
+  expireChanges(): void {
+    const expired = [...this.pendingChanges].filter(([, { expiresAt }]) => readClock() >= expiresAt);
+    for (const [group] of expired) this.pendingChanges.delete(group);
+    if (expired.length > 0) this.updateGroups(this.selection);
+  }
+
+  private isFollowedIncident(group: string): boolean {
+    return this.selection.incidents?.some((incident) => incident.group === group) ?? false;
+  }
+
+  private listGroups(): string[] {
+    const listChanged = (change: MembershipChange) =>
+      [...this.pendingChanges].filter(([, pending]) => pending.change === change).map(([group]) => group);
+    const unchanged = this.profileGroups.filter((group) => !this.pendingChanges.has(group));
+    return [...listChanged("added_to_incident"), ...unchanged, ...listChanged("added")];
+  }
+
+  /** Adopts selection, and corrects it to match the groups. A console monitors each new group. */
+  private updateGroups(selection: Selection): void {
+    const groups = this.listGroups();
+    const newGroups = this.isDispatcher ? groups.filter((group) => !this.groups.includes(group)) : [];
+    const retainedGroups = selection.scanned?.filter((group) => groups.includes(group)) ?? [];
+    const scanned = [...new Set([...retainedGroups, ...newGroups])].slice(0, MAX_SCANNED_GROUPS);
+    const candidates = [selection.selected ?? "", ...(this.account.recentGroups ?? [])];
+    const selected = candidates.find((group) => groups.includes(group)) ?? groups[0];
+    const isCorrect =
+      selected === selection.selected &&
+      scanned.join() === (selection.scanned ?? []).join() &&
+      this.isDispatcher === (selection.mixesAudio ?? false);
+    const corrected = { ...selection, selected, scanned, mixesAudio: this.isDispatcher };
+    this.announceChange(corrected, groups);
+    this.account.knownGroups = groups;
+    this.setSelection(corrected, !isCorrect);
+  }
+
+  private setSelection(selection: Selection, isLocal: boolean): void {
+    const previous = this.selection.selected;
+    if (previous !== undefined && previous !== selection.selected) {
+      const recentGroups = new Set([previous, ...(this.account.recentGroups ?? [])]);
+      this.account.recentGroups = [...recentGroups].slice(0, MAX_RECENT_GROUPS);
+    }
+    this.account.selection = selection;
+    this.listener.handleSelectionChange(isLocal);
+  }
+
+  /** Tells the user about a new incident, and whenever the talk button is about to reach other people. */
+  private announceChange(next: Selection, groups: string[]): void {
+    const previous = this.selection.selected;
+    const hasMoved = previous !== undefined && previous !== next.selected;
+    const hasNewIncident = next.incidents?.some(({ group }) => !this.isIncident(group)) ?? false;
+    if (hasNewIncident || hasMoved) this.listener.playTone(hasNewIncident ? "incident" : "groupChanged");
+    if (!hasMoved) return;
+    const lossCause = this.isIncident(previous) ? "incident_ended" : "removed";
+    const cause = groups.includes(previous) ? "incident_opened" : lossCause;
+    this.account.talkGroupChange = { previousGroup: previous, cause };
+  }
+}

@@ -1,0 +1,136 @@
+import { saveAccount } from "../account/account";
+import type { Account, Replay } from "../account/account_format";
+import { readClock } from "../base/clock";
+import type { Connection } from "../connection/connection";
+import { getBurstKey, type CatchUp } from "../recording/catch_up";
+import type { Burst } from "./group_receiver";
+
+/** Covers the other gateway's copy of a burst's last frames, the jitter buffer and the audio thread's count. */
+const SETTLE_DELAY_MS = 600;
+/** A gateway can take this long to pass a report on, so a new primary gateway gets the reports of this period. */
+const REPEAT_WINDOW_MS = 30_000;
+const MAX_REPORTS = 2000;
+
+interface Report {
+  group: string;
+  token: string;
+  /** Undefined if nothing of the burst arrived. */
+  burst: Burst | undefined;
+  /** If set, the report is about this instead of the live audio. */
+  replay?: Replay;
+  /** If set, the burst came while the gateway had not joined its group, and does not count as missed. */
+  isUnjoined?: boolean;
+  /** Set once the token is closed. No gateway names the burst again, so the report must outlast a reload. */
+  closedFrameCount?: number;
+  dueAt: number;
+  sentThrough?: ReportConnection;
+}
+
+type ReportConnection = Pick<Connection, "isUsable" | "hasCurrentVersion" | "send">;
+
+/** Tells the servers how much of each burst the audio thread has played. A gateway cannot know that. */
+export class PlayoutReports {
+  private readonly reports = new Map<string, Report>();
+
+  constructor(
+    private readonly account: Account,
+    private readonly catchUp: CatchUp,
+  ) {
+    account.unreportedReplays?.forEach((replay) => this.scheduleReplay(replay));
+    for (const { frameCount, ...name } of account.unreportedPlayouts ?? [])
+      this.reports.set(getBurstKey(name), {
+        ...name,
+        burst: undefined,
+        closedFrameCount: frameCount,
+        dueAt: 0,
+      });
+  }
+
+  /** Keeps replay in the account until it is reported. */
+  reportReplay(replay: Replay): void {
+    this.scheduleReplay(replay);
+    this.saveReplays();
+  }
+
+  scheduleReport(group: string, token: string, burst?: Burst): void {
+    const key = getBurstKey({ group, token });
+    this.reports.set(key, { group, token, burst, dueAt: readClock() + SETTLE_DELAY_MS });
+    const [oldestKey = ""] = this.reports.keys();
+    if (this.reports.size > MAX_REPORTS) this.reports.delete(oldestKey);
+  }
+
+  /** Has no effect on a burst that already has a report, which may be what made a gateway name it. */
+  scheduleFirstReport(name: Pick<Report, "group" | "token">): void {
+    if (!this.reports.has(getBurstKey(name))) this.scheduleReport(name.group, name.token);
+  }
+
+  /** Reports that the page has played nothing of a burst, if that is still true when the report is due. */
+  scheduleUnjoinedReport({ group, token }: Pick<Report, "group" | "token">): void {
+    const report = { group, token, burst: undefined, isUnjoined: true, dueAt: readClock() + SETTLE_DELAY_MS };
+    this.reports.set(`unjoined ${getBurstKey(report)}`, report);
+  }
+
+  /** A "burst_missed" event follows the report of a burst that was not played whole. */
+  sendDueReports(primary: ReportConnection | undefined, hasOtherTabs = false): void {
+    const now = readClock();
+    let hasChangedPlayouts = false;
+    for (const [key, report] of this.reports) {
+      if (report.isUnjoined && hasOtherTabs) {
+        this.reports.delete(key); // One of them may have played the burst.
+        continue;
+      }
+      if (!primary?.isUsable || now < report.dueAt || report.burst?.isActive) continue;
+      if (report.sentThrough !== primary) {
+        Object.assign(report, { dueAt: now, sentThrough: primary });
+        if (report.replay) primary.send({ ...report.replay, type: "replayed" });
+        else this.sendReport(report, primary);
+        hasChangedPlayouts ||= report.closedFrameCount !== undefined;
+      } else if (now - report.dueAt > REPEAT_WINDOW_MS) {
+        this.reports.delete(key);
+        if (report.replay) this.saveReplays();
+        hasChangedPlayouts ||= report.closedFrameCount !== undefined;
+      }
+    }
+    // CatchUp saves this list together with the tokens.
+    if (hasChangedPlayouts)
+      this.account.unreportedPlayouts = [...this.reports.values()].flatMap(
+        ({ group, token, closedFrameCount }) =>
+          closedFrameCount === undefined ? [] : { group, token, frameCount: closedFrameCount },
+      );
+  }
+
+  private scheduleReplay(replay: Replay): void {
+    this.reports.set(`replay ${getBurstKey(replay)}`, { ...replay, replay, burst: undefined, dueAt: 0 });
+  }
+
+  private saveReplays(): void {
+    this.account.unreportedReplays = [...this.reports.values()].flatMap(({ replay }) => replay ?? []);
+    saveAccount(this.account);
+  }
+
+  private sendReport(report: Report, connection: ReportConnection): void {
+    const { group, token, burst, isUnjoined } = report;
+    const name = { group, token };
+    if (isUnjoined) {
+      if (this.catchUp.getPlayedCount(name) === 0)
+        connection.send({ type: "unheard", ...name, reason: "not_joined" });
+      return;
+    }
+    if (burst && this.catchUp.isHeard(name, burst.frameCount)) {
+      // One gateway may have reported a miss of frames that the other one delivered.
+      this.catchUp.removeHeardBursts();
+      if (burst.hasEnded) {
+        this.catchUp.tokens.closeToken(group, burst.token);
+        if (Number.isFinite(this.catchUp.getPlayedCount(name))) report.closedFrameCount = burst.frameCount;
+      }
+    } else if (burst?.arrivedCount && this.catchUp.getPlayedCount(name) < burst.arrivedCount) {
+      // Only the gateway knows why a frame did not arrive.
+      connection.send({ type: "unheard", ...name, reason: burst.wasMuted ? "other_group" : "frames_lost" });
+    }
+    this.catchUp.tokens.observeToken(group, BigInt(token));
+    // The count of a burst that was replayed or dismissed is no longer known.
+    const frameCount = report.closedFrameCount ?? this.catchUp.getPlayedCount(name);
+    if (connection.hasCurrentVersion && Number.isFinite(frameCount))
+      connection.send({ type: "played", ...name, frameCount });
+  }
+}

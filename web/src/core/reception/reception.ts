@@ -1,0 +1,110 @@
+import type { Speaker } from "../../audio/speaker";
+import type { Account } from "../account/account_format";
+import { readClock } from "../base/clock";
+import type { Connection } from "../connection/connection";
+import type { Membership } from "../group/membership";
+import type { Frame, HandsetEvent, RecordingInfo } from "../protocol/protocol";
+import { CatchUp } from "../recording/catch_up";
+import { MonitoredTokens } from "../recording/monitored_tokens";
+import { GroupReceiver, type Burst } from "./group_receiver";
+import { PlayoutReports } from "./playout_reports";
+
+/** The volume of a console's unselected groups, relative to the selected one. */
+const UNSELECTED_GAIN = 0.4;
+
+/** Decides which received frames reach the speaker, and accounts for those that do not. */
+export class Reception {
+  readonly catchUp: CatchUp;
+  /** The group of the latest frame that was played. */
+  lastHeardGroup: string | undefined;
+  readonly monitoredTokens: MonitoredTokens;
+  readonly reports: PlayoutReports;
+  private readonly receivers = new Map<string, GroupReceiver>();
+
+  constructor(
+    private readonly account: Account,
+    private readonly membership: Membership,
+    private readonly speaker: Speaker,
+  ) {
+    this.catchUp = new CatchUp(account);
+    this.reports = new PlayoutReports(account, this.catchUp);
+    this.monitoredTokens = new MonitoredTokens(account, this.catchUp.tokens, membership);
+    speaker.onFramePlayed = ({ group, token }) =>
+      this.catchUp.countPlayedFrames({ group, token: String(token) }, 1);
+  }
+
+  getReceiver(group: string): GroupReceiver {
+    const receiver =
+      this.receivers.get(group) ??
+      new GroupReceiver((burst) => this.reports.scheduleReport(group, String(burst.token), burst));
+    this.receivers.set(group, receiver);
+    return receiver;
+  }
+
+  /** Ends the bursts that none of connections delivers any more, and sends the reports that are due. */
+  handleTick(connections: Connection[], primary: Connection | undefined, hasOtherTabs: boolean): void {
+    for (const [group, receiver] of this.receivers) {
+      if (receiver.activeBurst && !connections.some(({ activeGroups }) => activeGroups.has(group)))
+        receiver.endBurst();
+    }
+    this.reports.sendDueReports(primary, hasOtherTabs);
+  }
+
+  /** expiry is a local time. isTalking says whether the microphone is open. */
+  handleFrame(frame: Frame, expiry: number, isTalking: boolean): void {
+    const burst = this.getReceiver(frame.group).acceptFrame(frame, expiry);
+    if (!burst) return;
+    const gain = this.selectGain(frame.group, burst, isTalking);
+    burst.wasMuted ||= gain === 0;
+    if (gain === 0 || this.speaker.isBlocked) return;
+    this.lastHeardGroup = frame.group;
+    burst.lastPlayedAt = readClock();
+    this.speaker.playFrame(frame, expiry, gain);
+  }
+
+  handleEvent(event: HandsetEvent): void {
+    const receiver = this.getReceiver(event.group);
+    switch (event.type) {
+      case "joined":
+      case "join_refused":
+        receiver.refusalReason = event.reason;
+        break;
+      case "burst_started":
+        this.monitoredTokens.startGroup(event.group, BigInt(event.token) - 1n);
+        if (receiver.startBurst(event)?.isEmergency) this.speaker.playTone("emergency");
+        break;
+      case "burst_ended":
+        if (receiver.burst?.token === BigInt(event.token) && event.frameCount)
+          Object.assign(receiver.burst, { hasEnded: true, frameCount: event.frameCount });
+        receiver.endBurst(BigInt(event.token));
+        break;
+      case "burst_unjoined":
+        if (event.recording && this.catchUp.isPlayedCountKnown(event.recording))
+          this.reports.scheduleUnjoinedReport(event.recording);
+        break;
+      case "burst_missed":
+        if (event.recording) this.handleMissedBurst(event.recording, event.reason ?? "");
+    }
+  }
+
+  handleOwnHold(group: string, token: bigint): void {
+    this.getReceiver(group).fenceOwnToken(token);
+    this.catchUp.tokens.closeToken(group, token);
+  }
+
+  private selectGain(group: string, burst: Burst, isTalking: boolean): number {
+    const { selected, mixesAudio } = this.membership.selection;
+    if (group === selected || burst.isEmergency) return 1;
+    // Some tile of a large console is always active, so its replays take precedence over unselected groups.
+    if (mixesAudio) return this.speaker.replay.current ? 0 : UNSELECTED_GAIN;
+    // A handset is half-duplex: scanned groups must not reach the open microphone.
+    return isTalking ? 0 : 1;
+  }
+
+  private handleMissedBurst(recording: RecordingInfo, reason: string): void {
+    this.monitoredTokens.startGroup(recording.group, BigInt(recording.token) - 1n);
+    this.catchUp.applyReport(recording, reason);
+    if (recording.talker !== this.account.name && this.catchUp.isPlayedCountKnown(recording))
+      this.reports.scheduleFirstReport(recording);
+  }
+}

@@ -1,0 +1,61 @@
+import { decodeBase64 } from "./base/bytes";
+import type { RecordingInfo } from "./protocol/protocol";
+import {
+  listRecordings,
+  RecordingError,
+  throwRecordingError,
+  UNAVAILABLE_TEXT,
+  type RecordedFrames,
+} from "./recording/recordings";
+import type { Session } from "./session";
+
+/** Plays recording from download, which by default is fetched with the entitlement of a member. */
+export async function replayRecording(
+  session: Session,
+  recording: RecordingInfo,
+  download?: Promise<RecordedFrames>,
+): Promise<void> {
+  const { group, token } = recording;
+  const { catchUp } = session.reception;
+  download ??= session.pool.sendCall({ type: "fetch_recording", group, token }, true);
+  let frameCount = 0;
+  const frames = download.then((reply) => {
+    frameCount = (reply.frames ?? []).filter((frame) => frame !== null).length;
+    return (reply.frames ?? []).map((frame) => (frame ? decodeBase64(frame) : null));
+  }, throwRecordingError);
+  const finishReplay = () => {
+    session.reception.reports.reportReplay({ group, token, frameCount });
+    // The rest of an incomplete recording may still be uploaded, so it stays missed.
+    if (recording.isComplete) catchUp.dismissBursts([recording]);
+    else catchUp.markReplay(recording, { refusal: undefined, wasReplayed: true });
+  };
+  try {
+    await session.speaker.replay.start(recording, frames, finishReplay);
+  } catch (cause) {
+    const error = cause instanceof RecordingError ? cause : new RecordingError("undecodable", cause);
+    if (error.refusal) catchUp.markReplay(recording, { refusal: error.refusal });
+    throw error;
+  }
+}
+
+/** Plays the oldest missed burst that can be played. Returns a text for the user if it skipped any. */
+export async function replayOldestMissedBurst(session: Session): Promise<string | undefined> {
+  const oldest = session.reception.catchUp.findOldestPlayable();
+  try {
+    if (oldest) await replayRecording(session, oldest);
+    return undefined;
+  } catch (error) {
+    if (!(error instanceof RecordingError && error.refusal)) throw error;
+    await replayOldestMissedBurst(session);
+    return "Skipped what cannot be played. History says why.";
+  }
+}
+
+export async function replayLatestRecording(session: Session, group: string): Promise<void> {
+  const { recordings, isPartial } = await listRecordings(session.pool, group, "0");
+  const latest = recordings.find(
+    ({ token }) => BigInt(token) !== session.reception.getReceiver(group).activeBurst?.token,
+  );
+  if (latest) return replayRecording(session, latest);
+  throw new Error(isPartial ? UNAVAILABLE_TEXT : `${group} has no recordings.`);
+}
