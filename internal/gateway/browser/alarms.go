@@ -81,7 +81,7 @@ type actionOrigin struct {
 type alarmUpdate struct {
 	alarms    []alarm.Info
 	lastIndex uint64
-	encoded   *compressibleMessage
+	encoded   *encodedMessage
 }
 
 func (b *alarmBoard) requestRound() {
@@ -268,7 +268,7 @@ func (c *console) sendQueriedAlarms() {
 		return
 	}
 	if encoded, err := encodeAlarms(c.queriedAlarms, c.isCurrent && (c.wasCurrent || !c.isReading)); err == nil {
-		c.session.page.socket.Send(websocket.MessageText, c.session.page.selectEncoding(encoded))
+		c.session.page.socket.Send(websocket.MessageText, encoded.content)
 	}
 	c.queriedAlarms = nil
 }
@@ -284,12 +284,12 @@ func (c *console) sendPreview(update *alarmUpdate) {
 	c.previewIndex = update.lastIndex
 	open := update.listOpenAlarms()
 	encoded, err := encodeAlarms(open, c.wasCurrent)
-	if err == nil && len(open) > 0 && len(encoded.plain) <= maxWholeUpdateBytes {
+	if err == nil && len(open) > 0 && !encoded.isLarge() {
 		c.session.sendAlarmUpdate(encoded)
 	}
 }
 
-func encodeAlarms(infos []alarm.Info, isCurrent bool) (*compressibleMessage, error) {
+func encodeAlarms(infos []alarm.Info, isCurrent bool) (*encodedMessage, error) {
 	alarms := make([]client.Alarm, 0, len(infos))
 	for _, info := range infos {
 		alarms = append(alarms, describeAlarm(info))
@@ -309,7 +309,7 @@ func (c *console) sendUpdate(update *alarmUpdate) {
 			return
 		}
 	}
-	if c.session.isLargeUpdate(update.encoded) {
+	if update.encoded.isLarge() {
 		c.sendFirstOpenAlarm(update)
 	}
 	c.session.sendAlarmUpdate(update.encoded)

@@ -21,21 +21,41 @@ import (
 
 func attachConsole(t testing.TB, cluster *localcluster.Cluster, url, name string) testPage {
 	console := dialGateway(t, url)
-	console.sendHello(2, "delegation", console.signDelegation(issueHandset(t, cluster, name, identity.RoleDispatcher)))
+	console.sendHello(3, console.signDelegation(issueHandset(t, cluster, name, identity.RoleDispatcher)))
 	go console.sendPings()
 	console.sendText(`{"type":"watch_alarms"}`)
 	console.readUntil(`"isCurrent":true`)
 	return console
 }
 
+// readAlarms returns the alarms of the next message, which may be compressed or a whole fragment.
+func (p testPage) readAlarms() ([]client.Alarm, error) {
+	var message struct {
+		Type, Fragment string
+		Content        []byte
+		Alarms         []client.Alarm
+	}
+	err := wsjson.Read(p.ctx, p.socket, &message)
+	if message.Type == "large_message" {
+		return nil, wsjson.Write(p.ctx, p.socket, map[string]any{"type": "read_reply", "id": -1, "fragmentSize": 1 << 30})
+	}
+	if message.Fragment != "" {
+		err = json.Unmarshal([]byte(message.Fragment), &message)
+	}
+	if message.Type == "compressed" {
+		err = json.NewDecoder(flate.NewReader(bytes.NewReader(message.Content))).Decode(&message)
+	}
+	return message.Alarms, err
+}
+
 // showAlarms marks each alarm as shown, until it has seen those of handsetCount handsets.
 func (p testPage) showAlarms(handsetCount int) error {
 	for seen := map[string]bool{}; len(seen) < handsetCount; {
-		var message struct{ Alarms []client.Alarm }
-		if err := wsjson.Read(p.ctx, p.socket, &message); err != nil {
+		alarms, err := p.readAlarms()
+		if err != nil {
 			return err
 		}
-		for _, alarm := range message.Alarms {
+		for _, alarm := range alarms {
 			if seen[alarm.Handset] = true; alarm.State != client.AlarmStored {
 				continue
 			}
@@ -86,7 +106,7 @@ func connectSenders(t testing.TB, cluster *localcluster.Cluster, count int) (rai
 const surgeCount = 100
 
 // watchSurge returns a console that has shown surgeCount alarms, and one that has only asked for them.
-func watchSurge(t *testing.T, readsCompressed bool) (observer, console testPage) {
+func watchSurge(t *testing.T) (observer, console testPage) {
 	cluster, _, _ := startCall(t)
 	url := cluster.ListURLs()[0]
 	observer = attachConsole(t, cluster, url, "observer")
@@ -94,17 +114,14 @@ func watchSurge(t *testing.T, readsCompressed bool) (observer, console testPage)
 	require.NoError(t, observer.showAlarms(surgeCount))
 
 	console = dialGateway(t, url)
-	require.NoError(t, wsjson.Write(console.ctx, console.socket, map[string]any{
-		"type": "hello", "version": 2, "instance": "1", "readsFragments": true, "readsCompressed": readsCompressed,
-		"delegation": console.signDelegation(issueHandset(t, cluster, "console", identity.RoleDispatcher)),
-	}))
+	console.sendHello(3, console.signDelegation(issueHandset(t, cluster, "console", identity.RoleDispatcher)))
 	go console.sendPings()
 	console.sendText(`{"type":"watch_alarms"}`)
 	return observer, console
 }
 
 func TestSurgeReachesAConsoleWithoutARoundTrip(t *testing.T) {
-	_, console := watchSurge(t, true)
+	_, console := watchSurge(t)
 	var message struct {
 		Type    string
 		Content []byte
@@ -120,7 +137,7 @@ func TestSurgeReachesAConsoleWithoutARoundTrip(t *testing.T) {
 }
 
 func TestAlarmOvertakesALargeUpdateThatTheConsoleIsReading(t *testing.T) {
-	observer, console := watchSurge(t, false)
+	observer, console := watchSurge(t)
 	console.readUntil(`"large_message"`)
 	observer.sendText(`{"type":"alarm","alarm":{"id":"later","sequence":1,"pressCount":1,"raisedAt":"2030-01-01T00:00:00Z"}}`)
 	require.Contains(t, console.readUntil(`"later"`), `"isCurrent":false`)
@@ -223,27 +240,23 @@ func TestAuthorityRotationEndsTheWatchesOfTheOldKey(t *testing.T) {
 }
 
 func TestFirstAlarmOfASurgePrecedesItsLargeUpdate(t *testing.T) {
-	for _, readsCompressed := range []bool{false, true} {
-		t.Run(fmt.Sprint("readsCompressed=", readsCompressed), func(t *testing.T) {
-			_, console := watchSurge(t, readsCompressed)
-			var message struct {
-				Type      string
-				Alarms    []client.Alarm
-				IsCurrent bool
-			}
-			for len(message.Alarms) == 0 {
-				require.NoError(t, wsjson.Read(console.ctx, console.socket, &message))
-				require.NotContains(t, []string{"large_message", "compressed"}, message.Type)
-			}
-			require.Len(t, message.Alarms, 1)
-			require.False(t, message.IsCurrent)
-		})
+	_, console := watchSurge(t)
+	var message struct {
+		Type      string
+		Alarms    []client.Alarm
+		IsCurrent bool
 	}
+	for len(message.Alarms) == 0 {
+		require.NoError(t, wsjson.Read(console.ctx, console.socket, &message))
+		require.NotContains(t, []string{"large_message", "compressed"}, message.Type)
+	}
+	require.Len(t, message.Alarms, 1)
+	require.False(t, message.IsCurrent)
 }
 
 // A page pins the alarms that it receives last, so a later alarm that preceded the update would be displaced.
 func TestAlarmThatPrecedesALargeUpdateIsItsOldest(t *testing.T) {
-	_, console := watchSurge(t, true)
+	_, console := watchSurge(t)
 	var message struct {
 		Type    string
 		Content []byte

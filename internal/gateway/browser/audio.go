@@ -76,11 +76,7 @@ func (a *audioOutput) ExpectBurst(group string) { a.page.gateway.floors.signalCh
 
 // ConfirmFrames implements client.FrameSink.
 func (a *audioOutput) ConfirmFrames(group string, token uint64, endSequence uint32) {
-	if a.page.version == protocolVersion {
-		a.page.sendEvent(EventFields{
-			Type: EventFramesConfirmed, Group: group, Token: token, FrameCount: int(endSequence),
-		})
-	}
+	a.page.sendEvent(EventFields{Type: EventFramesConfirmed, Group: group, Token: token, FrameCount: int(endSequence)})
 }
 
 // GetOutputDelay implements client.FrameSink.
@@ -150,7 +146,7 @@ func (a *audioOutput) WriteEvent(now client.Time, event client.Event) {
 
 // Flush implements client.FrameSink.
 func (a *audioOutput) Flush(now client.Time) time.Duration {
-	needsKeepalives := len(a.bursts) > 0 && !a.isStandby && a.page.version == protocolVersion
+	needsKeepalives := len(a.bursts) > 0 && !a.isStandby
 	if needsKeepalives && !a.hasQueuedData && now >= a.computeKeepaliveTime(now) {
 		load := &a.page.gateway.load
 		if load.keepaliveCount.Add(1); !load.isCongested.Load() {

@@ -71,7 +71,7 @@ func (p testPage) readStoredFrameCount() int {
 func TestStandbyAnnouncesBurstAndSendsFramesOnlyWhileListening(t *testing.T) {
 	cluster, talkerCredentials, listenerCredentials := startCall(t)
 	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
-	standby := attachPageOfVersion(t, 3, cluster.ListURLs()[1], listenerCredentials)
+	standby := attachPageInMode(t, browser.ModeStandby, cluster.ListURLs()[1], listenerCredentials)
 	talker.press(1, client.PriorityNormal)
 	talker.readUntil(`"granted"`)
 	talker.sendFrames(1, 0, 50)
@@ -89,8 +89,8 @@ func TestStandbyAnnouncesBurstAndSendsFramesOnlyWhileListening(t *testing.T) {
 
 func TestStandbyForwardsFramesWithoutAGrant(t *testing.T) {
 	cluster, talkerCredentials, listenerCredentials := startCall(t)
-	primary := attachPageOfVersion(t, 3, cluster.ListURLs()[0], talkerCredentials)
-	standby := attachPageOfVersion(t, 3, cluster.ListURLs()[1], talkerCredentials)
+	primary := attachPageInMode(t, browser.ModeStandby, cluster.ListURLs()[0], talkerCredentials)
+	standby := attachPageInMode(t, browser.ModeStandby, cluster.ListURLs()[1], talkerCredentials)
 	listener := attachPage(t, cluster.ListURLs()[2], listenerCredentials)
 	primary.press(1, client.PriorityNormal)
 	primary.readUntil(`"granted"`)
@@ -107,7 +107,7 @@ func TestStandbyForwardsFramesWithoutAGrant(t *testing.T) {
 func TestOnlyThePageCanReportABurstAsHeard(t *testing.T) {
 	cluster, talkerCredentials, listenerCredentials := startCall(t)
 	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
-	listener := attachPageOfVersion(t, 3, cluster.ListURLs()[1], listenerCredentials)
+	listener := attachPageInMode(t, browser.ModeStandby, cluster.ListURLs()[1], listenerCredentials)
 	listener.setMode(browser.ModePrimary)
 	listener.synchronize()
 	for token := 1; token <= 2; token++ {

@@ -47,7 +47,7 @@ func TestDelayedPongDoesNotConfirmAChange(t *testing.T) {
 		}
 		return sendsPong
 	}})
-	abandoning.sendHello(2, "delegation", abandoning.signDelegation(issueHandset(t, cluster, "console", identity.RoleDispatcher)))
+	abandoning.sendHello(3, abandoning.signDelegation(issueHandset(t, cluster, "console", identity.RoleDispatcher)))
 	abandoning.sendText(`{"type":"call","method":"DELETE","path":"/v1/groups/north"}`)
 	for len(pings) < 2 {
 		abandoning.sendText(`{"type":"ping"}`)

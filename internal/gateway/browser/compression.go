@@ -16,15 +16,17 @@ var flateWriters = sync.Pool{New: func() any {
 	return writer
 }}
 
-// compressibleMessage has two encodings of one message. compressed is for a page whose hello has ReadsCompressed.
-type compressibleMessage struct {
-	plain, compressed []byte
+// encodedMessage is a control message that is compressed if that makes it smaller.
+type encodedMessage struct {
+	content []byte
+	// plainSize is the size of the message without compression.
+	plainSize int
 }
 
-func encodeCompressibleMessage(message gatewayMessage) (*compressibleMessage, error) {
+func encodeCompressibleMessage(message gatewayMessage) (*encodedMessage, error) {
 	plain, err := json.Marshal(message)
 	if err != nil || len(plain) < minCompressedBytes {
-		return &compressibleMessage{plain, plain}, err
+		return &encodedMessage{plain, len(plain)}, err
 	}
 	var content bytes.Buffer
 	writer := flateWriters.Get().(*flate.Writer)
@@ -35,12 +37,5 @@ func encodeCompressibleMessage(message gatewayMessage) (*compressibleMessage, er
 		return nil, err
 	}
 	compressed, err := json.Marshal(gatewayMessage{"type": "compressed", "content": content.Bytes()})
-	return &compressibleMessage{plain, compressed}, err
-}
-
-func (p *page) selectEncoding(message *compressibleMessage) []byte {
-	if p.readsCompressed {
-		return message.compressed
-	}
-	return message.plain
+	return &encodedMessage{compressed, len(plain)}, err
 }

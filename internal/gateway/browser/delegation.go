@@ -31,7 +31,7 @@ func (p *page) requestDelegation() error {
 	p.delegationRequest, p.delegationRequestedAt = request, time.Now()
 	p.sendMessage(gatewayMessage{
 		"type": "delegation_request", "request": request.Message(), "version": protocolVersion,
-		"acceptsFragments": true,
+		"acceptsFragments": true, // A cached page of the previous release requires it.
 	})
 	return nil
 }
@@ -46,7 +46,7 @@ func (p *page) readCredentials(hello pageMessage) (*client.Credentials, error) {
 	switch {
 	case hello.Type != "hello":
 		return nil, fmt.Errorf("the first message is %q, expected a hello", hello.Type)
-	case hello.Version == protocolVersion, hello.Version == previousProtocolVersion:
+	case hello.Version == protocolVersion:
 		return p.completeDelegation(hello.Delegation)
 	}
 	return nil, fmt.Errorf("%w %d, expected %d; reload the page", errUnknownVersion, hello.Version, protocolVersion)

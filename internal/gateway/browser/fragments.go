@@ -112,14 +112,11 @@ func (s *session) hasUnreadAlarmUpdate() bool {
 	return s.replies.hasReply(alarmUpdateID)
 }
 
-func (s *session) isLargeUpdate(update *compressibleMessage) bool {
-	return s.page.readsFragments && len(update.plain) > maxWholeUpdateBytes
-}
+func (m *encodedMessage) isLarge() bool { return m.plainSize > maxWholeUpdateBytes }
 
 // sendAlarmUpdate does not modify update. The caller sends no further large update while this one is unread.
-func (s *session) sendAlarmUpdate(update *compressibleMessage) {
-	content := s.page.selectEncoding(update)
-	isLarge := s.isLargeUpdate(update)
+func (s *session) sendAlarmUpdate(update *encodedMessage) {
+	content, isLarge := update.content, update.isLarge()
 	if isLarge && len(content) <= maxWholeUpdateBytes {
 		// The page reads a message without effect instead, so that a surge still sends one update per round trip.
 		s.page.socket.Queue(websocket.MessageText, content)

@@ -53,21 +53,23 @@ func (p testPage) signDelegation(credentials *client.Credentials) map[string]any
 	}
 }
 
-func (p testPage) sendHello(version int, proofKey string, proof any) {
+func (p testPage) sendHello(version int, delegation any) {
 	require.NoError(p.t, wsjson.Write(p.ctx, p.socket, map[string]any{
-		"type": "hello", "version": version, "instance": "7", proofKey: proof, "selection": client.Selection{Selected: "north"},
+		"type": "hello", "version": version, "instance": "7", "delegation": delegation,
+		"selection": client.Selection{Selected: "north"},
 	}))
 }
 
-// attachPage attaches a page of the previous release, which gets audio without selecting a mode.
+// attachPage attaches a page for which the gateway is the primary one.
 func attachPage(t testing.TB, url string, credentials *client.Credentials) testPage {
-	return attachPageOfVersion(t, 2, url, credentials)
+	return attachPageInMode(t, browser.ModePrimary, url, credentials)
 }
 
-// attachPageOfVersion sends the hello and pings, and waits until the group "north" is joined.
-func attachPageOfVersion(t testing.TB, version int, url string, credentials *client.Credentials) testPage {
+// attachPageInMode sends the hello and pings, and waits until the group "north" is joined.
+func attachPageInMode(t testing.TB, mode, url string, credentials *client.Credentials) testPage {
 	page := dialGateway(t, url)
-	page.sendHello(version, "delegation", page.signDelegation(credentials))
+	page.sendHello(3, page.signDelegation(credentials))
+	page.sendText(`{"type":"mode","mode":"` + mode + `"}`)
 	go page.sendPings()
 	page.readUntil(`"joined"`)
 	return page
@@ -131,12 +133,12 @@ func TestGateway(t *testing.T) {
 	})
 	t.Run("a delegation is valid only for the socket that requested it", func(t *testing.T) {
 		page := dialGateway(t, urls[0])
-		page.sendHello(2, "delegation", dialGateway(t, urls[0]).signDelegation(crew))
+		page.sendHello(3, dialGateway(t, urls[0]).signDelegation(crew))
 		page.readUntil(`"rejected"`)
 	})
 	t.Run("a page from before the previous release is told to reload", func(t *testing.T) {
 		page := dialGateway(t, urls[0])
-		page.sendHello(1, "credentials", string(crew.Marshal()))
+		page.sendHello(2, page.signDelegation(crew))
 		page.readUntil(`"rejection":"version"`)
 	})
 	t.Run("a download works once and has only the page's authority", func(t *testing.T) {

@@ -162,13 +162,11 @@ func shedSessions(sessions []*session) {
 
 // reportCongestion adds no write: the message precedes the next one, such as the start of a burst.
 func (s *session) reportCongestion(isCongested bool) {
-	if s.page.version == protocolVersion {
-		s.page.queueMessage(gatewayMessage{"type": "congestion", "isCongested": isCongested})
-	}
+	s.page.queueMessage(gatewayMessage{"type": "congestion", "isCongested": isCongested})
 }
 
 func (s *session) reportBusy(isBusy bool) {
-	if s.page.version == protocolVersion && s.isAskedToMove.Swap(isBusy) != isBusy {
+	if s.isAskedToMove.Swap(isBusy) != isBusy {
 		s.page.sendMessage(gatewayMessage{"type": "busy", "isBusy": isBusy})
 	}
 }

@@ -28,9 +28,8 @@ type page struct {
 	gateway       *Gateway
 	socket        *wsconn.Socket
 	remoteAddress string
-	// version and the flags are set by the hello.
-	isConsole, readsFragments, readsCompressed, confirmsIncidents bool
-	version                                                       int
+	// isConsole is set by the hello.
+	isConsole bool
 	// receivedAt is the client.Time of the page's latest message.
 	receivedAt atomic.Int64
 	// linkDelay is the time.Duration that getLinkDelay returns.
@@ -77,9 +76,7 @@ func (p *page) receiveHello() (*session, error) {
 	}
 	// The page needs a clock sample before the first frame or lease.
 	p.sendPong(hello.SentAt)
-	p.version, p.isConsole = hello.Version, credentials.Role != identity.RoleCrew
-	p.readsFragments, p.confirmsIncidents = hello.ReadsFragments, hello.ConfirmsIncidents
-	p.readsCompressed = hello.ReadsCompressed
+	p.isConsole = credentials.Role != identity.RoleCrew
 	return startSession(p, credentials, hello)
 }
 

@@ -13,8 +13,6 @@ import (
 // frames are binary. Times are milliseconds on the gateway's clock, client.Now.
 const (
 	protocolVersion = 3
-	// previousProtocolVersion is that of a page that was loaded before a rolling upgrade. It is always in ModePrimary.
-	previousProtocolVersion = 2
 	// frameHeaderSize covers token (8 bytes), sequence (4), time (8) and group name length (1).
 	frameHeaderSize = 21
 )
@@ -69,12 +67,6 @@ type pageMessage struct {
 type helloFields struct {
 	Version  int    `json:"version"`
 	Instance uint64 `json:"instance,string"`
-	// ReadsFragments says that the page understands "large_message".
-	ReadsFragments bool `json:"readsFragments"`
-	// ReadsCompressed says that it understands "compressed".
-	ReadsCompressed bool `json:"readsCompressed"`
-	// ConfirmsIncidents says that it answers "selection_request".
-	ConfirmsIncidents bool `json:"confirmsIncidents"`
 	// LastTokens has (group, token) pairs. A "mode" has it too.
 	LastTokens [][2]string `json:"lastTokens"`
 }

@@ -70,7 +70,7 @@ func (s *session) reportProfileLocked() {
 	isNew := func(open client.Membership) bool {
 		return !slices.ContainsFunc(selection.Incidents, func(known client.Incident) bool { return known.Group == open.Name })
 	}
-	if s.page.confirmsIncidents && slices.ContainsFunc(profile.Incidents, isNew) {
+	if slices.ContainsFunc(profile.Incidents, isNew) {
 		s.page.sendMessage(gatewayMessage{"type": "selection_request"})
 		return
 	}

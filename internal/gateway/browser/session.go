@@ -61,20 +61,14 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 	if err != nil {
 		return nil, err
 	}
-	reception := client.ReceptionStandby
-	if hello.Version == previousProtocolVersion {
-		reception = client.ReceptionFull
-	}
 	s := &session{
 		page:        page,
 		loop:        loop,
 		admin:       &adminProxy{handler: gateway.config.AdminHandler, remoteAddress: page.remoteAddress},
 		floors:      floorSubscription{page: page},
 		pressInputs: map[string]*pressInput{},
-		audio: audioOutput{
-			page: page, isStandby: reception == client.ReceptionStandby, encoded: &loop.encodedFrame,
-		},
-		reception: reception,
+		audio:       audioOutput{page: page, isStandby: true, encoded: &loop.encodedFrame},
+		reception:   client.ReceptionStandby,
 	}
 	s.admin.credentials.Store(credentials)
 	var addresses []string
@@ -90,7 +84,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		ImmediatePlayout: true,
 		ReportsPlayout:   true,
 		Selection:        hello.Selection,
-		Reception:        reception,
+		Reception:        s.reception,
 		AlarmStore:       &client.MemoryAlarmStore{},
 		OnEvent:          s.reportEvent,
 		FrameSink:        &s.audio,
@@ -101,9 +95,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		return nil, err
 	}
 	s.applyOtherTabs(hello)
-	if page.confirmsIncidents {
-		s.handset.DeferIncidents()
-	}
+	s.handset.DeferIncidents()
 	if err := s.reportMissedBursts(hello.LastTokens); err != nil {
 		page.disconnect(err)
 	}

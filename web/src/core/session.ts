@@ -261,7 +261,7 @@ export class Session implements ConnectionListener, MembershipListener {
       if (lastToken === undefined || this.membership.isMonitored(group) || profile.groups.includes(group))
         continue;
       const openRanges = [tokens.endGroup(group, lastToken)];
-      if (primary.hasCurrentVersion) primary.send({ type: "mode", mode: "primary", openRanges });
+      primary.send({ type: "mode", mode: "primary", openRanges });
     }
     if (!knownGroups) return;
     for (const group of this.membership.groups) {
@@ -274,8 +274,8 @@ export class Session implements ConnectionListener, MembershipListener {
   /** A gateway reports only the bursts since it joined group, unless it is given the page's last token. */
   private requestMissedBursts(group: string): void {
     const lastToken = this.reception.catchUp.tokens.getLastToken(group);
-    if (lastToken !== undefined && this.pool.primary?.hasCurrentVersion)
-      this.pool.primary.send({ type: "mode", mode: "primary", lastTokens: [[group, lastToken]] });
+    if (lastToken !== undefined)
+      this.pool.primary?.send({ type: "mode", mode: "primary", lastTokens: [[group, lastToken]] });
   }
 
   private handleTick(): void {
@@ -311,7 +311,7 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   private reportOtherTabs(): void {
-    for (const connection of this.pool.connections.filter(({ hasCurrentVersion }) => hasCurrentVersion))
+    for (const connection of this.pool.connections)
       connection.send({ type: "mode", mode: connection.mode, hasOtherTabs: this.otherTabs.mayExist });
   }
 

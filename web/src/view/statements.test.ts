@@ -84,7 +84,7 @@ test("the page gives no reason for frames that its gateway omitted", () => {
   catchUp.countPlayedFrames({ group: "north", token: "1" }, 2);
   reports.scheduleReport("north", "1", receiver.burst);
   readClock.mockReturnValue(1000);
-  reports.sendDueReports({ isUsable: true, hasCurrentVersion: true, send });
+  reports.sendDueReports({ isUsable: true, send });
   expect(send.mock.calls).toMatchObject([[{ type: "played", frameCount: 2 }]]);
 });
 

@@ -5,7 +5,6 @@ import {
   encodeFrame,
   formatMessage,
   parseMessage,
-  PREVIOUS_PROTOCOL_VERSION,
   PROTOCOL_VERSION,
   type Alarm,
   type Call,
@@ -101,7 +100,6 @@ export class Connection {
   hasConfirmedSelection = false;
   /** The upload whose fragments are being sent. No other upload may start meanwhile. */
   unsentUpload: { group: string; token: string } | undefined;
-  private acceptsFragments = false;
   private probedRoundTrip = 0;
   private readonly socket: WebSocket;
   private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
@@ -110,7 +108,6 @@ export class Connection {
   private isWatchingAlarms = false;
   isDraining = false;
   private isBusy = false;
-  private version = PREVIOUS_PROTOCOL_VERSION;
   private hasSentHello = false;
   private reportedDelay = 0;
   private lastCallId = 0;
@@ -145,14 +142,9 @@ export class Connection {
     return this.pendingCalls.size > 0;
   }
 
-  get hasCurrentVersion(): boolean {
-    return this.version === PROTOCOL_VERSION;
-  }
-
   setMode(mode: Mode): void {
     if (mode === this.mode || !this.hasSentHello) return;
     this.mode = mode;
-    if (!this.hasCurrentVersion) return;
     if (mode === "standby") this.activeGroups.forEach((group) => this.endBurst(group));
     const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
     const openRanges = mode === "primary" ? this.listener.listOpenRanges() : [];
@@ -160,7 +152,7 @@ export class Connection {
   }
 
   send(message: PageMessage): void {
-    if (message.type === "upload" && this.acceptsFragments) void this.sendFragments(message);
+    if (message.type === "upload") void this.sendFragments(message);
     else this.sendData(formatMessage(message));
   }
 
@@ -337,8 +329,7 @@ export class Connection {
         if (this.hasConfirmedSelection) this.unreadProfile = message;
         break;
       case "delegation_request":
-        this.acceptsFragments = message.acceptsFragments ?? false;
-        void this.answerDelegationRequest(message.request, message.version);
+        void this.answerDelegationRequest(message.request);
         break;
       case "floor":
         if (this.watchedGroups.includes(message.floor.group))
@@ -369,7 +360,7 @@ export class Connection {
   }
 
   /** The gateway's first message is such a request, and the hello answers it. */
-  private async answerDelegationRequest(request: string, version = PREVIOUS_PROTOCOL_VERSION): Promise<void> {
+  private async answerDelegationRequest(request: string): Promise<void> {
     const delegation = await this.listener.signDelegation(request);
     if (!delegation) {
       this.close();
@@ -377,10 +368,9 @@ export class Connection {
       this.send({ type: "delegation", delegation });
     } else {
       this.hasSentHello = true;
-      this.version = Math.min(version, PROTOCOL_VERSION);
       this.send({
         type: "hello",
-        version: this.version,
+        version: PROTOCOL_VERSION,
         sentAt: readClock(),
         delegation,
         readsFragments: true,

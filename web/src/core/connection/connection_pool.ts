@@ -8,7 +8,7 @@ import { StandbyPolicy } from "./standby";
 
 /** A primary gateway, and a standby that takes over before the frames of a failed one expire. */
 const CONNECTION_COUNT = 2;
-/** Pings are most of an idle page's cost. A gateway of the previous release needs one every 5 s. */
+/** Pings are most of an idle page's cost. */
 const IDLE_PING_INTERVAL_MS = 4000;
 const STANDBY_PING_INTERVAL_MS = 8000;
 /** Applies to a connection that carries a press or a call, or whose audio is late. */
@@ -187,7 +187,7 @@ export class ConnectionPool {
     const isLate = isPrimary && this.standbyPolicy.isPrimaryLate;
     if (isLate || connection.hasPendingCall || press?.usesConnection(connection))
       return ACTIVE_PING_INTERVAL_MS;
-    const isStandby = connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;
+    const isStandby = connection.mode === "standby" && this.primary?.isUsable;
     return isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
   }
 

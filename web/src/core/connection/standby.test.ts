@@ -3,7 +3,6 @@ import { StandbyPolicy } from "./standby";
 
 function createPolicy() {
   const createSource = () => ({
-    hasCurrentVersion: true,
     isCongested: false,
     latestFrameAt: new Map<string, number>(),
     activityAt: new Map<string, number>(),

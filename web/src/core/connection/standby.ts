@@ -11,10 +11,7 @@ const ANNOUNCEMENT_GRACE_MS = 40;
 /** A standby carries audio until the primary gateway has been on time for this long. */
 const LISTENING_DURATION_MS = 500;
 
-type AudioSource = Pick<
-  Connection,
-  "hasCurrentVersion" | "isCongested" | "latestFrameAt" | "activityAt" | "receivedAt"
->;
+type AudioSource = Pick<Connection, "isCongested" | "latestFrameAt" | "activityAt" | "receivedAt">;
 
 /** Decides when the standby connections must carry audio too. Times are readClock() values. */
 export class StandbyPolicy {
@@ -35,14 +32,11 @@ export class StandbyPolicy {
 }
 
 /** A burst that the scan has muted stays silent, so a silence counts only for a limited time. */
-function isSilent(
-  { hasCurrentVersion, isCongested, latestFrameAt, receivedAt }: AudioSource,
-  now: number,
-): boolean {
+function isSilent({ isCongested, latestFrameAt, receivedAt }: AudioSource, now: number): boolean {
   const lacksKeepalive = !isCongested && now - receivedAt > MAX_KEEPALIVE_INTERVAL_MS;
   const limit = lacksKeepalive ? MAX_BATCH_INTERVAL_MS : MAX_BURST_SILENCE_MS;
   const isOverdue = (frameAt: number) => now - frameAt > limit && now - frameAt < LISTENING_DURATION_MS;
-  return hasCurrentVersion && [...latestFrameAt.values()].some(isOverdue);
+  return [...latestFrameAt.values()].some(isOverdue);
 }
 
 function lacksBurstOf(primary: AudioSource, standby: AudioSource, now: number): boolean {

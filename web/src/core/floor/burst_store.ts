@@ -4,7 +4,7 @@ import { createStore, delMany, getMany, keys, promisifyRequest } from "idb-keyva
 export interface BurstChunk {
   group: string;
   token: string;
-  /** The grant's proof of the burst, in base64. A gateway of the previous release gives none. */
+  /** The grant's proof of the burst, in base64. A burst that an earlier release saved may have none. */
   ticket?: string;
   /** In RFC 3339. */
   startedAt: string;

@@ -23,14 +23,7 @@ const MAX_LIVE_ROUND_TRIP_MS = 320;
 
 export type PressConnection = Pick<
   Connection,
-  | "send"
-  | "sendFrame"
-  | "offset"
-  | "isUsable"
-  | "isCongested"
-  | "roundTripTime"
-  | "hasCurrentVersion"
-  | "unsentUpload"
+  "send" | "sendFrame" | "offset" | "isUsable" | "isCongested" | "roundTripTime" | "unsentUpload"
 >;
 
 /**
@@ -108,7 +101,7 @@ export class Press {
 
   /** Whether only pings can show in time that the target has failed. */
   get awaitsGateway(): boolean {
-    if (this.phase === "holding") return !this.target?.hasCurrentVersion || this.hasOverdueFrame;
+    if (this.phase === "holding") return this.hasOverdueFrame;
     return this.awaitsAnswer;
   }
 
@@ -118,7 +111,7 @@ export class Press {
 
   private get hasOverdueFrame(): boolean {
     const oldest = this.frames[this.confirmedCount];
-    if (!oldest || !this.target?.hasCurrentVersion) return false;
+    if (!oldest || !this.target) return false;
     return readClock() - oldest.capturedAt > this.target.roundTripTime + CONFIRMATION_ALLOWANCE_MS;
   }
 
@@ -159,7 +152,7 @@ export class Press {
 
   /** Sends the unconfirmed frames through standby too, for as long as the oldest is overdue. */
   copyOverdueFrames(standby: PressConnection | undefined): void {
-    if (!standby?.hasCurrentVersion || this.routes.has(standby)) return;
+    if (!standby || this.routes.has(standby)) return;
     if (this.phase === "ended" || !this.hasOverdueFrame || this.target?.isCongested || standby.isCongested)
       return;
     const now = readClock();
@@ -255,8 +248,6 @@ export class Press {
 
   private sendPendingFrames(): void {
     for (const [connection, route] of this.routes) {
-      // A gateway of the previous release discards the frames that precede its grant.
-      if (!route.isGranted && !connection.hasCurrentVersion) continue;
       for (const frame of this.frames.slice(route.nextSequence)) this.transmitFrame(connection, frame);
       route.nextSequence = this.frames.length;
     }

@@ -12,7 +12,6 @@ class RecordingGateway {
   readonly offset = new clock.ClockOffset();
   isUsable = true;
   isCongested = false;
-  hasCurrentVersion = false;
   roundTripTime = 0;
   unsentUpload: { group: string; token: string } | undefined;
   readonly log: (string | number)[] = [];
@@ -110,7 +109,6 @@ test("lease expiry on the local clock is final", async () => {
 });
 
 test("frames go through the standby too while the oldest unconfirmed one is overdue", async () => {
-  first.hasCurrentVersion = second.hasCurrentVersion = true;
   await first.grantFloor();
   captureFrames(0, 20, 40, 120);
   await first.emitEvent("frames_confirmed", { request: undefined, frameCount: 1 });
@@ -185,7 +183,7 @@ test("a hold returns to its previous gateway without a new request", async () =>
   captureFrames(20);
   await first.emitEvent("lease_renewed", { leaseExpiry: 3020 });
   expect(first.log).toEqual(["press 1 from 0", 0]);
-  expect(second.log).toEqual(["press 1 from 0", "abandon"]);
+  expect(second.log).toEqual(["press 1 from 0", 0, "abandon"]);
 });
 
 test("a press that was cancelled during an outage is not sent after reconnection", () => {
@@ -292,7 +290,6 @@ test("a late report marks a burst that has already ended", async () => {
 test("a moved hold sends its frames before the new gateway's grant, and its release after it", async () => {
   await first.grantFloor();
   captureFrames(20, 40);
-  second.hasCurrentVersion = true;
   press.moveTo(second);
   transmitter.releaseButton("talk");
   expect(second.log).toEqual(["press 1 from 0", 0, 1]);

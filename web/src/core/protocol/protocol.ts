@@ -4,8 +4,6 @@ import { inflateSync } from "fflate";
 import { decodeBase64 } from "../base/bytes";
 
 export const PROTOCOL_VERSION = 3;
-/** That of the previous release, whose gateways name no version, have no modes and always send audio. */
-export const PREVIOUS_PROTOCOL_VERSION = 2;
 export const FRAME_DURATION_MS = 20;
 
 export const Priority = { normal: 1, high: 2, emergency: 3 } as const;
@@ -172,7 +170,7 @@ export type GatewayMessage =
   | { type: "servers"; servers: Server[] }
   | { type: "event"; event: HandsetEvent }
   | ({ type: "profile" } & Profile)
-  | { type: "delegation_request"; request: string; version?: number; acceptsFragments?: boolean }
+  | { type: "delegation_request"; request: string }
   | { type: "announcement"; group: string }
   | { type: "keepalive" }
   | { type: "congestion"; isCongested: boolean }
@@ -247,9 +245,10 @@ export type PageMessage =
       version: number;
       sentAt: number;
       delegation: Delegation;
-      readsFragments: boolean;
-      readsCompressed: boolean;
-      confirmsIncidents: boolean;
+      /** A gateway of the previous release requires these three. */
+      readsFragments: true;
+      readsCompressed: true;
+      confirmsIncidents: true;
     } & Hello)
   | { type: "delegation"; delegation: Delegation }
   /** Causes a "delegation_request". */

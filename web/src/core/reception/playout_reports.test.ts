@@ -11,7 +11,7 @@ test.each([
   { hasOtherTabs: true, expectedCount: 0 },
 ])("only a sole tab reports a burst as not joined: %j", ({ hasOtherTabs, expectedCount }) => {
   const reports = new PlayoutReports({} as Account, { getPlayedCount: () => 0 } as unknown as CatchUp);
-  const connection = { isUsable: true, hasCurrentVersion: true, send: vi.fn() };
+  const connection = { isUsable: true, send: vi.fn() };
   vi.mocked(readClock).mockReturnValue(0);
   reports.scheduleUnjoinedReport({ group: "north", token: "1" });
   vi.mocked(readClock).mockReturnValue(1000);

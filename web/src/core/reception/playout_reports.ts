@@ -26,7 +26,7 @@ interface Report {
   sentThrough?: ReportConnection;
 }
 
-type ReportConnection = Pick<Connection, "isUsable" | "hasCurrentVersion" | "send">;
+type ReportConnection = Pick<Connection, "isUsable" | "send">;
 
 /** Tells the servers how much of each burst the audio thread has played. A gateway cannot know that. */
 export class PlayoutReports {
@@ -130,7 +130,6 @@ export class PlayoutReports {
     this.catchUp.tokens.observeToken(group, BigInt(token));
     // The count of a burst that was replayed or dismissed is no longer known.
     const frameCount = report.closedFrameCount ?? this.catchUp.getPlayedCount(name);
-    if (connection.hasCurrentVersion && Number.isFinite(frameCount))
-      connection.send({ type: "played", ...name, frameCount });
+    if (Number.isFinite(frameCount)) connection.send({ type: "played", ...name, frameCount });
   }
 }

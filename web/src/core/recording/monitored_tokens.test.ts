@@ -34,7 +34,12 @@ test("a reload does not hide the bursts of a group that was selected offline", a
     isUsable: true,
     hasConfirmedSelection: true,
     floors: new Map([["north", { group: "north", isAvailable: true, token: "1" }]]),
-    sendCall: () => Promise.resolve({ recordings: [{ token: "1", startedAt }], nextToken: "0" }),
+    sendCall: () =>
+      Promise.resolve({
+        listedAt: new Date().toISOString(),
+        recordings: [{ token: "1", startedAt }],
+        nextToken: "0",
+      }),
   } as unknown as Connection);
   await expect.poll(() => tokens.ranges).toEqual([["north", "0", "1"]]);
   expect(account.pendingJoins).toEqual([]);

@@ -173,8 +173,7 @@ export class MonitoredTokens {
   private openRange(primary: Connection, group: string, afterToken: bigint, lastToken: bigint): void {
     if (afterToken >= lastToken) return;
     const openRanges = [this.tokens.addRange(group, String(afterToken), String(lastToken))];
-    if (primary.hasCurrentVersion && primary.mode === "primary")
-      primary.send({ type: "mode", mode: "primary", openRanges });
+    if (primary.mode === "primary") primary.send({ type: "mode", mode: "primary", openRanges });
   }
 }
 
@@ -188,7 +187,7 @@ async function listTokensDuring(
   for (let token = "0"; ;) {
     const page = (await connection.sendCall({ type: "list_recordings", group, token })) as RecordingPage;
     if (page.isPartial) throw new Error(`the list of recordings of group ${group} is partial`);
-    const clockOffset = (page.listedAt ? Date.parse(page.listedAt) : Date.now()) - readClock();
+    const clockOffset = Date.parse(page.listedAt) - readClock();
     const convertToLocal = (date: string) => Date.parse(date) - clockOffset;
     const recent = page.recordings.filter(({ startedAt }) => convertToLocal(startedAt) >= selectedAt);
     tokens.push(

@@ -30,8 +30,8 @@ export interface RecordedFrames {
 }
 
 export interface RecordingPage {
-  /** The gateway's wall clock. One of the previous release omits it. */
-  listedAt?: string;
+  /** The gateway's wall clock. */
+  listedAt: string;
   recordings: RecordingInfo[];
   /** "0" on the last page. */
   nextToken: string;
