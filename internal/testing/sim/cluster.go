@@ -70,6 +70,8 @@ type Config struct {
 	HandsetAccess netem.AccessProfile
 	// ServerPacketsPerSecond is the argument of simnet.Host.SetCapacity. Default unlimited.
 	ServerPacketsPerSecond int
+	// SiteCoreCount, if not zero, makes the servers of each site share a simnet.CPU with that many cores.
+	SiteCoreCount int
 	// ServerLinkPacketsPerSecond is each server's simnet.Host.PacketLimit. Default unlimited.
 	ServerLinkPacketsPerSecond int
 	// DiskLatency is the mean duration of a write. Default 2 ms.
@@ -93,6 +95,8 @@ type Cluster struct {
 	*simnet.Network
 	Servers  []*Server
 	Handsets []*Handset
+	// CPUs has an element per site, or none without Config.SiteCoreCount.
+	CPUs []*simnet.CPU
 	// OnRangeChange, if not nil, observes each change of a replica. It runs inside the server's
 	// machine, so it must inject faults through AfterFunc.
 	OnRangeChange func(*Server, wire.RangeID)
@@ -147,6 +151,9 @@ func NewCluster(config Config) (*Cluster, error) {
 			return nil, fmt.Errorf("the delay between sites is %v; a parallel simulation requires a positive one", config.SiteDelay)
 		}
 		cluster.EnableParallelSites()
+	}
+	for site := 0; site < config.SiteCount && config.SiteCoreCount > 0; site++ {
+		cluster.CPUs = append(cluster.CPUs, cluster.AddCPU(workload.FormatSiteName(site), config.SiteCoreCount))
 	}
 	cluster.authority = requireValue(identity.NewAuthority(cluster.entropy))
 	if err := cluster.startFounders(); err != nil {

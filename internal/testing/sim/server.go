@@ -15,9 +15,14 @@ import (
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/simnet"
 )
+
+// threadSwitchesPerWrite counts the threads that wait for a core before a write completes: the store's writer, its
+// log's flusher before and after the fsync, and the writer again.
+const threadSwitchesPerWrite = 4
 
 // Server is a simulated server.
 type Server struct {
@@ -69,6 +74,9 @@ func (c *Cluster) createServer(site int) *Server {
 		recordingsCopy: archive.NewMemoryVolume(),
 	}
 	server.SetCapacity(c.config.ServerPacketsPerSecond)
+	if len(c.CPUs) > 0 {
+		server.ShareCPU(c.CPUs[site])
+	}
 	server.PacketLimit.PacketsPerSecond = c.config.ServerLinkPacketsPerSecond
 	c.Servers = append(c.Servers, server)
 	return server
@@ -91,7 +99,8 @@ func (s *Server) isPermanent() bool { return !s.isDraining }
 func (s *Server) startNode() {
 	cluster, environment := s.cluster, s.Boot()
 	drawLatency := func(random *rand.Rand) time.Duration {
-		return sampleDuration(random, cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2)
+		return sampleDuration(random, cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2) +
+			threadSwitchesPerWrite*s.GetRunQueueDelay()
 	}
 	// With a generator of its own, the number of accesses to recordings does not change the network's losses.
 	recordingRandom := rand.New(rand.NewPCG(cluster.config.Seed, uint64(slices.Index(cluster.Servers, s))))
@@ -115,6 +124,7 @@ func (s *Server) startNode() {
 			cluster.OnRangeChange(s, rangeID)
 		}
 	})
+	s.Node.Endpoint.OnEstablished(func(*transport.Session) { s.ChargeHandshake() })
 	if s.sessionList != nil {
 		requireSuccess(s.Node.Endpoint.ReportLostSessions(s.sessionList))
 	}

@@ -192,6 +192,9 @@ func (h *Host) Call(function func()) {
 	case h.isBusy():
 		h.processor.calls = append(h.processor.calls, function)
 		h.scheduleWakeup(h.processor.busyUntil)
+	case h.processor != nil && h.processor.cpu != nil:
+		h.processor.calls = append(h.processor.calls, function)
+		h.requestCore()
 	default:
 		h.inMachine = true
 		function()
@@ -252,10 +255,15 @@ func (h *Host) advanceMachine() {
 	if !h.IsRunning() || h.inMachine {
 		return
 	}
-	if h.processor != nil {
-		h.runIteration()
-	} else {
+	switch {
+	case h.processor == nil:
 		h.runTimers()
+	case h.isBusy():
+		h.scheduleWakeup(h.processor.busyUntil)
+	case h.processor.cpu != nil:
+		h.requestCore()
+	default:
+		h.runIteration()
 	}
 }
 

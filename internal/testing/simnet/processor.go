@@ -21,6 +21,10 @@ type processor struct {
 	queues       [machine.QueueCount]receiveQueue
 	// workTime is the cost of the datagrams since sampledAt. A stall does not count.
 	workTime, sampledAt time.Duration
+	// cpu and task are nil unless the host shares its cores. waitTime is its time in their run queue since sampledAt.
+	cpu      *CPU
+	task     *task
+	waitTime time.Duration
 	// calls are those that arrived while the host was busy.
 	calls []func()
 }
@@ -51,7 +55,9 @@ func (q *receiveQueue) pop() *event {
 	return first
 }
 
-func (p *processor) reset() { *p = processor{datagramCost: p.datagramCost} }
+func (q receiveQueue) hasDatagrams() bool { return len(q.datagrams) > 0 }
+
+func (p *processor) reset() { *p = processor{datagramCost: p.datagramCost, cpu: p.cpu, task: p.task} }
 
 // SetCapacity limits the host to packetsPerSecond datagrams, sent plus received. Zero has no effect.
 func (h *Host) SetCapacity(packetsPerSecond int) {
@@ -72,14 +78,19 @@ func (h *Host) Stall(duration time.Duration) {
 
 func (h *Host) isBusy() bool { return h.processor != nil && h.shard.now < h.processor.busyUntil }
 
-// chargeDatagram adds the cost of one datagram, and returns the time until the host has handled it.
-func (h *Host) chargeDatagram() time.Duration {
-	if h.processor == nil {
+// chargeCost adds the cost of datagramCount datagrams, and returns the time until the host has handled them.
+func (h *Host) chargeCost(datagramCount int) time.Duration {
+	p := h.processor
+	if p == nil {
 		return 0
 	}
-	p := h.processor
-	h.Stall(p.datagramCost)
-	p.workTime += p.datagramCost
+	cost := time.Duration(datagramCount) * p.datagramCost
+	p.workTime += cost
+	if p.cpu != nil {
+		p.task.remainingTime += cost
+		return p.cpu.estimateDuration(p.task.remainingTime)
+	}
+	h.Stall(cost)
 	return p.busyUntil - h.shard.now
 }
 
@@ -89,17 +100,13 @@ func (h *Host) enqueueDatagram(arrival *event) {
 	}
 }
 
-// runIteration handles a batch of datagrams, the deferred calls and the timers, unless the host is busy.
+// runIteration handles a batch of datagrams, the deferred calls and the timers.
 func (h *Host) runIteration() {
 	p := h.processor
-	if h.isBusy() {
-		h.scheduleWakeup(p.busyUntil)
-		return
-	}
 	for _, name := range machine.QueueOrder {
 		queue := &p.queues[name]
 		for count := 0; count < name.GetReadLimit() && len(queue.datagrams) > 0; count++ {
-			h.chargeDatagram()
+			h.chargeCost(1)
 			h.deliverDatagram(queue.pop())
 		}
 		if name.IsSheddable() {
@@ -117,7 +124,7 @@ func (h *Host) runIteration() {
 	if h.IsRunning() {
 		h.runTimers()
 	}
-	if slices.ContainsFunc(p.queues[:], func(queue receiveQueue) bool { return len(queue.datagrams) > 0 }) {
+	if slices.ContainsFunc(p.queues[:], receiveQueue.hasDatagrams) {
 		h.scheduleWakeup(max(p.busyUntil, h.shard.now))
 	}
 }
@@ -128,7 +135,7 @@ func (h *Host) sampleLoad() machine.Load {
 	load := machine.Load{NominalDatagramRate: h.NominalDatagramRate}
 	if p := h.processor; p != nil {
 		load.Utilization = float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))
-		p.workTime, p.sampledAt = 0, h.shard.now
+		p.workTime, p.waitTime, p.sampledAt = 0, 0, h.shard.now
 	}
 	return load
 }

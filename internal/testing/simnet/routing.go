@@ -78,7 +78,7 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 		fnvPrime
 
 	limitWait, isWithinLimit := source.PacketLimit.Transmit(local.now)
-	delay := n.BaseDelay + max(source.chargeDatagram(), limitWait)
+	delay := n.BaseDelay + max(source.chargeCost(1), limitWait)
 	if !isWithinLimit {
 		return
 	}
