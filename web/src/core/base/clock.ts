@@ -33,6 +33,11 @@ export function readUptime(): number {
   return performance.now();
 }
 
+/** Returns the wall clock's time at time, a readClock() value. It is for display only. */
+export function convertToDate(time: number): Date {
+  return new Date(Date.now() - (readClock() - time));
+}
+
 /** Returns the sum of the jumps that readClock() has included so far. */
 export function getJumpTotal(): number {
   return suspendedTime;

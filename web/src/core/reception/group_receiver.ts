@@ -1,8 +1,10 @@
-import { readClock } from "../base/clock";
-import { Priority, type Frame, type HandsetEvent } from "../protocol/protocol";
+import { convertToDate, readClock } from "../base/clock";
+import { FRAME_DURATION_MS, Priority, type Frame, type HandsetEvent } from "../protocol/protocol";
 
 /** A burst of which nothing has been played for this long is not shown as audible. */
 const AUDIBLE_TIMEOUT_MS = 700;
+/** Equals subscription.PlayoutDeadline. */
+const FRAME_LIFETIME_MS = 400;
 
 export class Burst {
   talker = "";
@@ -16,8 +18,10 @@ export class Burst {
   arrivedCount = 0;
   /** Whether frames arrived in time, but another group or a replay had precedence. */
   wasMuted = false;
-  /** Wall clock time, for display only. */
-  readonly startedAt = new Date();
+  /** Set if the page's own state kept a frame from the speaker. */
+  inaudibleReason: "sound_off" | "suspended" | undefined;
+  /** For display only. It follows from the first frame's expiry, since a suspended page reads its messages late. */
+  startedAt = new Date();
   lastPlayedAt = readClock();
 
   constructor(readonly token: bigint) {}
@@ -47,6 +51,8 @@ export class GroupReceiver {
   acceptFrame(frame: Frame, expiry: number): Burst | undefined {
     const burst = this.resolveBurst(frame.token);
     if (!burst) return undefined;
+    if (burst.frameCount === 0)
+      burst.startedAt = convertToDate(expiry - FRAME_LIFETIME_MS - frame.sequence * FRAME_DURATION_MS);
     if (frame.sequence >= burst.frameCount) burst.arrivedCount++;
     burst.frameCount = Math.max(burst.frameCount, frame.sequence + 1);
     if (frame.sequence < this.nextSequence || readClock() >= expiry) return undefined;

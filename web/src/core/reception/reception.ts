@@ -1,6 +1,7 @@
 import type { Speaker } from "../../audio/speaker";
 import type { Account } from "../account/account_format";
 import { readClock } from "../base/clock";
+import { SuspensionLog } from "../base/suspension";
 import type { Connection } from "../connection/connection";
 import type { Membership } from "../group/membership";
 import type { Frame, HandsetEvent, RecordingInfo } from "../protocol/protocol";
@@ -19,6 +20,7 @@ export class Reception {
   lastHeardGroup: string | undefined;
   readonly monitoredTokens: MonitoredTokens;
   readonly reports: PlayoutReports;
+  readonly suspensions = new SuspensionLog();
   private readonly receivers = new Map<string, GroupReceiver>();
 
   constructor(
@@ -43,6 +45,7 @@ export class Reception {
 
   /** Ends the bursts that none of connections delivers any more, and sends the reports that are due. */
   handleTick(connections: Connection[], primary: Connection | undefined, hasOtherTabs: boolean): void {
+    this.suspensions.recordTick();
     for (const [group, receiver] of this.receivers) {
       if (receiver.activeBurst && !connections.some(({ activeGroups }) => activeGroups.has(group)))
         receiver.endBurst();
@@ -52,8 +55,14 @@ export class Reception {
 
   /** expiry is a local time. isTalking says whether the microphone is open. */
   handleFrame(frame: Frame, expiry: number, isTalking: boolean): void {
-    const burst = this.getReceiver(frame.group).acceptFrame(frame, expiry);
-    if (!burst) return;
+    const receiver = this.getReceiver(frame.group);
+    const burst = receiver.acceptFrame(frame, expiry);
+    if (!burst) {
+      if (receiver.burst?.token === frame.token && this.suspensions.overlapsPeriod(expiry))
+        receiver.burst.inaudibleReason ??= "suspended";
+      return;
+    }
+    if (this.speaker.isBlocked) burst.inaudibleReason ??= "sound_off";
     const gain = this.selectGain(frame.group, burst, isTalking);
     burst.wasMuted ||= gain === 0;
     if (gain === 0 || this.speaker.isBlocked) return;
