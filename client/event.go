@@ -77,6 +77,7 @@ const (
 	ReasonRevoked      = Reason(handset.ReasonRevoked)      // A dispatcher ended the hold, or the permission to talk.
 	ReasonMaxBurst     = Reason(handset.ReasonMaxBurst)     // The hold reached the group's maximum burst duration.
 	ReasonLeaseExpired = Reason(handset.ReasonLeaseExpired) // The handset reached no majority for a whole lease.
+	ReasonRestored     = Reason(handset.ReasonRestored)     // A restore or a recovery replaced the group's queue.
 	ReasonNoQuorum     = Reason(handset.ReasonNoQuorum)     // No majority of replicas acknowledged the request.
 	ReasonQueueFull    = Reason(handset.ReasonQueueFull)    // The group's queue is at its limit.
 	ReasonReceiveOnly  = Reason(handset.ReasonReceiveOnly)  // The member may listen but not talk.

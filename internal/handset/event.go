@@ -32,6 +32,7 @@ const (
 	ReasonRevoked      Reason = "revoked"       // A dispatcher ended the hold, or the permission to talk.
 	ReasonMaxBurst     Reason = "max_burst"     // The hold reached the group's maximum burst duration.
 	ReasonLeaseExpired Reason = "lease_expired" // The handset and a majority were out of contact for a whole lease.
+	ReasonRestored     Reason = "restored"      // A restore or a forced recovery replaced the group's queue.
 	ReasonNoQuorum     Reason = "no_quorum"     // No majority of the group's replicas acknowledged the request.
 	ReasonQueueFull    Reason = "queue_full"    // The group's queue is at its limit.
 	ReasonReceiveOnly  Reason = "receive_only"  // The member may listen but not talk.

@@ -56,6 +56,8 @@ type press struct {
 	phase      pressPhase
 	phaseStart clock.Time
 	position   int
+	// openEpoch is that of the latest answer in which the request was queued or granted, or nil.
+	openEpoch *wire.FloorEpoch
 	// epoch is the highest that has answered.
 	epoch         *wire.FloorEpoch
 	token         uint64
@@ -234,15 +236,17 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	if p.isOutdatedRefusal(status) {
 		return
 	}
-	if p.isHoldUndone(status) {
-		p.end(ReasonLeaseExpired)
+	if p.isUndoneByRestore(status) {
+		p.end(ReasonRestored)
 	}
 	p.epoch = status.Epoch
 	p.checkHold()
 	switch status.Phase {
 	case wire.FloorPhase_FLOOR_PHASE_QUEUED:
+		p.openEpoch = status.Epoch
 		p.handleQueued(int(status.Position), Priority(status.Entry.Priority))
 	case wire.FloorPhase_FLOOR_PHASE_GRANTED:
+		p.openEpoch = status.Epoch
 		p.handleGrant(status)
 	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
 		switch {
@@ -276,11 +280,14 @@ func (p *press) isOutdatedRefusal(status *wire.FloorStatus) bool {
 	return status.RefusesUnacknowledgedCopy && (p.phase == phaseQueued || p.phase == phaseHolding)
 }
 
-// isHoldUndone reports whether a restore has returned the holder's request to the queue. The servers
-// then no longer forward its frames.
-func (p *press) isHoldUndone(status *wire.FloorStatus) bool {
-	isRestored := status.Epoch.GetGeneration() > p.epoch.GetGeneration()
-	return isRestored && p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED
+// isUndoneByRestore reports whether the first answer of a new generation lacks the request, which a controller reports
+// as an expired lease, or has returned its hold to the queue. The servers then no longer forward its frames.
+func (p *press) isUndoneByRestore(status *wire.FloorStatus) bool {
+	if !p.isOpen() || p.openEpoch == nil || status.Epoch.GetGeneration() <= p.openEpoch.GetGeneration() {
+		return false
+	}
+	return status.Reason == wire.Reason_REASON_LEASE_EXPIRED ||
+		p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED
 }
 
 func (p *press) declineGrant(token uint64) {

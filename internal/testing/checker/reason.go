@@ -46,7 +46,7 @@ func (a *analysis) isHoldEndPermitted(hold *request) bool {
 		return true
 	case handset.ReasonPreempted:
 		return a.mayBePreempted(hold, hold.endTime)
-	case handset.ReasonRevoked:
+	case handset.ReasonRevoked, handset.ReasonRestored:
 		return a.mayBeRestricted(hold, history.ActionRevokeHold)
 	case handset.ReasonMaxBurst: // The controller counts from its decision, which a disconnection may have withheld.
 		return hold.endTime-hold.captureTime >= hold.group.maxBurst-second ||
@@ -113,7 +113,7 @@ func (a *analysis) isRefusalPermitted(refused *request) bool {
 		// The group or the membership may not be stored yet when a user asks to join.
 		mayBeNew := !isAcknowledged && !refused.isByMemberDuring(wait.extend(recoveryAllowance, 0))
 		return mayBeNew || a.mayBeRestricted(refused)
-	case handset.ReasonRevoked:
+	case handset.ReasonRevoked, handset.ReasonRestored:
 		return a.mayBeRestricted(refused, history.ActionRevokeHold)
 	case handset.ReasonPreempted:
 		return a.mayBePreempted(refused, refused.refusalTime)

@@ -35,3 +35,14 @@ func TestRestoreThatEndsAHoldCostsAtMostOneSecond(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreEndsAHoldAndAQueuedPressWithItsOwnReason(t *testing.T) {
+	f := startSmallGroup(t)
+	restore := f.backUpRange()
+	holder := f.startTalking(f.members[0])
+	queued := f.enqueuePress(f.members[1])
+	restore()
+	f.requireWithin(10*time.Second, func() bool { return holder.IsEnded() && queued.IsEnded() })
+	assert.Equal(t, handset.ReasonRestored, holder.Reason)
+	assert.Equal(t, handset.ReasonRestored, queued.Reason)
+}

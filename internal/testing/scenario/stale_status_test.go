@@ -82,7 +82,7 @@ func TestHolderLearnsThatARestoreHasReturnedItToTheQueue(t *testing.T) {
 	f.requireWithin(time.Second, second.IsGranted)
 	restore()
 	f.requireWithin(1500*time.Millisecond, second.IsEnded)
-	require.Equal(t, handset.ReasonLeaseExpired, second.Reason)
+	require.Equal(t, handset.ReasonRestored, second.Reason)
 }
 
 func TestGrantAfterRestoreWaitsForTheHoldThatTheBackupLacks(t *testing.T) {

@@ -6,6 +6,7 @@ const REASON_TEXTS: Record<string, string> = {
   revoked: "The floor was revoked",
   max_burst: "Talk time limit reached",
   lease_expired: "Connection lost while talking. The microphone is off",
+  restored: "An operator restored this group from an earlier state. Press again",
   no_quorum: "No majority of this group's servers is reachable",
   queue_full: "The queue is full",
   receive_only: "You can only listen in this group",
