@@ -150,7 +150,6 @@ func (l *relayLink) attach() {
 }
 
 func (l *relayLink) completeSubscribe(server wire.ID, request *wire.Subscribe) {
-	request.RelayVersion = wire.RelayVersion
 	if l.isReachable && server == l.server.Peer().ID {
 		request.Relay = l.relay.Bytes()
 		l.sendProbe() // Every refresh has woken the radio already.

@@ -4,8 +4,6 @@ package wire
 const KindRelayIntroduction Kind = 184
 
 const (
-	// RelayVersion is a constant of Subscribe and RelayOffer that nodes of ProtocolVersion1 require.
-	RelayVersion = 2
 	// MaxRelayChildren is the most listeners that one relay serves.
 	MaxRelayChildren = 8
 	// MaxRelayBundleOverhead is the most that a RelayBundle adds to its batch, in bytes.

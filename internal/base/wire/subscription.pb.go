@@ -99,8 +99,6 @@ type Subscribe struct {
 	SharingKey uint64 `protobuf:"fixed64,40,opt,name=sharing_key,json=sharingKey,proto3" json:"sharing_key,omitempty"`
 	// Identifies the handset among those.
 	SharingIndex uint32 `protobuf:"varint,41,opt,name=sharing_index,json=sharingIndex,proto3" json:"sharing_index,omitempty"`
-	// Always RelayVersion.
-	RelayVersion uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
 	// The sender's link stalls much and loses little, so repetitions would mostly lengthen its queue.
 	IsLinkQueueing bool `protobuf:"varint,10,opt,name=is_link_queueing,json=isLinkQueueing,proto3" json:"is_link_queueing,omitempty"`
 	// The servers of the sender's delegated route that do not answer it.
@@ -214,13 +212,6 @@ func (x *Subscribe) GetSharingKey() uint64 {
 func (x *Subscribe) GetSharingIndex() uint32 {
 	if x != nil {
 		return x.SharingIndex
-	}
-	return 0
-}
-
-func (x *Subscribe) GetRelayVersion() uint32 {
-	if x != nil {
-		return x.RelayVersion
 	}
 	return 0
 }
@@ -926,12 +917,10 @@ func (x *GroupAnnouncement) GetMemberCount() uint32 {
 
 // RelayOffer invites a listener to receive a group through a relay.
 type RelayOffer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Group   []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Relay   []byte                 `protobuf:"bytes,2,opt,name=relay,proto3" json:"relay,omitempty"`
-	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Always RelayVersion.
-	Version       uint32 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Relay         []byte                 `protobuf:"bytes,2,opt,name=relay,proto3" json:"relay,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,13 +974,6 @@ func (x *RelayOffer) GetAddress() string {
 		return x.Address
 	}
 	return ""
-}
-
-func (x *RelayOffer) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
 }
 
 // RelayIntroduction tells a relay that a listener is about to dial it from an address.
@@ -1104,7 +1086,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xa0\x04\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\x81\x04\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1117,14 +1099,13 @@ const file_subscription_proto_rawDesc = "" +
 	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12\x1f\n" +
 	"\vsharing_key\x18( \x01(\x06R\n" +
 	"sharingKey\x12#\n" +
-	"\rsharing_index\x18) \x01(\rR\fsharingIndex\x12#\n" +
-	"\rrelay_version\x18# \x01(\rR\frelayVersion\x12(\n" +
+	"\rsharing_index\x18) \x01(\rR\fsharingIndex\x12(\n" +
 	"\x10is_link_queueing\x18\n" +
 	" \x01(\bR\x0eisLinkQueueing\x12%\n" +
 	"\x0esilent_parents\x18\v \x03(\fR\rsilentParents\x12*\n" +
 	"\x0elistener_count\x18\f \x01(\rH\x00R\rlistenerCount\x88\x01\x01B\x11\n" +
 	"\x0f_listener_countJ\x04\b\t\x10\n" +
-	"\"h\n" +
+	"J\x04\b#\x10$\"h\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
@@ -1186,13 +1167,12 @@ const file_subscription_proto_rawDesc = "" +
 	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\"L\n" +
 	"\x11GroupAnnouncement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12!\n" +
-	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"l\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"X\n" +
 	"\n" +
 	"RelayOffer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05relay\x18\x02 \x01(\fR\x05relay\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x18\n" +
-	"\aversion\x18# \x01(\rR\aversion\"C\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddressJ\x04\b#\x10$\"C\n" +
 	"\x11RelayIntroduction\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"=\n" +

@@ -8,7 +8,7 @@ const (
 	KindPathResponse
 	KindFragment
 	KindFragmentAck
-	KindAcceptsProtected
+	_ // Sent to peers of ProtocolVersion1.
 	KindStamp
 )
 

@@ -18,6 +18,8 @@ const (
 	//
 	//   - the refusal of peers below ProtocolVersion3.
 	ProtocolVersion4 ProtocolVersion = 4
+	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
+	MinProtocolVersion = ProtocolVersion3
 	// CurrentProtocolVersion is the highest version of this release.
 	CurrentProtocolVersion = ProtocolVersion4
 )

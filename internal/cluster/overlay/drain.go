@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
 
@@ -28,8 +27,7 @@ func (o *Overlay) followEarlierState(reported Member) {
 	if o.storedVersion == 0 || reported.Version <= o.storedVersion || reported.BootID == o.self.BootID {
 		return
 	}
-	// Before protocol version 3, a removal has no LossNumber.
-	isDrained := reported.isDrained() && o.ClusterVersion() >= wire.ProtocolVersion3
+	isDrained := reported.isDrained()
 	isInService := reported.State != StateDraining && reported.State != StateLeft
 	switch {
 	case isDrained && o.self.State == StateActive:

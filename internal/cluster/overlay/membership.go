@@ -178,9 +178,6 @@ func (o *Overlay) refuteIfRequired() {
 func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry {
 	entry := o.members[member.ID]
 	hash := hashMember(member, isReportedFailed)
-	if o.endpoint.ProtocolVersion() < wire.ProtocolVersion3 {
-		member.LossNumber, member.RepairedLossNumber, member.AwaitsCopies, member.CertificateIssuedAtS = 0, 0, false, 0
-	}
 	switch {
 	case entry == nil && len(o.ring) >= MaxMemberCount:
 		o.reportIgnoredPeer(transport.DropOverloaded,
@@ -198,12 +195,11 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 		cmp.Compare(member.Version, entry.Version),
 		compareBool(isReportedFailed, entry.isReportedFailed()),
 		cmp.Compare(hash, entry.hash),
-		compareLossFields(member, entry.Member),
+		cmp.Compare(member.LossNumber, entry.LossNumber), // The hash omits it.
 	) <= 0:
 		return nil
 	}
 	previous := entry.Member
-	member = o.restoreLossFields(previous, member)
 	o.storeMember(entry, member, isReportedFailed)
 	if previous.BootID != 0 && previous.BootID != member.BootID {
 		entry.previousProcess = &memberEntry{Member: previous}
@@ -212,9 +208,6 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	previous.Version = member.Version
 	if previous != member {
 		o.queueNotification(member.ID)
-	}
-	if previous.discardsLossFields() && !member.discardsLossFields() {
-		o.env.Scheduler.AfterFunc(0, func() { o.republishLossFields(member.ID) })
 	}
 	return entry
 }

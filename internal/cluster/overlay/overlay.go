@@ -77,9 +77,7 @@ type Overlay struct {
 	peerClocks
 	descriptors []RangeDescriptor
 	placements  map[wire.RangeID][]wire.ID
-	// separatesHosts is the rule by which placements was computed.
-	separatesHosts bool
-	digest         digest
+	digest      digest
 }
 
 // New returns an overlay that starts to join at the next Advance of the scheduler.

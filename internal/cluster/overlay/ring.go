@@ -77,13 +77,13 @@ func (r ring) findSuccessors(position uint64, count int, isEligible func(*member
 }
 
 // placeRange returns the responsible peer of the range and its successors: in distinct sites for as long as
-// an unused site remains, then on distinct hosts if separatesHosts, and never two with one host name.
-func (r ring) placeRange(rangeID wire.RangeID, rangeCount int, separatesHosts bool) []wire.ID {
+// an unused site remains, then on distinct hosts, and never two with one host name.
+func (r ring) placeRange(rangeID wire.RangeID, rangeCount int) []wire.ID {
 	position := uint64(rangeID) * (^uint64(0) / uint64(rangeCount))
 	servers, placed := make([]wire.ID, 0, ReplicaCount), make([]*Member, 0, ReplicaCount)
 	for _, sharesDomain := range []func(a, b *Member) bool{
 		func(a, b *Member) bool { return a.Site == b.Site },
-		func(a, b *Member) bool { return separatesHosts && a.SharesHost(b) },
+		func(a, b *Member) bool { return a.SharesHost(b) },
 		func(_, _ *Member) bool { return false },
 	} {
 		isEligible := func(entry *memberEntry) bool {
@@ -107,14 +107,9 @@ func (r ring) placeRange(rangeID wire.RangeID, rangeCount int, separatesHosts bo
 // moves nothing. It has fewer than ReplicaCount elements only if too few servers are eligible.
 // The caller must not modify the result.
 func (o *Overlay) PlaceRange(rangeID wire.RangeID) []wire.ID {
-	// All servers must agree on the placement, and those of version 1 do not know about hosts.
-	if separatesHosts := o.ClusterVersion() >= wire.ProtocolVersion2; separatesHosts != o.separatesHosts {
-		o.separatesHosts = separatesHosts
-		o.invalidatePlacement()
-	}
 	servers, isCached := o.placements[rangeID]
 	if !isCached && int(rangeID) < o.config.RangeCount {
-		servers = o.ring.placeRange(rangeID, o.config.RangeCount, o.separatesHosts)
+		servers = o.ring.placeRange(rangeID, o.config.RangeCount)
 		o.placements[rangeID] = servers
 	}
 	return servers
@@ -127,7 +122,7 @@ func (o *Overlay) PlaceRangeExcluding(rangeID wire.RangeID, isExcluded func(*Mem
 		return servers
 	}
 	remaining := slices.DeleteFunc(slices.Clone(o.ring), func(entry *memberEntry) bool { return isExcluded(&entry.Member) })
-	return remaining.placeRange(rangeID, o.config.RangeCount, o.separatesHosts)
+	return remaining.placeRange(rangeID, o.config.RangeCount)
 }
 
 // PlaceRanges returns PlaceRange of every range for an overlay of exactly members, of which it
@@ -140,7 +135,7 @@ func PlaceRanges(members []Member, rangeCount int) [][]wire.ID {
 	}
 	placements := make([][]wire.ID, rangeCount)
 	for index := range placements {
-		placements[index] = founders.placeRange(wire.RangeID(index), rangeCount, true)
+		placements[index] = founders.placeRange(wire.RangeID(index), rangeCount)
 	}
 	return placements
 }

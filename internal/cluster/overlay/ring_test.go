@@ -121,6 +121,6 @@ func BenchmarkPlaceRange(b *testing.B) {
 		members = append(members, &memberEntry{Member: member})
 	}
 	for index := 0; b.Loop(); index++ {
-		members.placeRange(wire.RangeID(index%4096), 4096, true)
+		members.placeRange(wire.RangeID(index%4096), 4096)
 	}
 }

@@ -22,7 +22,8 @@ func (m *Member) ProtocolVersion() wire.ProtocolVersion {
 }
 
 // ClusterVersion returns the lowest protocol version of all servers that have not left, including those
-// that are down. A server uses a format between servers only if ClusterVersion permits it, but accepts it
+// that are down, but at least wire.MinProtocolVersion: a server with a lower one must be upgraded before it returns.
+// A server uses a format between servers only if ClusterVersion permits it, but accepts it
 // regardless, because servers learn of an upgrade at different times. It takes constant amortized time.
 func (o *Overlay) ClusterVersion() wire.ProtocolVersion {
 	if o.clusterVersion == 0 {
@@ -43,7 +44,7 @@ func (o *Overlay) computeClusterVersion() wire.ProtocolVersion {
 		}
 	}
 	if !o.isJoined && !isTableComplete {
-		return wire.ProtocolVersion1
+		return wire.MinProtocolVersion
 	}
-	return lowest
+	return max(lowest, wire.MinProtocolVersion)
 }

@@ -18,16 +18,16 @@ func TestClusterVersionIsTheLowestOfAllServers(t *testing.T) {
 	waitForVersion(wire.CurrentProtocolVersion)
 
 	outdated := ring.addHost()
-	outdated.protocolVersion = wire.ProtocolVersion1
+	outdated.protocolVersion = wire.MinProtocolVersion
 	ring.joinServer(outdated)
-	waitForVersion(wire.ProtocolVersion1)
+	waitForVersion(wire.MinProtocolVersion)
 
 	outdated.host.Crash()
 	ring.waitForAll(3*testHoldDown, func(server *testServer) bool { return server.countFailedMembers() == 1 })
-	require.Equal(t, wire.ProtocolVersion1, ring.servers[0].ClusterVersion(), "a failed server can return")
+	require.Equal(t, wire.MinProtocolVersion, ring.servers[0].ClusterVersion(), "a failed server can return")
 
 	outdated.protocolVersion = wire.CurrentProtocolVersion
 	ring.joinServer(outdated)
-	require.Equal(t, wire.ProtocolVersion1, outdated.ClusterVersion(), "the other servers are not known yet")
+	require.Equal(t, wire.MinProtocolVersion, outdated.ClusterVersion(), "the other servers are not known yet")
 	waitForVersion(wire.CurrentProtocolVersion)
 }

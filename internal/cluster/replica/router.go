@@ -77,8 +77,8 @@ func (h *Host) startCall(server wire.ID, call rangeCall, done func([]byte, error
 		h.deferCall(func() { done(nil, ErrInvalidRequest) })
 		return
 	}
-	if version := h.overlay.ClusterVersion(); server.IsZero() && isWrite(call.Request) && version >= wire.ProtocolVersion3 {
-		call.Request.ClusterVersion = uint32(version)
+	if server.IsZero() && isWrite(call.Request) {
+		call.Request.ClusterVersion = uint32(h.overlay.ClusterVersion())
 	}
 	call.Router = &router{host: h, request: call.Request, fixedServer: server}
 	if isWrite(call.Request) {

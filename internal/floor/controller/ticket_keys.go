@@ -42,7 +42,6 @@ func (f *rangeFloors) collectKeys() *wire.FloorSnapshot {
 	return keys
 }
 
-// fetchKeys passes nil to done if the range's leader precedes wire.ProtocolVersion3.
 func (s *Service) fetchKeys(rangeID wire.RangeID, done func(*wire.FloorSnapshot, error)) {
 	s.host.Fetch(rangeID, wire.ModuleFloor, nil, func(result []byte, err error) {
 		description := &wire.FloorDescription{}
@@ -58,7 +57,7 @@ func (s *Service) ExportRange(rangeID wire.RangeID, done func(snapshot []byte, e
 			done(nil, err)
 			return
 		}
-		if len(keys.GetRootKeys()) > 0 || s.ring.ClusterVersion() < wire.ProtocolVersion3 {
+		if len(keys.GetRootKeys()) > 0 {
 			s.host.ExportRange(rangeID, done)
 			return
 		}
@@ -89,52 +88,27 @@ func (s *Service) storeRootKey(rangeID wire.RangeID, done func(error)) {
 		if err == nil {
 			delete(s.pendingRootKeys, rangeID)
 		} else {
-			s.scheduleRootKeyRetry(rangeID)
+			s.env.Scheduler.AfterFunc(rootKeyRetryInterval, func() { s.storeRootKey(rangeID, func(error) {}) })
 		}
 		done(err)
 	})
 }
 
-func (s *Service) scheduleRootKeyRetry(rangeID wire.RangeID) {
-	s.env.Scheduler.AfterFunc(rootKeyRetryInterval, func() {
-		if s.ring.ClusterVersion() < wire.ProtocolVersion3 {
-			s.scheduleRootKeyRetry(rangeID)
-		} else {
-			s.storeRootKey(rangeID, func(error) {})
-		}
-	})
-}
-
 func (s *Service) exportWithRootKey(rangeID wire.RangeID, key []byte, done func([]byte, error)) {
 	s.host.ExportRange(rangeID, func(exported []byte, err error) {
-		keys := RangeKeys{&wire.FloorSnapshot{RootKeys: [][]byte{key}}, wire.ProtocolVersion3}
+		keys := RangeKeys{&wire.FloorSnapshot{RootKeys: [][]byte{key}}}
 		done(keys.AddToSnapshot(exported), err)
 	})
 }
 
-// IsCompatibleWith implements replica.VersionedStateMachine.
-func (f *rangeFloors) IsCompatibleWith(version wire.ProtocolVersion) bool {
-	return version >= wire.ProtocolVersion3 || len(f.table.GetRootKeys()) == 0
-}
-
 // RangeKeys are the keys that an import into a range must keep.
 type RangeKeys struct {
-	present        *wire.FloorSnapshot
-	clusterVersion wire.ProtocolVersion
+	present *wire.FloorSnapshot
 }
 
 // FetchRangeKeys reads the keys of a range from its leader.
 func (s *Service) FetchRangeKeys(rangeID wire.RangeID, done func(RangeKeys, error)) {
-	s.fetchKeys(rangeID, func(present *wire.FloorSnapshot, err error) {
-		if present != nil || err != nil {
-			done(RangeKeys{present, s.ring.ClusterVersion()}, err)
-			return
-		}
-		s.host.ExportRange(rangeID, func(exported []byte, err error) {
-			present, _ := decodeExportedFloors(exported)
-			done(RangeKeys{present, s.ring.ClusterVersion()}, err)
-		})
-	})
+	s.fetchKeys(rangeID, func(present *wire.FloorSnapshot, err error) { done(RangeKeys{present}, err) })
 }
 
 // AddToSnapshot returns an exported range that also has k. It leaves a malformed one for the import to refuse.
@@ -144,9 +118,6 @@ func (k RangeKeys) AddToSnapshot(exported []byte) []byte {
 		return exported
 	}
 	restored.RootKeys = mergeKeys(k.present.GetRootKeys(), restored.RootKeys)
-	if k.clusterVersion < wire.ProtocolVersion3 {
-		restored.RootKeys = nil // Only the upgraded replicas would keep them.
-	}
 	floors := map[string]*wire.FloorState{}
 	for _, state := range restored.Floors {
 		floors[string(state.Group)] = state

@@ -7,7 +7,6 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/network/transport"
 )
 
 // A console has its copy of an alarm checked in the two cases in which no feed corrects it. A backlog omits an
@@ -21,12 +20,6 @@ const (
 	// maxCheckCount bounds the alarms of one refresh.
 	maxCheckCount = 32
 )
-
-func sendCheck(session *transport.Session, record *wire.AlarmRecord) {
-	if session.ProtocolVersion() >= wire.ProtocolVersion3 {
-		session.SendProto(wire.KindAlarmCheck, record)
-	}
-}
 
 // scheduleCheck follows each report of an alarm.
 func (c *Console) scheduleCheck(report *wire.AlarmRecord, wasAcknowledged bool) {
@@ -74,7 +67,7 @@ func (c *Console) sendDueChecks() {
 		}
 		for _, server := range c.servers {
 			if server.status.GetIsCurrent() && record != nil {
-				sendCheck(server.session, record)
+				server.session.SendProto(wire.KindAlarmCheck, record)
 			}
 		}
 	}

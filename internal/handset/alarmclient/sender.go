@@ -301,7 +301,7 @@ func (s *Sender) handleStatus(session *transport.Session, status *wire.AlarmStat
 	previous := own.info
 	own.handleStatus(status)
 	if alarm.IsOpen(status.Record) && !alarm.IsOpen(own.record) {
-		sendCheck(session, own.record)
+		session.SendProto(wire.KindAlarmCheck, own.record)
 	}
 	isClosureChanged := (previous.State == alarm.StateAcknowledged) != (own.info.State == alarm.StateAcknowledged)
 	if own.origin != originResumed && (isClosureChanged || previous.IsWithdrawalStored != own.info.IsWithdrawalStored) {

@@ -29,8 +29,6 @@ type membershipChecks struct {
 	proxied         []proxiedCheck
 	nextRequestAt   clock.Time
 	unansweredSince clock.Time
-	// reportExpiries holds, for each parent that sends no stamps, when its latest reply stops standing in for them.
-	reportExpiries map[wire.ID]clock.Time
 }
 
 // buildAuthorizeReply reads the local replica, which must exist.

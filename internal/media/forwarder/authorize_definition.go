@@ -3,7 +3,6 @@ package forwarder
 import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/network/transport"
 )
 
 // A group's definition travels along the same edges as its frames: each server tells the servers that
@@ -89,12 +88,7 @@ func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
 }
 
 // noteGroupVersion records the version in a parent's SubscribeReply.
-func (t *stream) noteGroupVersion(parent *transport.Session, reply *wire.SubscribeReply) {
-	if parent.ProtocolVersion() < wire.ProtocolVersion2 {
-		t.recordUnstampedParent(parent.Peer().ID, reply)
-	} else {
-		delete(t.checks.reportExpiries, parent.Peer().ID)
-	}
+func (t *stream) noteGroupVersion(reply *wire.SubscribeReply) {
 	isKnown := t.definition.hasVersion(reply.GetGroupVersion(), reply.AsOf)
 	if t.adoptVersion(reply.GetGroupVersion(), reply.AsOf) && !isKnown && t.isSource() {
 		t.refreshRole()

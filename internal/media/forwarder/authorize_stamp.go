@@ -2,8 +2,6 @@ package forwarder
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -27,8 +25,6 @@ const (
 	// removalGrace is how long a burst continues with its previous stamp, so that the servers can check the
 	// remaining members without silencing them.
 	removalGrace = 500 * time.Millisecond
-	// versionReportLifetime is how long the reply of a parent that sends no stamps stands in for them.
-	versionReportLifetime = updateInterval + time.Second
 
 	// A stamp is generation[8] version[8], big-endian.
 	stampSize = 16
@@ -76,7 +72,7 @@ func (c *subscriber) mayListen() bool {
 
 // sendFrames sends an encoded batch to a subscriber.
 func (c *subscriber) sendFrames(batch []byte) {
-	if !c.isServer || c.session.ProtocolVersion() < wire.ProtocolVersion2 {
+	if !c.isServer {
 		c.session.Send(wire.KindFrames, batch)
 		return
 	}
@@ -98,28 +94,4 @@ func (s *Service) handleStampedFrames(session *transport.Session, message []byte
 		})
 	}
 	s.handleFrames(session, batch)
-}
-
-// recordUnstampedParent takes the version in a reply of protocol version 1 as the stamp of that
-// parent's batches.
-func (t *stream) recordUnstampedParent(parent wire.ID, reply *wire.SubscribeReply) {
-	if t.checks.reportExpiries == nil {
-		t.checks.reportExpiries = map[wire.ID]clock.Time{}
-	}
-	t.checks.reportExpiries[parent] = clock.Time(reply.Nonce).Add(versionReportLifetime)
-	t.requireRevision(buildRevision(reply.GetGroupVersion(), reply.AsOf))
-}
-
-// refreshUnstampedParents renews those reports before they expire.
-func (t *stream) refreshUnstampedParents() {
-	for _, parent := range slices.SortedFunc(maps.Keys(t.checks.reportExpiries), wire.ID.Compare) {
-		isDue := t.checks.reportExpiries[parent].Sub(t.getTime()) < versionReportLifetime-removalGrace
-		if isDue && !t.upstream.RefreshParent(parent) {
-			delete(t.checks.reportExpiries, parent)
-		}
-	}
-}
-
-func (t *stream) hasStampOf(parent *transport.Session) bool {
-	return parent.ProtocolVersion() >= wire.ProtocolVersion2 || t.getTime() < t.checks.reportExpiries[parent.Peer().ID]
 }

@@ -179,7 +179,6 @@ func (t *stream) sendOffer(listener, relay *subscriber) {
 	})
 	listener.session.SendProto(wire.KindRelayOffer, &wire.RelayOffer{
 		Group: t.group.Bytes(), Relay: relay.id.Bytes(), Address: relay.session.RemoteAddress().String(),
-		Version: wire.RelayVersion,
 	})
 }
 

@@ -124,7 +124,6 @@ func (t *stream) updateUpstream() {
 		t.upstream, t.requiresReplicas, t.checks = nil, false, membershipChecks{}
 	default:
 		t.offerLocalRoute()
-		t.refreshUnstampedParents()
 		t.refreshListenerCount()
 	}
 }
@@ -186,14 +185,14 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 		reply.Route = nil // It names the replicas.
 	}
 	if t.upstream.HandleReply(session.Peer().ID, reply) && reply.GroupVersion != nil {
-		t.noteGroupVersion(session, reply)
+		t.noteGroupVersion(reply)
 		t.admitSubscribers()
 	}
 }
 
 func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	t := s.findUpstreamUser(batch.Group)
-	if t != nil && t.hasStampOf(session) {
+	if t != nil {
 		t.forwardFrames(t.upstream.HandleBatch(session, batch, subscription.FromParent),
 			subscription.FromParent, batch.Flags)
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -34,9 +35,9 @@ type acceptor struct {
 	handshakesByRemote map[remoteIndex]*inboundHandshake
 	// unconfirmed holds, by local index, the elements of answered that await their confirmation.
 	unconfirmed map[uint32]*inboundHandshake
-	// The queues, in order of precedence. unmarked has the dialers whose protocol version cannot state urgency.
-	urgent, unmarked, queued []*inboundHandshake
-	answered                 []*inboundHandshake
+	// The queues, in order of precedence.
+	urgent, queued []*inboundHandshake
+	answered       []*inboundHandshake
 
 	admissionTimer     *clock.Timer
 	expiryTimer        *clock.Timer
@@ -176,12 +177,15 @@ func (a *acceptor) confirmHandshake(h *inboundHandshake, message []byte) {
 	h.state, h.response, h.earlyDatagrams = nil, nil, nil
 	delete(a.unconfirmed, h.localIndex)
 	payload, receive, send, err := state.ReadMessage(nil, message)
-	if err != nil {
+	if err != nil || parseHandshakeVersion(binary.BigEndian.Uint32(payload[dialSecretSize:])) != h.peerVersion {
 		e.CountDrop(DropUnauthenticated)
 		return
 	}
 	keys := e.newSessionKeys(h.localIndex, h.remote.index, send, receive)
 	peer, err := e.verifyPeer(payload[confirmationFieldsSize:], state.PeerStatic())
+	if versionErr := checkProtocolVersion(h.peerVersion); err == nil && versionErr != nil {
+		err = fmt.Errorf("%w: %w", ErrUnauthorized, versionErr) // A cause that the peer's release can report.
+	}
 	if err != nil {
 		a.rejectPeer(h.remote.address, keys, err)
 		return
@@ -196,10 +200,6 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 	e := a.endpoint
 	id := dialID{peer.ID, [dialSecretSize]byte(fields)}
 	handshakeNumber := binary.BigEndian.Uint32(fields[dialSecretSize:])
-	if parseHandshakeVersion(handshakeNumber) != h.peerVersion {
-		e.CountDrop(DropUnauthenticated)
-		return
-	}
 	s := a.sessions[id]
 	if s == nil {
 		s = e.newSession(h.remote.address)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
-	"ringtalk/internal/base/wire"
 )
 
 const (
@@ -63,8 +62,6 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 	queue, isLong := &a.queued, e.hasHandshakeBacklog(1)
 	if isUrgent {
 		queue, isLong = &a.urgent, len(a.urgent) >= cookieThreshold
-	} else if peerVersion < wire.ProtocolVersion3 {
-		queue, isLong = &a.unmarked, len(a.unmarked) >= cookieThreshold
 	}
 	if isLong && !a.requireCookie(remote, datagram) || len(*queue) >= maxQueuedInitiations {
 		e.CountDrop(DropOverloaded)
@@ -88,10 +85,9 @@ func (e *Endpoint) SetHandshakeRate(rate float64) {
 // HasHandshakeBacklog reports whether a further handshake that is not urgent would wait for more than about 60 ms.
 func (e *Endpoint) HasHandshakeBacklog() bool { return e.hasHandshakeBacklog(backlogShare) }
 
-// HasWaitingPeers reports whether peers of any protocol version wait in a handshake backlog, or are yet to be told of
-// their lost sessions.
+// HasWaitingPeers reports whether peers wait in a handshake backlog, or are yet to be told of their lost sessions.
 func (e *Endpoint) HasWaitingPeers() bool {
-	return e.hasPendingHints || e.HasHandshakeBacklog() || e.acceptor != nil && len(e.acceptor.unmarked) >= backlogShare*cookieThreshold
+	return e.hasPendingHints || e.HasHandshakeBacklog()
 }
 
 // hasHandshakeBacklog reports whether the ordinary queue has reached that share of its cookie threshold.
@@ -131,7 +127,7 @@ func (e *Endpoint) tryInviteHandshake() bool {
 // getAdmissionTime returns when the next queued initiation may be answered.
 func (a *acceptor) getAdmissionTime() clock.Time {
 	switch {
-	case len(a.urgent)+len(a.unmarked) > 0:
+	case len(a.urgent) > 0:
 		return a.nextAdmissionAt
 	case len(a.queued) > 0:
 		return max(a.nextAdmissionAt, a.nextOrdinaryAt)
@@ -148,8 +144,6 @@ func (a *acceptor) admitInitiations() {
 		queue := &a.queued
 		if len(a.urgent) > 0 {
 			queue = &a.urgent
-		} else if len(a.unmarked) > 0 {
-			queue = &a.unmarked
 		}
 		switch h := popFirst(queue); {
 		case !h.isQueued: // It became urgent, and was in both queues.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/testing/simnet"
 )
 
@@ -44,32 +43,9 @@ func TestUrgentHandshakeOvertakesTheQueue(t *testing.T) {
 	require.Less(t, queued.Stats().HandshakesCompleted, uint64(50))
 }
 
-// Such a dialer may be a server or a console, or have an alarm.
-func TestHandshakeOfAVersionWithoutUrgencyOvertakesTheQueue(t *testing.T) {
-	for _, version := range []wire.ProtocolVersion{wire.ProtocolVersion1, wire.ProtocolVersion2} {
-		f := newFixture(t, 1)
-		f.queueHandshakes()
-		f.handset = f.addNode(simnet.HostConfig{Name: "released"}, identity.KindHandset)
-		f.handset.config.ProtocolVersion = version
-		require.True(t, f.RunUntil(f.dialServer().IsEstablished, 10*time.Millisecond), "version %d", version)
-	}
-}
-
-func TestUrgentHandshakeOvertakesThoseOfAVersionWithoutUrgency(t *testing.T) {
-	f := newFixture(t, 1)
-	f.handset.config.ProtocolVersion = wire.ProtocolVersion2
-	for range 200 {
-		f.dialServer()
-	}
-	f.handset = f.addNode(simnet.HostConfig{Name: "alarming"}, identity.KindHandset)
-	f.handset.host.Call(f.handset.ExpediteHandshakes)
-	require.True(t, f.RunUntil(f.dialServer().IsEstablished, 10*time.Millisecond))
-}
-
-func TestHandsetsOfAVersionWithoutUrgencyCountAsWaiting(t *testing.T) {
+func TestQueuedHandsetsCountAsWaiting(t *testing.T) {
 	const sessionCount = 1000
 	f := newFixture(t, 1)
-	f.handset.config.ProtocolVersion = wire.ProtocolVersion2
 	requireWaitUntilConnected := func() {
 		f.RunFor(100 * time.Millisecond)
 		require.True(t, f.server.HasWaitingPeers())

@@ -145,7 +145,7 @@ func (d *dialer) transmit() {
 	e := d.session.endpoint
 	if d.phase == phaseInitiating && e.isUrgent() {
 		d.packet[urgencyOffset] = urgencyHigh
-	} else if d.phase == phaseInitiating && d.packet[urgencyOffset] == 0 && e.ProtocolVersion() >= wire.ProtocolVersion3 {
+	} else if d.phase == phaseInitiating && d.packet[urgencyOffset] == 0 {
 		d.packet[urgencyOffset] = machine.UrgencyNone
 	}
 	limit := maxRetryInterval
@@ -239,6 +239,9 @@ func (d *dialer) handleResponse(message []byte) {
 	peerVersion, rest := cutVersionField(payload[responseFieldsSize:])
 	queueTime, certificate, _ := cutQueueTime(rest, peerVersion) // Without one, the certificate is invalid too.
 	peer, err := d.verifyAcceptor(certificate)
+	if err == nil {
+		err = checkProtocolVersion(peerVersion)
+	}
 	if err != nil {
 		// Anyone on the path can send such a response, so it discards no keys.
 		e.CountDrop(DropUnauthorized)

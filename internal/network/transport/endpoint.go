@@ -114,7 +114,6 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 	e.Handle(wire.KindStamp, FromServers, (*Session).handleStamp)
 	e.Handle(wire.KindFragment, FromAnyone, (*Session).handleFragment)
 	e.Handle(wire.KindFragmentAck, FromAnyone, (*Session).handleFragmentAck)
-	e.Handle(wire.KindAcceptsProtected, FromServers, func(*Session, []byte) {})
 	return e
 }
 

@@ -47,7 +47,7 @@ const (
 	cookieOffset    = overlayOffset + wire.IDSize
 	ephemeralOffset = cookieOffset + cookieSize
 	// urgencyOffset is the first byte of the padding. It is urgencyHigh if a user or a range waits for the handshake,
-	// and otherwise machine.UrgencyNone. Protocol version 2 leaves it zero.
+	// and otherwise machine.UrgencyNone.
 	urgencyOffset = ephemeralOffset + publicKeySize
 	urgencyHigh   = 1
 

@@ -2,18 +2,7 @@ package transport
 
 import (
 	"ringtalk/internal/base/machine"
-	"ringtalk/internal/base/wire"
 )
-
-// appendProtectionOffer appends a KindAcceptsProtected message to a server's unsealed datagram, if it fits.
-// A peer of version 1 sets machine.ProtectedFlag and machine.AudioFlag only after it has received one.
-func (s *Session) appendProtectionOffer(buffer []byte) []byte {
-	isRequired := s.endpoint.isServer && s.protocolVersion == wire.ProtocolVersion1
-	if !isRequired || len(buffer)+maxRecordHeaderSize > maxUnsealedSize {
-		return buffer
-	}
-	return appendRecord(buffer, wire.KindAcceptsProtected, nil)
-}
 
 // mergeOptions returns the options of a datagram after a message with other is added to it.
 func (o SendOptions) mergeOptions(other SendOptions) SendOptions {

@@ -93,7 +93,7 @@ func (s *Session) transmit(keys *sessionKeys, buffer []byte, options SendOptions
 	}
 	packetType := packetData
 	if s.peerClock.isRecordDue(e.now()) || s.IsDialed() && s.peerClock.isWide() {
-		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(s.appendProtectionOffer(buffer), e.now())
+		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(buffer, e.now())
 	}
 	e.sendEncrypted(s.selectDestination(len(buffer)+authTagSize), keys, packetType|s.selectFlags(options), buffer)
 	s.checkCounter(keys, keys.sendCounter)

@@ -136,14 +136,3 @@ func TestDatagramsToServersSelectTheirQueue(t *testing.T) {
 	f.waitUntil(dialed.IsAccepted)
 	require.Equal(t, machine.QueueProtected, getQueue(dialed, kindText, SendOptions{}))
 }
-
-func TestOnlyPeersOfVersion1ReceiveTheProtectionOffer(t *testing.T) {
-	for _, version := range []wire.ProtocolVersion{wire.ProtocolVersion1, wire.ProtocolVersion2} {
-		f, hasOffer := newFixture(t, 1), false
-		f.handset.config.ProtocolVersion = version
-		f.handset.handlers.positions[wire.KindAcceptsProtected] = 0
-		f.handset.Handle(wire.KindAcceptsProtected, FromServers, func(*Session, []byte) { hasOffer = true })
-		f.connectHandset()
-		require.Equal(t, version == wire.ProtocolVersion1, hasOffer, "version %d", version)
-	}
-}

@@ -36,7 +36,7 @@ func (e *Endpoint) SetStampCheck(hasRevision func(sender *Session, stamp Stamp) 
 }
 
 func (s *Session) appendStamp(buffer []byte) []byte {
-	if !s.isPeerServer || s.protocolVersion < wire.ProtocolVersion2 || s.endpoint.stamp == (Stamp{}) {
+	if !s.isPeerServer || s.endpoint.stamp == (Stamp{}) {
 		return buffer
 	}
 	return appendRecord(buffer, wire.KindStamp, s.endpoint.stamp[:])

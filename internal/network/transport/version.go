@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 //     authenticates the initiation's field, so that its removal cannot lower the session's version.
 //
 // From version 3 on, the response's version field is followed by the milliseconds for which the initiation was queued,
-// and the initiation's by as many bytes of padding.
+// and the initiation's by as many bytes of padding. The earlier layouts remain so that such a peer learns why it is
+// rejected.
 const (
 	queueTimeSize = 2
 	// versionMarker starts a version field. No certificate starts with it.
@@ -31,6 +33,15 @@ func (e *Endpoint) ProtocolVersion() wire.ProtocolVersion { return e.config.Prot
 // ProtocolVersion returns the highest version that both sides support, or zero before the first handshake.
 // It is set before the OnEstablished observers run, and can change when the peer restarts.
 func (s *Session) ProtocolVersion() wire.ProtocolVersion { return s.protocolVersion }
+
+// checkProtocolVersion returns an error that wraps ErrWrongVersion if peerVersion is below wire.MinProtocolVersion.
+func checkProtocolVersion(peerVersion wire.ProtocolVersion) error {
+	if peerVersion < wire.MinProtocolVersion {
+		return fmt.Errorf("%w: version %d is below the minimum of %d; upgrade that node",
+			ErrWrongVersion, peerVersion, wire.MinProtocolVersion)
+	}
+	return nil
+}
 
 func appendVersionField(buffer []byte, version wire.ProtocolVersion) []byte {
 	if version == wire.ProtocolVersion1 {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -12,7 +13,9 @@ import (
 )
 
 func TestHandshakeSelectsTheLowerProtocolVersion(t *testing.T) {
-	versions := []wire.ProtocolVersion{wire.ProtocolVersion1, wire.ProtocolVersion2, wire.ProtocolVersion2 + 1}
+	versions := []wire.ProtocolVersion{
+		wire.MinProtocolVersion, wire.CurrentProtocolVersion, wire.CurrentProtocolVersion + 1,
+	}
 	for _, dialerVersion := range versions {
 		for _, acceptorVersion := range versions {
 			t.Run(fmt.Sprintf("dialer %d, acceptor %d", dialerVersion, acceptorVersion), func(t *testing.T) {
@@ -31,21 +34,39 @@ func TestHandshakeSelectsTheLowerProtocolVersion(t *testing.T) {
 	}
 }
 
+func TestHandshakeBelowTheMinimumVersionIsRejectedWithItsReason(t *testing.T) {
+	for _, version := range []wire.ProtocolVersion{wire.ProtocolVersion1, wire.MinProtocolVersion - 1} {
+		f := newFixture(t, 1)
+		f.server.config.ProtocolVersion = version
+		var rejection error
+		f.handset.OnRejected(func(_ *Session, err error) { rejection = err })
+		session := f.dialServer()
+		f.RunFor(time.Second)
+		require.False(t, session.IsEstablished())
+		require.ErrorIs(t, rejection, ErrWrongVersion)
+		require.ErrorContains(t, rejection, fmt.Sprintf("version %d is below the minimum", version))
+	}
+}
+
 func TestSessionFollowsTheVersionOfARestartedPeer(t *testing.T) {
 	f := newFixture(t, 1)
-	f.server.config.ProtocolVersion = wire.ProtocolVersion1
+	f.server.config.ProtocolVersion = wire.MinProtocolVersion
 	session := f.connectHandset()
-	require.Equal(t, wire.ProtocolVersion1, session.ProtocolVersion())
+	require.Equal(t, wire.MinProtocolVersion, session.ProtocolVersion())
 	f.server.restart()
 	session.Send(kindText, nil)
 	f.waitUntil(func() bool { return session.ProtocolVersion() == wire.CurrentProtocolVersion })
 }
 
-func TestInitiationThatLostItsVersionFieldEstablishesNoSession(t *testing.T) {
+func TestInitiationWithALoweredVersionEstablishesNoSession(t *testing.T) {
 	f := newFixture(t, 1)
 	initiation := f.interceptDatagram(func() { f.dialServer() })
-	f.Filter = func(packet simnet.Packet) bool { return len(packet.Datagram) <= initiationSize }
-	f.injectDatagram(f.handset, f.server, initiation[:initiationSize])
+	lowered := bytes.Clone(initiation)
+	lowered[initiationSize+1] = byte(wire.MinProtocolVersion)
+	f.Filter = func(packet simnet.Packet) bool {
+		return len(packet.Datagram) != len(lowered) || bytes.Equal(packet.Datagram, lowered)
+	}
+	f.injectDatagram(f.handset, f.server, lowered)
 	f.RunFor(time.Second)
 	require.Nil(t, f.server.session)
 	require.Equal(t, 1, f.server.countDrops(DropUnauthenticated))
