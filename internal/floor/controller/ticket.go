@@ -59,15 +59,15 @@ func (f *rangeFloors) defineBurst(state *wire.FloorState, command *wire.FloorCom
 		return
 	}
 	group := f.service.directory.GetGroup(wire.ParseID(state.Group))
-	state.Burst = DescribeGrant(state, group, command.GrantedAtMs, time.Duration(command.RetentionS)*time.Second)
+	state.Burst = describeGrant(state, group, command.GrantedAtMs, time.Duration(command.RetentionS)*time.Second)
 	if !containsKey(state.TicketKeys, command.TicketKey) {
 		keptKeys := state.TicketKeys[max(len(state.TicketKeys)-maxTicketKeyCount+1, 0):]
 		state.TicketKeys = append(slices.Clone(keptKeys), command.TicketKey)
 	}
 }
 
-// DescribeGrant returns the definition of the latest burst of state, or nil if group is nil.
-func DescribeGrant(
+// describeGrant returns the definition of the latest burst of state, or nil if group is nil.
+func describeGrant(
 	state *wire.FloorState, group *directory.Group, grantedAtMillis int64, retention time.Duration,
 ) *wire.BurstInfo {
 	if group == nil {

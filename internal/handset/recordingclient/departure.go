@@ -109,7 +109,7 @@ func (d *departure) handleReply(reply *wire.ListReply) {
 	switch found := min(reply.GetOlderToken(), d.lastToken); {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		d.request.retryElsewhere()
-	case reply.OlderToken == nil: // The server refuses, or has protocol version 2.
+	case reply.OlderToken == nil: // The server refuses.
 		d.remove()
 	case found > d.afterToken:
 		d.addRange(found)

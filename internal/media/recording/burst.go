@@ -86,8 +86,7 @@ func (b *burst) mergeInfo(other *wire.BurstInfo) {
 	if own == nil {
 		own = &wire.BurstInfo{}
 	}
-	// Servers agree on the definition, unless the controller had protocol version 1. The one that comes with
-	// the most frames may then be stored already.
+	// The stored definitions of a burst from protocol version 1 can differ. The one with the most frames prevails.
 	merged := own
 	if own.StartedAtMs == 0 || other.PresentFrameCount > own.PresentFrameCount {
 		merged = proto.CloneOf(other)

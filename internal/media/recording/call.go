@@ -105,9 +105,3 @@ func (s *Service) serveCall(caller wire.ID, request *wire.ArchiveCall, send repl
 		reply(&wire.ArchiveResult{Refusal: unavailable})
 	}
 }
-
-// isUpgraded reports whether server has the methods of protocol version 2.
-func (s *Service) isUpgraded(server wire.ID) bool {
-	member, _ := s.layers.Overlay.GetMember(server)
-	return member.ProtocolVersion() != wire.ProtocolVersion1
-}

@@ -168,11 +168,6 @@ func (s *Service) askPeer(peer wire.ID, finish func()) {
 		}
 		finish()
 	}
-	// An earlier release restores the copies too, but does not say when it has finished.
-	if s.isEarlierRelease(peer) {
-		handleResult(&wire.ArchiveResult{KnowsEarlierRun: true})
-		return
-	}
 	request := s.awaited.requests[peer]
 	wasNotified := request == nil || request.isNotified
 	s.call(peer, s.newCatchUpCall(), func(result *wire.ArchiveResult) {

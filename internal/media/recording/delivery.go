@@ -139,19 +139,14 @@ func (s *Service) collectReceipts(info *wire.BurstInfo, handset []byte, done fun
 		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token,
 		FromMs: info.StartedAtMs, ToMs: getEndMillis(info) + wire.PlayoutAllowance.Milliseconds(),
 	}}}
-	// A server of protocol version 1 answers only for one handset.
-	var outdated []wire.ID
-	s.askStores(newDispatcherQuery(info.Group, request, func(server wire.ID, result *wire.ArchiveResult) {
-		if handset == nil && !s.isUpgraded(server) && result.Refusal == accepted {
-			outdated = append(outdated, server)
-		}
+	s.askStores(newDispatcherQuery(info.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
 		for _, receipt := range result.Receipts {
 			sender := cmp.Or(wire.ParseID(handset), archive.GetHandset(receipt))
 			e.receipts[sender] = append(e.receipts[sender], receipt)
 		}
 	}), func(silent []wire.ID) {
 		var err error
-		if silent = append(silent, outdated...); s.mayHideRecords(silent) {
+		if s.mayHideRecords(silent) {
 			e.unreachable, err = s.nameServers(silent)
 			e.mayLackReports = s.mayHideBothCopies(silent)
 		}
@@ -186,7 +181,7 @@ func hasReceipt(receipts []*wire.Receipt, receiptType wire.ReceiptType) bool {
 // countReplayedFrames returns the frames of the longest replay, and whether those are all that the recording has now.
 func (e *evidence) countReplayedFrames(receipts []*wire.Receipt) (frameCount uint32, isWhole bool) {
 	for _, receipt := range receipts {
-		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_REPLAYED { // Handsets of protocol version 2 give no count.
+		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_REPLAYED { // Stored receipts of protocol version 2 have no count.
 			frameCount = max(frameCount, cmp.Or(receipt.ReplayedFrameCount, e.info.PresentFrameCount))
 			isWhole = frameCount >= e.info.PresentFrameCount
 		}
@@ -204,7 +199,7 @@ func (e *evidence) judge(handset string) Delivery {
 	}
 	for _, receipt := range receipts {
 		playedCount := receipt.PlayedFrameCount
-		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_LIVE { // Handsets of protocol version 1 give no count.
+		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_LIVE { // Stored receipts of protocol version 1 have no count.
 			playedCount = cmp.Or(playedCount, e.info.FrameCount)
 		}
 		delivery.PlayedFrameCount = max(delivery.PlayedFrameCount, int(playedCount))

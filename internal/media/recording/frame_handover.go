@@ -89,7 +89,7 @@ func (s *Service) acceptFrames(frames *wire.ArchiveCall_Copy) wire.RecordingRefu
 	id := wire.GroupID(frames.Info.Group)
 	b := s.useBurst(id, frames.Info.Token)
 	if state := s.layers.Controller.GetFloor(id); b.grantedAt == 0 && state.GetHeld() && state.GetToken() == b.token {
-		s.startHold(state, 0)
+		s.startHold(state)
 	}
 	if b.mergeAudio(frames.Info, frames.Audio) != nil {
 		return unavailable

@@ -89,7 +89,7 @@ func (s *Service) handleHoldEvent(state *wire.FloorState, event controller.HoldE
 	currentSince := s.currentSince[s.getRangeID(id)]
 	hasCaughtUp := currentSince != 0 && s.env.Scheduler.Since(currentSince) > maxReplicaLag
 	isNew := s.findBurst(id, state.Token) == nil
-	if b := s.startHold(state, 0); b != nil {
+	if b := s.startHold(state); b != nil {
 		b.isGrantObserved = isNew && hasCaughtUp
 	}
 }
@@ -110,14 +110,9 @@ func getDefinition(state *wire.FloorState) *wire.BurstInfo {
 	return state.GetBurst()
 }
 
-// startHold enters phaseHeld for a hold that began about age ago. It returns nil if the group was deleted.
-func (s *Service) startHold(state *wire.FloorState, age time.Duration) *burst {
+// startHold enters phaseHeld for the hold of state. It returns nil if the grant defines no burst.
+func (s *Service) startHold(state *wire.FloorState) *burst {
 	id, definition := wire.ParseID(state.Group), getDefinition(state)
-	// A controller of protocol version 1 defines no burst.
-	if group := s.layers.Directory.GetGroup(id); definition == nil && group != nil {
-		retention := s.layers.Directory.ResolveRetention(group.Retention)
-		definition = controller.DescribeGrant(state, group, s.getWallMillis()-age.Milliseconds(), retention)
-	}
 	if definition == nil {
 		return nil
 	}
@@ -140,8 +135,7 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 		b = s.findBurst(batch.Group, batch.Token)
 	}
 	if (b == nil || b.grantedAt == 0) && s.layers.Controller.GetFloor(batch.Group).GetHeld() {
-		b = s.startHold(s.layers.Controller.GetFloor(batch.Group),
-			time.Duration(batch.FirstSequence)*wire.FrameDuration)
+		b = s.startHold(s.layers.Controller.GetFloor(batch.Group))
 	}
 	if b == nil || b.info == nil || b.archived != nil && batch.EndSequence() <= b.archived.FrameCount ||
 		batch.EndSequence() > maxLiveSpeed*b.info.FrameLimit {

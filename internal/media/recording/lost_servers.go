@@ -61,9 +61,7 @@ func (s *Service) pollReplacedCopies(confirmedPeers []wire.ID) {
 	for _, peer := range confirmedPeers {
 		s.lost.requests.getOrAddRequest(peer).isConfirmed = true
 	}
-	peers := slices.DeleteFunc(s.layers.Overlay.ListPeers(), func(peer wire.ID) bool {
-		return s.lost.requests.isConfirmed(peer) || s.isEarlierRelease(peer)
-	})
+	peers := slices.DeleteFunc(s.layers.Overlay.ListPeers(), s.lost.requests.isConfirmed)
 	rpc.VisitWithLimit(maxCatchUpCalls, peers, func(peer wire.ID, finish func()) {
 		s.requestReplacement(peer, s.lost.requests.getOrAddRequest(peer), finish)
 	}, func() {})

@@ -221,10 +221,6 @@ func (s *Service) sendCopy(server wire.ID, request *wire.ArchiveCall_Copy, done 
 }
 
 func (s *Service) sendReports(server wire.ID, request *wire.ArchiveCall_Reports, done func(wire.RecordingRefusal)) {
-	if !s.isUpgraded(server) {
-		done(unavailable)
-		return
-	}
 	request.PartnerBootId = s.getBootID(wire.ParseID(request.Partner))
 	s.sendWrite(server, &wire.ArchiveCall{Method: &wire.ArchiveCall_Reports_{Reports: request}}, done)
 }

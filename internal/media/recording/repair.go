@@ -144,8 +144,7 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	}
 	if previous.bootID != 0 && current.bootID != previous.bootID {
 		s.repair.restartedAt[server] = s.getTime()
-		// Before protocol version 3, a removal has no LossNumber.
-		s.repair.wasDrained[server] = previous.hasLeft && !previous.isLost && s.layers.Overlay.ClusterVersion() >= wire.ProtocolVersion3
+		s.repair.wasDrained[server] = previous.hasLeft && !previous.isLost
 	}
 	if !isSelf && (current.bootID != previous.bootID || current.isGone) {
 		s.repair.markUnverified(server)

@@ -43,7 +43,7 @@ func (s *Service) runPass(partner wire.ID, done func(isRepaired bool)) {
 	switch {
 	case isAwaited || ring.Self().State == overlay.StateStopping:
 		p.hasFailed = true
-	case !s.isValidPartner(partner) || !s.isUpgraded(partner):
+	case !s.isValidPartner(partner):
 		p.selectPeriod(0, math.MaxInt64)
 	case s.countRequiredCopies() == copyCount:
 		p.hours = []int64{0}

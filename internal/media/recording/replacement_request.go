@@ -14,12 +14,11 @@ type replacementRequest struct {
 
 // requestReplacement sends the next call of request.
 func (s *Service) requestReplacement(peer wire.ID, request *replacementRequest, finish func()) {
-	// An earlier release replaces the copies too, but does not say when it has finished.
-	if isEarlier := s.isEarlierRelease(peer); isEarlier || !request.isNotified {
+	if !request.isNotified {
 		notification := &wire.ArchiveCall_Digests_{Digests: &wire.ArchiveCall_Digests{LacksCopy: true}}
 		s.call(peer, &wire.ArchiveCall{Method: notification}, func(result *wire.ArchiveResult) {
 			if result.Refusal == accepted {
-				request.isNotified, request.isConfirmed = true, isEarlier && request.isNotified
+				request.isNotified = true
 			}
 			finish()
 		})
@@ -39,12 +38,6 @@ func (s *Service) requestReplacement(peer wire.ID, request *replacementRequest, 
 // confirmsReplacement reports whether the callee of CatchUp has no record whose other copy the caller may have lost.
 func confirmsReplacement(result *wire.ArchiveResult) bool {
 	return result.Refusal == accepted || result.AreCopiesReplaced
-}
-
-// isEarlierRelease reports whether server is known to lack the methods of protocol version 3.
-func (s *Service) isEarlierRelease(server wire.ID) bool {
-	member, _ := s.layers.Overlay.GetMember(server)
-	return member.BootID != 0 && member.ProtocolVersion() < wire.ProtocolVersion3
 }
 
 // replacementRequests has the requests of one loss, by peer.

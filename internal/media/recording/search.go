@@ -156,10 +156,7 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 		found = found[:min(len(found), limit+1)]
 	}
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}
-	s.askStores(newDispatcherQuery(query.Group, request, func(server wire.ID, result *wire.ArchiveResult) {
-		if result.Refusal == accepted && s.isEarlierRelease(server) { // It does not report expired bursts.
-			result.LatestExpiryMs = s.getWallMillis()
-		}
+	s.askStores(newDispatcherQuery(query.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
 		latestExpiryMillis = max(latestExpiryMillis, result.LatestExpiryMs)
 		for _, info := range result.Bursts {
 			found = append(found, positioned{archive.GetPosition(info), info})

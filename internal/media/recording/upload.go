@@ -127,8 +127,8 @@ func (s *Service) verifyTicket(id wire.ID, ticket []byte, done func(*wire.BurstI
 	refusal := unavailable
 	method := &wire.ArchiveCall_Ticket_{Ticket: &wire.ArchiveCall_Ticket{Group: id.Bytes(), Ticket: ticket}}
 	query := storeQuery{scope: askReplicas, group: id, request: &wire.ArchiveCall{Method: method}}
-	query.collect = func(server wire.ID, result *wire.ArchiveResult) bool {
-		if result.Refusal == accepted || !s.isUpgraded(server) {
+	query.collect = func(_ wire.ID, result *wire.ArchiveResult) bool {
+		if result.Refusal == accepted {
 			refusal = accepted
 		}
 		if len(result.Bursts) > 0 {
@@ -177,9 +177,6 @@ func (b *burst) continueUpload(session *transport.Session, request *wire.UploadR
 	}
 	b.isUploadAdmitted, b.uploader, b.uploadID = true, session, request.Id
 	b.info.FrameCount, b.info.IsFinal = max(b.info.FrameCount, request.EndSequence), b.info.IsFinal || request.IsFinal
-	if b.info.StartedAtMs == 0 { // A replica of protocol version 1 has described a hold from its log.
-		b.info.StartedAtMs = b.service.getWallMillis() - getEndMillis(b.info)
-	}
 	switch missing := b.frames.listMissing(request.FirstSequence, request.EndSequence, maxMissingRunCount); {
 	case !b.info.IsRecorded():
 		b.notifyWatchers()

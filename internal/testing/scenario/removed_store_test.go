@@ -109,39 +109,6 @@ func TestSearchIsCompleteAfterARemovalBesideAFailedStore(t *testing.T) {
 	require.NotContains(t, page.UnreachableServers, removed.Name())
 }
 
-func TestStoreRemovedDuringAnUpgradeIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
-	for name, version := range map[string]wire.ProtocolVersion{"upgraded": wire.ProtocolVersion3, "earlier": wire.ProtocolVersion2} {
-		t.Run("through an "+name+" server", func(t *testing.T) {
-			f, press, removed, partner := startWithStoredBurst(t)
-			remover := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
-				return server == removed || server == partner
-			})[1]
-			partner.ProtocolVersion, remover.ProtocolVersion = wire.ProtocolVersion2, version
-			f.InjectServerFault(workload.ActionKill, partner, remover).End()
-			f.RunFor(10 * time.Second)
-			f.InjectServerFault(workload.ActionKill, removed)
-			outage := f.InjectServerFault(workload.ActionKill, partner)
-			remover.Call(func() { require.NoError(t, remover.Node.Overlay.RemoveMember(removed.ID)) })
-			f.RunFor(20 * time.Second)
-			f.requireUnreachable(removed, true)
-
-			partner.ProtocolVersion, remover.ProtocolVersion = wire.ProtocolVersion3, wire.ProtocolVersion3
-			f.InjectServerFault(workload.ActionKill, remover).End()
-			f.RunFor(20 * time.Second)
-			page, err := awaitCall(f.fixture, remover.Call, func(done func(recording.Page, error)) {
-				remover.Node.Recordings.Search(recording.Query{}, done)
-			})
-			require.NoError(t, err)
-			require.Contains(t, page.UnreachableServers, removed.Name())
-			outage.End()
-			f.RunFor(time.Minute)
-			require.True(t, f.isInTwoSites(press))
-			f.InjectServerFault(workload.ActionKill, partner)
-			f.requireUnreachable(removed, false)
-		})
-	}
-}
-
 // This is the cause of seed 803420 at 0f73781.
 func TestRepairEndsAfterTheRemovalOfAFailedLastServerOfASite(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 4})

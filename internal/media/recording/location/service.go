@@ -22,7 +22,7 @@ const (
 	replicaPublishDelay = 5 * time.Minute
 	// checkInterval is how often a store looks for a restored range, and repeats a failed command.
 	checkInterval = 2 * time.Second
-	// rebuildDuration is how long after an upgrade, a restore or a recovery the stores may take to publish.
+	// rebuildDuration is how long after a restore or a recovery the stores may take to publish.
 	rebuildDuration = 30 * time.Second
 )
 
@@ -34,8 +34,6 @@ type Service struct {
 	indexes      map[wire.RangeID]*index
 	publications map[wire.RangeID]*publication
 	checkTimer   *clock.Timer
-	// upgradeEndsAt is when the stores have had time to publish after the last server's upgrade.
-	upgradeEndsAt clock.Time
 }
 
 // publication is what this server stores of the groups of one range.
@@ -63,11 +61,6 @@ func New(env machine.Environment, ring *overlay.Overlay, host *replica.Host) *Se
 			s.schedulePublication(p, publishDelay)
 		}
 	})
-	isOutdated := func(member overlay.Member) bool { return member.ProtocolVersion() == wire.ProtocolVersion1 }
-	if ring.ClusterVersion() < wire.ProtocolVersion2 && slices.ContainsFunc(ring.Members(), isOutdated) {
-		s.upgradeEndsAt = clock.Never
-	}
-	ring.OnMemberChange(s.checkClusterVersion)
 	return s
 }
 
@@ -95,15 +88,7 @@ func (s *Service) GetLocation(group wire.ID) *wire.GroupLocation {
 // IsRebuilding reports whether the index of the group's range may lack stores that are running.
 func (s *Service) IsRebuilding(group wire.ID) bool {
 	recoveredAt := time.Unix(int64(s.ring.LocateRange(s.getRangeID(group)).Generation), 0)
-	return s.env.Scheduler.Now() < s.upgradeEndsAt || s.env.WallClock().Sub(recoveredAt).Abs() < rebuildDuration
-}
-
-func (s *Service) checkClusterVersion(wire.ID) {
-	if s.ring.ClusterVersion() >= wire.ProtocolVersion2 {
-		s.upgradeEndsAt = min(s.upgradeEndsAt, s.env.Scheduler.Now().Add(rebuildDuration))
-	} else if s.ring.IsJoined() {
-		s.upgradeEndsAt = clock.Never
-	}
+	return s.env.WallClock().Sub(recoveredAt).Abs() < rebuildDuration
 }
 
 // AddIntervals publishes what the server found in its store when it opened it.
@@ -191,11 +176,6 @@ func (s *Service) schedulePublication(p *publication, delay time.Duration) {
 }
 
 func (s *Service) publishPending(p *publication) {
-	// A server of protocol version 1 would refuse a snapshot that has the index.
-	if s.ring.ClusterVersion() < wire.ProtocolVersion2 {
-		s.schedulePublication(p, checkInterval)
-		return
-	}
 	if p.isInFlight {
 		return
 	}
