@@ -37,6 +37,15 @@ linters:
             - pkg: ringtalk/internal/server
             - pkg: ringtalk/internal/gateway
             - pkg: ringtalk/client
+        recording:
+          files: ["${base-path}/internal/recording/**", "!$test"]
+          deny:
+            - pkg: ringtalk/internal/testing
+            - pkg: ringtalk/internal/deployment
+            - pkg: ringtalk/internal/server
+            - pkg: ringtalk/internal/gateway
+            - pkg: ringtalk/client
+            - pkg: ringtalk/internal/handset
         media:
           files: ["${base-path}/internal/media/**", "!$test"]
           deny:
@@ -46,6 +55,7 @@ linters:
             - pkg: ringtalk/internal/gateway
             - pkg: ringtalk/client
             - pkg: ringtalk/internal/handset
+            - pkg: ringtalk/internal/recording
         floor:
           files: ["${base-path}/internal/floor/**", "!$test"]
           deny:
@@ -55,6 +65,7 @@ linters:
             - pkg: ringtalk/internal/gateway
             - pkg: ringtalk/client
             - pkg: ringtalk/internal/handset
+            - pkg: ringtalk/internal/recording
             - pkg: ringtalk/internal/media
         alarm:
           files: ["${base-path}/internal/alarm/**", "!$test"]
@@ -65,6 +76,7 @@ linters:
             - pkg: ringtalk/internal/gateway
             - pkg: ringtalk/client
             - pkg: ringtalk/internal/handset
+            - pkg: ringtalk/internal/recording
             - pkg: ringtalk/internal/media
             - pkg: ringtalk/internal/floor
         cluster:
@@ -76,6 +88,7 @@ linters:
             - pkg: ringtalk/internal/gateway
             - pkg: ringtalk/client
             - pkg: ringtalk/internal/handset
+            - pkg: ringtalk/internal/recording
             - pkg: ringtalk/internal/media
             - pkg: ringtalk/internal/floor
             - pkg: ringtalk/internal/alarm
@@ -88,6 +101,7 @@ linters:
             - pkg: ringtalk/internal/gateway
             - pkg: ringtalk/client
             - pkg: ringtalk/internal/handset
+            - pkg: ringtalk/internal/recording
             - pkg: ringtalk/internal/media
             - pkg: ringtalk/internal/floor
             - pkg: ringtalk/internal/alarm
@@ -101,6 +115,7 @@ linters:
             - pkg: ringtalk/internal/gateway
             - pkg: ringtalk/client
             - pkg: ringtalk/internal/handset
+            - pkg: ringtalk/internal/recording
             - pkg: ringtalk/internal/media
             - pkg: ringtalk/internal/floor
             - pkg: ringtalk/internal/alarm

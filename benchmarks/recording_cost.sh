@@ -15,7 +15,7 @@ tar -c --exclude node_modules web | tar -x -C "$directory/source"
 hooks='HandleTalk|handleHoldEvent|CompleteReply|HandleParentReply|addBurstTerms|Join|SetProfileGroups|StartHold'
 hooks+='|AddFrame|ObserveBatch|ObservePlayout|ObserveSubscribeReply|ObserveTalkAck|SendReceipts'
 sed -Ei "s/^func \(\w+ \*\w+\) ($hooks)\(.*\) \{$/& return/" "$directory"/source/internal/floor/controller/ticket.go \
-  "$directory"/source/internal/{media/recording,handset/recordingclient}/*.go
+  "$directory"/source/internal/{recording/ingest,handset/recordingclient}/*.go
 go build -trimpath -buildvcs=false -o "$directory/with" ./cmd/ringtalk
 go build -C "$directory/source" -trimpath -buildvcs=false -o "$directory/without" ./cmd/ringtalk
 

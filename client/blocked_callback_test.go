@@ -8,7 +8,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/deployment/localcluster"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -36,6 +36,6 @@ func TestBurstBehindABlockedCallbackIsNotReportedAsHeard(t *testing.T) {
 	listener.Close()
 	require.Eventually(t, func() bool {
 		delivery, err := cluster.Servers()[0].Admin.FetchDelivery(t.Context(), testGroup, token, "listener")
-		return err == nil && delivery.Outcome == recording.OutcomeFramesLost
+		return err == nil && delivery.Outcome == receipt.OutcomeFramesLost
 	}, eventTimeout, pollInterval)
 }

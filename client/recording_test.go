@@ -18,8 +18,8 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/deployment/localcluster"
-	"ringtalk/internal/media/recording"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -116,7 +116,7 @@ func testRecordingAPI(t *testing.T, cluster *localcluster.Cluster, token uint64,
 	server := cluster.Servers()[0]
 	require.Eventually(t, func() bool {
 		delivery, err := server.Admin.FetchDelivery(t.Context(), scannedGroup, token, "listener")
-		return err == nil && delivery.Outcome == recording.OutcomeReplayed
+		return err == nil && delivery.Outcome == receipt.OutcomeReplayed
 	}, eventTimeout, pollInterval)
 
 	get := func(role identity.Role, path string) (int, []byte) {

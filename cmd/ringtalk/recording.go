@@ -10,8 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/export"
+	"ringtalk/internal/recording/export"
+	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/server/admin"
 )
 
@@ -44,15 +45,15 @@ func init() {
 // apiSource implements export.Source with the API.
 type apiSource struct{ *adminSession }
 
-func (s apiSource) Search(query recording.Query) (recording.Page, error) {
-	return s.client.SearchRecordings(s.ctx, query)
+func (s apiSource) Search(search query.Request) (query.Page, error) {
+	return s.client.SearchRecordings(s.ctx, search)
 }
 
-func (s apiSource) Fetch(group string, token uint64) (recording.Recording, error) {
+func (s apiSource) Fetch(group string, token uint64) (query.Recording, error) {
 	return s.client.FetchRecording(s.ctx, group, token)
 }
 
-func (s apiSource) FetchDeliveries(group string, token uint64) ([]recording.Delivery, error) {
+func (s apiSource) FetchDeliveries(group string, token uint64) ([]receipt.Delivery, error) {
 	list, err := s.client.FetchDeliveries(s.ctx, group, token)
 	return list.Deliveries, err
 }
@@ -82,7 +83,7 @@ func newRecordingListCommand() *cobra.Command {
 			}
 		})
 	})
-	command.Flags().IntVar(&limit, "limit", recording.DefaultSearchLimit, "most recordings to list")
+	command.Flags().IntVar(&limit, "limit", query.DefaultSearchLimit, "most recordings to list")
 	command.Flags().StringVar(&cursor, "cursor", "", "continue an earlier list")
 	return command
 }
@@ -182,7 +183,7 @@ func printDeliveries(s *adminSession, group string, token uint64) error {
 	})
 }
 
-func formatExplanation(delivery recording.Delivery) string {
+func formatExplanation(delivery receipt.Delivery) string {
 	if delivery.Since.IsZero() {
 		return delivery.Explanation
 	}

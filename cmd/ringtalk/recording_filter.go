@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/media/recording/export"
+	"ringtalk/internal/recording/export"
 )
 
 // newRecordingFilterCommand is newAdminCommand with the flags that select recordings.

@@ -18,7 +18,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -53,7 +53,7 @@ func (s *operatorShell) storeBursts(groups ...string) {
 
 func (s *operatorShell) requireStoredRetention(group string, expected time.Duration) {
 	s.t.Helper()
-	page := runForJSON[recording.Page](s, "recording list --group "+group)
+	page := runForJSON[query.Page](s, "recording list --group "+group)
 	require.Len(s.t, page.Recordings, 1)
 	require.WithinDuration(s.t, page.Recordings[0].StartedAt.Add(expected), page.Recordings[0].ExpiresAt, 2*time.Minute)
 }
@@ -164,8 +164,8 @@ func TestInvestigatorExportsSeveralGroups(t *testing.T) {
 	s.runCommand(0, "handset set alice --display-name Successor")
 	s.runCommand(0, "handset delete bob")
 
-	first := runForJSON[recording.Page](s, "recording list --group north --group south --limit 1")
-	second := runForJSON[recording.Page](s, "recording list --group north,south --limit 1 --cursor="+first.NextCursor)
+	first := runForJSON[query.Page](s, "recording list --group north --group south --limit 1")
+	second := runForJSON[query.Page](s, "recording list --group north,south --limit 1 --cursor="+first.NextCursor)
 	assert.Equal(t, "south north ", first.Recordings[0].Group+" "+second.Recordings[0].Group+" "+second.NextCursor)
 	s.environment = append(s.environment, "TZ=UTC")
 	for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", time.RFC3339} {
@@ -215,7 +215,7 @@ func TestRetentionAndSearchIncludeAnIncidentUnderASubstituteName(t *testing.T) {
 	s.storeBursts("storm")
 	s.runCommand(0, "group set storm --retention 200h")
 	s.requireStoredRetention("storm~2", 200*time.Hour)
-	assert.Len(t, runForJSON[recording.Page](s, "recording list --group storm --group storm~2").Recordings, 2)
+	assert.Len(t, runForJSON[query.Page](s, "recording list --group storm --group storm~2").Recordings, 2)
 	assert.Contains(t, s.runCommand(0, "recording export case --group storm"), "2 recordings exported")
 }
 
@@ -224,7 +224,7 @@ func TestEveryRetentionChangeReachesASubstitute(t *testing.T) {
 	operator, err := s.cluster.NewAdminClient()
 	require.NoError(t, err)
 	s.runCommand(0, "group create north alice")
-	assert.NotNil(t, runForJSON[recording.Page](s, "recording list --group north").Recordings)
+	assert.NotNil(t, runForJSON[query.Page](s, "recording list --group north").Recordings)
 	s.runCommand(0, "incident open --wait 0s storm~2 --group north --retention 100h")
 	s.storeBursts("storm~2")
 	s.runCommand(0, "incident close storm~2")
@@ -270,7 +270,7 @@ func TestSearchOfAStandingGroupIsPartialWhileTheStoresOfASubstituteAreDown(t *te
 	s.runCommand(0, "group create "+name+" alice")
 	s.runCommand(0, "incident open --wait 0s "+name+"~2 --group "+name)
 	s.storeBursts(name + "~2")
-	require.Len(t, runForJSON[recording.Page](s, "recording list --group "+name).Recordings, 1)
+	require.Len(t, runForJSON[query.Page](s, "recording list --group "+name).Recordings, 1)
 	for _, voter := range listVoters(name + "~2") {
 		s.cluster.GetServer(voter).Kill()
 	}

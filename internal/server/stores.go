@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/server/datadirectory"
 )
 

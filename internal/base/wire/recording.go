@@ -117,3 +117,8 @@ func (i *StoreInterval) Include(token uint64) {
 func (i *StoreInterval) Contains(token uint64) bool {
 	return i != nil && (token == 0 || i.FirstToken <= token && token <= i.LastToken)
 }
+
+// GetEndMillis returns the Unix time of the end of the burst's frames.
+func (b *BurstInfo) GetEndMillis() int64 {
+	return b.StartedAtMs + int64(b.FrameCount)*FrameDuration.Milliseconds()
+}

@@ -15,7 +15,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/browser"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -123,12 +123,12 @@ func TestOnlyThePageCanReportABurstAsHeard(t *testing.T) {
 
 	operator, err := cluster.NewAdminClient()
 	require.NoError(t, err)
-	fetchOutcome := func(token uint64) recording.Outcome {
+	fetchOutcome := func(token uint64) receipt.Outcome {
 		delivery, _ := operator.FetchDelivery(t.Context(), "north", token, "listener")
 		return delivery.Outcome
 	}
-	require.Eventually(t, func() bool { return fetchOutcome(2) == recording.OutcomeLive }, testTimeout, time.Second/10)
-	require.Equal(t, recording.OutcomeUnknown, fetchOutcome(1))
+	require.Eventually(t, func() bool { return fetchOutcome(2) == receipt.OutcomeLive }, testTimeout, time.Second/10)
+	require.Equal(t, receipt.OutcomeUnknown, fetchOutcome(1))
 }
 
 func TestPreemptedPageLosesNoFrameInTransit(t *testing.T) {

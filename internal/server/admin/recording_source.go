@@ -8,9 +8,11 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/export"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/recording"
+	"ringtalk/internal/recording/export"
+	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
 )
 
 // awaitAudited is await for an access to recordings. It stores entry before the caller gets the result.
@@ -28,45 +30,45 @@ type recordingSource struct{ request *request }
 type exactSource struct{ recordingSource }
 
 // Search includes the incidents that opened under a substitute of query.Group.
-func (s recordingSource) Search(query recording.Query) (recording.Page, error) {
-	if query.Group == "" {
-		return exactSource{s}.Search(query)
+func (s recordingSource) Search(search query.Request) (query.Page, error) {
+	if search.Group == "" {
+		return exactSource{s}.Search(search)
 	}
-	substitutes, err := s.request.fetchSubstitutes(query.Group)
+	substitutes, err := s.request.fetchSubstitutes(search.Group)
 	var probe groupProbe
 	if err == nil && substitutes.IsNameStanding {
 		// The outage of an unrelated range must not delay each search of a standing group.
-		probe, err = s.request.probeGroups(substitutes.Unreadable, query)
+		probe, err = s.request.probeGroups(substitutes.Unreadable, search)
 		substitutes.Unreadable = probe.groupsWithRecordings
 	}
 	if err != nil {
-		return recording.Page{}, err
+		return query.Page{}, err
 	}
-	filter := export.Filter{Groups: substitutes.Unreadable, Talkers: []string{query.Talker}, From: query.From, To: query.To}
+	filter := export.Filter{Groups: substitutes.Unreadable, Talkers: []string{search.Talker}, From: search.From, To: search.To}
 	for _, incident := range substitutes.Incidents {
 		filter.Groups = append(filter.Groups, incident.Name)
 	}
 	if !substitutes.IsNameUnknown || len(substitutes.Incidents) == 0 {
-		filter.Groups = append(filter.Groups, query.Group)
+		filter.Groups = append(filter.Groups, search.Group)
 	}
-	page, err := export.SearchPage(exactSource{s}, filter, query.Limit, query.Cursor)
+	page, err := export.SearchPage(exactSource{s}, filter, search.Limit, search.Cursor)
 	page.UnreachableServers = append(page.UnreachableServers, probe.unreachableServers...)
 	slices.Sort(page.UnreachableServers)
 	page.UnreachableServers = slices.Compact(page.UnreachableServers)
 	return page, err
 }
 
-func (s exactSource) Search(query recording.Query) (recording.Page, error) {
-	detail := encodeRecordingQuery(query).Encode()
-	entry := directory.AuditEntry{Action: "recording.search", Target: query.Group, Detail: detail}
-	page, err := awaitAudited(s.request, entry, func(service *recording.Service, done func(recording.Page, error)) {
-		service.Search(query, done)
+func (s exactSource) Search(search query.Request) (query.Page, error) {
+	detail := encodeRecordingQuery(search).Encode()
+	entry := directory.AuditEntry{Action: "recording.search", Target: search.Group, Detail: detail}
+	page, err := awaitAudited(s.request, entry, func(service *recording.Service, done func(query.Page, error)) {
+		service.Queries.Search(search, done)
 	})
 	if err != nil {
 		return page, err
 	}
-	if len(page.Recordings) == 0 && query.Cursor == "" {
-		return page, s.checkNames(query)
+	if len(page.Recordings) == 0 && search.Cursor == "" {
+		return page, s.checkNames(search)
 	}
 	var fields []displayNameField
 	for index := range page.Recordings {
@@ -76,21 +78,21 @@ func (s exactSource) Search(query recording.Query) (recording.Page, error) {
 }
 
 // checkNames refuses a query without results if the directory denies its group or talker, which is then misspelled.
-func (s recordingSource) checkNames(query recording.Query) (err error) {
+func (s recordingSource) checkNames(search query.Request) (err error) {
 	service := s.request.handler.config.Directory
 	var isUnknown bool
-	if query.Group != "" {
+	if search.Group != "" {
 		isUnknown, err = awaitValue(s.request, func(done func(bool)) {
-			service.FetchAccessHistory(wire.GroupID(query.Group), nil, func(access directory.RecordingAccess, _ error) {
+			service.FetchAccessHistory(wire.GroupID(search.Group), nil, func(access directory.RecordingAccess, _ error) {
 				done(access.IsUnknownGroup)
 			})
 		})
 	}
 	if isUnknown {
-		return httpapi.NewError(http.StatusNotFound, "group %q does not exist, and has no such recording", query.Group)
+		return httpapi.NewError(http.StatusNotFound, "group %q does not exist, and has no such recording", search.Group)
 	}
-	if query.Talker != "" && err == nil {
-		return s.request.checkHandsetName(query.Talker)
+	if search.Talker != "" && err == nil {
+		return s.request.checkHandsetName(search.Talker)
 	}
 	return err
 }
@@ -109,10 +111,10 @@ func (r *request) fetchNameHistory(handsets []string) (directory.NameHistory, er
 	return awaitValue(r, func(done func(directory.NameHistory)) { service.FetchNameHistory(handsets, done) })
 }
 
-func (s recordingSource) Fetch(group string, token uint64) (recording.Recording, error) {
+func (s recordingSource) Fetch(group string, token uint64) (query.Recording, error) {
 	entry := directory.AuditEntry{Action: "recording.fetch", Target: group, Detail: fmt.Sprint("token ", token)}
-	fetch := func(service *recording.Service, done func(recording.Recording, error)) {
-		service.Fetch(group, token, done)
+	fetch := func(service *recording.Service, done func(query.Recording, error)) {
+		service.Queries.Fetch(group, token, done)
 	}
 	fetched, err := awaitAudited(s.request, entry, fetch)
 	if err == nil {
@@ -121,11 +123,11 @@ func (s recordingSource) Fetch(group string, token uint64) (recording.Recording,
 	return fetched, err
 }
 
-func (s recordingSource) FetchDeliveries(group string, token uint64) ([]recording.Delivery, error) {
+func (s recordingSource) FetchDeliveries(group string, token uint64) ([]receipt.Delivery, error) {
 	entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: fmt.Sprint("token ", token)}
 	list, err := awaitAudited(s.request, entry,
-		func(service *recording.Service, done func([]recording.Delivery, error)) {
-			service.FetchDeliveries(group, token, done)
+		func(service *recording.Service, done func([]receipt.Delivery, error)) {
+			service.Receipts.FetchDeliveries(group, token, done)
 		})
 	if err != nil {
 		return nil, err
@@ -144,7 +146,7 @@ type displayNameField struct {
 	value   *string
 }
 
-func newTalkerField(entry *recording.Entry) displayNameField {
+func newTalkerField(entry *query.Entry) displayNameField {
 	return displayNameField{entry.Talker, entry.StartedAt, &entry.TalkerDisplayName}
 }
 

@@ -15,9 +15,11 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/export"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/recording"
+	"ringtalk/internal/recording/export"
+	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
 )
 
 const (
@@ -30,7 +32,7 @@ const (
 
 // DeliveryList says whether each member of a burst heard it.
 type DeliveryList struct {
-	Deliveries []recording.Delivery `json:"deliveries"`
+	Deliveries []receipt.Delivery `json:"deliveries"`
 }
 
 // attachment is a response that is a file instead of JSON.
@@ -78,10 +80,10 @@ func (h *Handler) addRecordingRoutes() {
 		group, handset := r.PathValue("name"), r.PathValue("handset")
 		detail := fmt.Sprintf("token %d, handset %s", token, handset)
 		entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: detail}
-		delivery, err := awaitAudited(r, entry, func(service *recording.Service, done func(recording.Delivery, error)) {
-			service.FetchDelivery(group, token, handset, done)
+		delivery, err := awaitAudited(r, entry, func(service *recording.Service, done func(receipt.Delivery, error)) {
+			service.Receipts.FetchDelivery(group, token, handset, done)
 		})
-		if err == nil && delivery.Outcome == recording.OutcomeNotMember {
+		if err == nil && delivery.Outcome == receipt.OutcomeNotMember {
 			err = r.checkHandsetName(handset)
 		}
 		if err != nil {
@@ -125,20 +127,20 @@ func parseRecordingFilter(r *request) (export.Filter, error) {
 	return filter, cmp.Or(fromErr, toErr)
 }
 
-func encodeRecordingQuery(query recording.Query) url.Values {
+func encodeRecordingQuery(search query.Request) url.Values {
 	parameters := url.Values{}
-	for name, value := range map[string]string{"group": query.Group, "talker": query.Talker, "cursor": query.Cursor} {
+	for name, value := range map[string]string{"group": search.Group, "talker": search.Talker, "cursor": search.Cursor} {
 		if value != "" {
 			parameters.Set(name, value)
 		}
 	}
-	for name, value := range map[string]time.Time{"from": query.From, "to": query.To} {
+	for name, value := range map[string]time.Time{"from": search.From, "to": search.To} {
 		if !value.IsZero() {
 			parameters.Set(name, value.UTC().Format(millisecondLayout))
 		}
 	}
-	if query.Limit != 0 {
-		parameters.Set("limit", strconv.Itoa(query.Limit))
+	if search.Limit != 0 {
+		parameters.Set("limit", strconv.Itoa(search.Limit))
 	}
 	return parameters
 }
@@ -165,25 +167,25 @@ func exportRecordings(r *request) (any, error) {
 }
 
 // SearchRecordings returns one page of recordings, newest first.
-func (c *Client) SearchRecordings(ctx context.Context, query recording.Query) (recording.Page, error) {
+func (c *Client) SearchRecordings(ctx context.Context, search query.Request) (query.Page, error) {
 	path := recordingsPath
-	if parameters := encodeRecordingQuery(query); len(parameters) > 0 {
+	if parameters := encodeRecordingQuery(search); len(parameters) > 0 {
 		path += "?" + parameters.Encode()
 	}
-	return fetchJSON[recording.Page](ctx, c, path)
+	return fetchJSON[query.Page](ctx, c, path)
 }
 
 // FetchRecording returns a recording with its frames.
-func (c *Client) FetchRecording(ctx context.Context, group string, token uint64) (recording.Recording, error) {
-	return fetchJSON[recording.Recording](ctx, c, formatBurstPath(group, token))
+func (c *Client) FetchRecording(ctx context.Context, group string, token uint64) (query.Recording, error) {
+	return fetchJSON[query.Recording](ctx, c, formatBurstPath(group, token))
 }
 
 // FetchDelivery returns whether handset heard a burst, or why not.
 func (c *Client) FetchDelivery(
 	ctx context.Context, group string, token uint64, handset string,
-) (recording.Delivery, error) {
+) (receipt.Delivery, error) {
 	path := joinPath(formatBurstPath(group, token)+"/delivery", handset)
-	return fetchJSON[recording.Delivery](ctx, c, path)
+	return fetchJSON[receipt.Delivery](ctx, c, path)
 }
 
 // FetchDeliveries is FetchDelivery for all members of a burst.

@@ -9,8 +9,8 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/rpc"
-	"ringtalk/internal/media/recording"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/recording/query"
 )
 
 func (r *request) fetchSubstitutes(name string) (directory.Substitutes, error) {
@@ -22,13 +22,13 @@ func (r *request) fetchSubstitutes(name string) (directory.Substitutes, error) {
 type groupProbe struct{ groupsWithRecordings, unreachableServers []string }
 
 // probeGroups finds those of groups for which a reachable store has a recording that matches query. It reads no range.
-func (r *request) probeGroups(groups []string, query recording.Query) (groupProbe, error) {
+func (r *request) probeGroups(groups []string, search query.Request) (groupProbe, error) {
 	return await(r, func(done func(groupProbe, error)) {
 		var probe groupProbe
 		var firstErr error
 		rpc.VisitAll(groups, func(group string, finish func()) {
-			query.Group, query.Limit, query.Cursor = group, 1, ""
-			r.handler.config.Operations.Recordings.Search(query, func(page recording.Page, err error) {
+			search.Group, search.Limit, search.Cursor = group, 1, ""
+			r.handler.config.Operations.Recordings.Queries.Search(search, func(page query.Page, err error) {
 				if len(page.Recordings) > 0 {
 					probe.groupsWithRecordings = append(probe.groupsWithRecordings, group)
 				}

@@ -79,7 +79,7 @@ func (s *Service) CheckReadiness() error {
 		stats := s.Host.Stats()
 		return fmt.Errorf("not all replicas have caught up with a leader (%d replicas, %d recovering)", stats.ReplicaCount, stats.RecoveringCount)
 	default:
-		return cmp.Or(s.checkContact(), s.checkAlarmCatchUp(), s.auditCatchUp.getError(), s.Recordings.CheckCatchUp(), s.checkWarmUp())
+		return cmp.Or(s.checkContact(), s.checkAlarmCatchUp(), s.auditCatchUp.getError(), s.Recordings.Store.CheckCatchUp(), s.checkWarmUp())
 	}
 }
 
@@ -104,7 +104,7 @@ func (s *Service) BeginStop() {
 
 // stopAfterRepair keeps the server active, until stopDeadline, while it may have the only copy of a recording.
 func (s *Service) stopAfterRepair() {
-	if s.Recordings.ExpediteRepair() && s.env.Scheduler.Now() < s.stopDeadline {
+	if s.Recordings.Store.ExpediteRepair() && s.env.Scheduler.Now() < s.stopDeadline {
 		s.handoverTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(handoverPollInterval))
 	} else {
 		s.changeState(overlay.StateStopping)
@@ -175,7 +175,7 @@ func (s *Service) pollHandover() {
 	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained()
 	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
 	isStopOverdue := state == overlay.StateStopping && s.env.Scheduler.Since(s.handoverStartedAt) > maxFrameHandoverDelay
-	s.areFramesHandedOver = (isEmpty || isStopOverdue) && s.Recordings.HandOverFrames()
+	s.areFramesHandedOver = (isEmpty || isStopOverdue) && s.Recordings.Bursts.HandOverFrames()
 	if !isEmpty {
 		s.busyAt = s.env.Scheduler.Now()
 	}

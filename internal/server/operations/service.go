@@ -15,8 +15,8 @@ import (
 	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
-	"ringtalk/internal/media/recording"
 	"ringtalk/internal/network/transport"
+	"ringtalk/internal/recording"
 )
 
 // Layers are the parts of a server that Service reports on and controls.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -25,6 +25,6 @@ func TestMemberAddedDuringABurstReportsWhatItPlayed(t *testing.T) {
 	playedCount := added.PlayedFrames - earlierCount
 	require.Positive(t, playedCount)
 	delivery := f.fetchDelivery(press.Token, added.Name())
-	assert.Equal(t, recording.OutcomeFramesLost, delivery.Outcome)
+	assert.Equal(t, receipt.OutcomeFramesLost, delivery.Outcome)
 	assert.EqualValues(t, playedCount, delivery.PlayedFrameCount)
 }

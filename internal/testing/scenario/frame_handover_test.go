@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -23,7 +23,7 @@ func TestMemberThatIsRemovedWithoutCoverageWasOffline(t *testing.T) {
 	deadZone.End()
 	f.RunFor(time.Minute)
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
-	knownissue.ExpectFailure(t, "heard-2", func(t knownissue.T) { assert.Equal(t, recording.OutcomeOffline, outcome) })
+	knownissue.ExpectFailure(t, "heard-2", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeOffline, outcome) })
 }
 
 func TestMemberThatIsRemovedDuringABurstHasADefiniteOutcome(t *testing.T) {
@@ -32,7 +32,7 @@ func TestMemberThatIsRemovedDuringABurstHasADefiniteOutcome(t *testing.T) {
 	press.ReleaseButton()
 	f.RunFor(time.Minute)
 	outcome := f.fetchDelivery(press.Token, f.members[1].Name()).Outcome
-	knownissue.ExpectFailure(t, "fix-203", func(t knownissue.T) { assert.Equal(t, recording.OutcomeFramesLost, outcome) })
+	knownissue.ExpectFailure(t, "fix-203", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeFramesLost, outcome) })
 }
 
 func TestFirstBurstAfterACrashWasMissedOffline(t *testing.T) {
@@ -47,12 +47,12 @@ func TestFirstBurstAfterACrashWasMissedOffline(t *testing.T) {
 	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
 	f.RunFor(30 * time.Second)
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
-	knownissue.ExpectFailure(t, "heard-3", func(t knownissue.T) { assert.Equal(t, recording.OutcomeOffline, outcome) })
+	knownissue.ExpectFailure(t, "heard-3", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeOffline, outcome) })
 }
 
 func TestBurstThatAnEarlierRunHadNotJoinedStaysInAnotherGroup(t *testing.T) {
 	outcome := startRecordedGroup(t, sim.Config{ServerCount: 3}).restartAfterUnjoinedBursts(2)
-	knownissue.ExpectFailure(t, "heard-1", func(t knownissue.T) { assert.Equal(t, recording.OutcomeOtherGroup, outcome) })
+	knownissue.ExpectFailure(t, "heard-1", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeOtherGroup, outcome) })
 }
 
 func TestBurstOfACrashThatFollowsAMissedBurstIsUnknown(t *testing.T) {
@@ -63,5 +63,5 @@ func TestBurstOfACrashThatFollowsAMissedBurstIsUnknown(t *testing.T) {
 	deadZone.End()
 	f.RunFor(15 * time.Second)
 	outcome := f.crashDuringBurst(heard)
-	knownissue.ExpectFailure(t, "fix-201", func(t knownissue.T) { assert.Equal(t, recording.OutcomeUnknown, outcome) })
+	knownissue.ExpectFailure(t, "fix-201", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeUnknown, outcome) })
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -19,7 +19,7 @@ func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
 	f.InjectServerFault(sim.ActionPowerLoss, partner)
 	f.InjectServerFault(sim.ActionPowerLoss, store).EndAfter(25 * time.Second)
 	f.RunFor(time.Minute)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 1)
 	knownissue.ExpectFailure(t, "fix-123", func(t knownissue.T) { assert.Equal(t, []string{partner.Name()}, page.UnreachableServers) })
@@ -34,7 +34,7 @@ func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryAwaitsAFailedPartnerWhose
 	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings = oldVolume })
 	outage.End()
 	f.RunFor(20 * time.Second)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 6)
 	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, store.Name()) })

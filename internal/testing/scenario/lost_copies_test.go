@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -45,8 +45,8 @@ func (f *recordingFixture) requireUnavailable(press *sim.Press, first, second *s
 			f.RunFor(time.Second)
 		}
 	}
-	for _, query := range []recording.Query{{}, {Group: f.group.Name}} {
-		page, err := f.search(query)
+	for _, search := range []query.Request{{}, {Group: f.group.Name}} {
+		page, err := f.search(search)
 		require.NoError(f.t, err)
 		require.ElementsMatch(f.t, []string{first.Name(), second.Name()}, page.UnreachableServers)
 	}
@@ -69,7 +69,7 @@ func TestStoreRemembersItsLostCopiesAfterARestart(t *testing.T) {
 			f.InjectServerFault(workload.ActionKill, partner)
 			f.InjectServerFault(workload.ActionKill, store).End()
 			f.RunFor(20 * time.Second)
-			page, err := f.search(recording.Query{})
+			page, err := f.search(query.Request{})
 			require.NoError(t, err)
 			require.Len(t, page.Recordings, 1)
 			require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
@@ -133,7 +133,7 @@ func TestStoreThatFailsWhileRunningHasItsCopiesReplaced(t *testing.T) {
 	f.RunFor(2 * time.Minute)
 	f.InjectServerFault(workload.ActionKill, removed)
 	f.removeMember(removed)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 1)
 	require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
@@ -163,7 +163,7 @@ func TestRebootedStoreAwaitsNoServerThatHadFailedBefore(t *testing.T) {
 	f.RunFor(time.Minute)
 	f.InjectServerFault(sim.ActionPowerLoss, store).End()
 	f.RunFor(20 * time.Second)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
 }
@@ -194,7 +194,7 @@ func TestRestartOfAStoreWithoutRecordsIsNoLoss(t *testing.T) {
 	f.requireWithin(time.Minute, addition.IsEnded)
 	f.InjectServerFault(sim.ActionRestart, added).EndAfter(5 * time.Second)
 	f.RunFor(30 * time.Second)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
 	f.requireWithin(time.Minute, f.DrainServer(failed).IsEnded)
@@ -212,7 +212,7 @@ func TestLossAfterTheReplacementOfAFailedStoresCopiesDoesNotBlockItsDrain(t *tes
 				f.InjectServerFault(action, server).End()
 				f.RunFor(30 * time.Second)
 			}
-			page, err := f.search(recording.Query{})
+			page, err := f.search(query.Request{})
 			require.NoError(t, err)
 			require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
 			f.requireWithin(time.Minute, f.DrainServer(failed).IsEnded)
@@ -233,7 +233,7 @@ func TestRebootedStoreAwaitsNoServerOfItsSite(t *testing.T) {
 	f.InjectServerFault(sim.ActionPowerLoss, neighbor)
 	f.InjectServerFault(sim.ActionPowerLoss, store).EndAfter(25 * time.Second)
 	f.RunFor(time.Minute)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Equal(t, []string{neighbor.Name()}, page.UnreachableServers)
 	f.requireWithin(time.Minute, f.DrainServer(store).IsEnded)
@@ -250,7 +250,7 @@ func TestNewDiskOfADrainedServerIsNoLoss(t *testing.T) {
 	for _, expected := range [][]string{{failed.Name()}, {failed.Name(), replaced.Name()}} {
 		f.RunFor(30 * time.Second)
 		require.True(t, replaced.IsRunning())
-		page, err := f.search(recording.Query{})
+		page, err := f.search(query.Request{})
 		require.NoError(t, err)
 		require.ElementsMatch(t, expected, page.UnreachableServers)
 		f.InjectServerFault(workload.ActionWipe, replaced).End()
@@ -263,7 +263,7 @@ func TestStoreWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *t
 	stores := f.listStorageServers(f.storeBurst(f.members[0]))
 	f.InjectServerFault(workload.ActionKill, stores[1])
 	f.restartWithLoss(stores[0], func(_ *testing.T, server *sim.Server) { server.Recordings = snapshots[server] })
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 6)
 	require.Contains(t, page.UnreachableServers, stores[0].Name())
@@ -283,7 +283,7 @@ func TestStoreWithAnOldDiskWithoutALineageIsUnreachableWhileItsPartnerIsDown(t *
 	f.InjectServerFault(workload.ActionKill, stores[1])
 	f.InjectServerFault(workload.ActionRollback, stores[0]).End()
 	f.RunFor(20 * time.Second)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 12)
 	require.Contains(t, page.UnreachableServers, stores[0].Name())
@@ -339,7 +339,7 @@ func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPart
 	f, store, partner, oldVolume := startWithOldUpgradedVolume(t)
 	f.InjectServerFault(workload.ActionKill, partner)
 	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings = oldVolume })
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 6)
 	require.Contains(t, page.UnreachableServers, store.Name())
@@ -350,7 +350,7 @@ func TestUpgradedStoreAwaitsNoServerThatHadFailedBefore(t *testing.T) {
 	f.InjectServerFault(workload.ActionKill, partner)
 	f.RunFor(time.Minute)
 	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings.SetUpgradeLineage() })
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 7)
 	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)

@@ -8,12 +8,12 @@ import (
 
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
-func (f *recordingFixture) requireOutcome(listener *sim.Handset, press *sim.Press, expected recording.Outcome) {
+func (f *recordingFixture) requireOutcome(listener *sim.Handset, press *sim.Press, expected receipt.Outcome) {
 	f.t.Helper()
 	f.RunFor(30 * time.Second)
 	delivery := f.fetchDelivery(press.Token, listener.Name())
@@ -31,7 +31,7 @@ func TestHandsetThatStartsWithoutCoverageWasOffline(t *testing.T) {
 	f.RunFor(8 * time.Second)
 	listener.Uplink.Blocked = false
 	f.requireEvent(listener, handset.EventBurstMissed, press.Token, 30*time.Second)
-	f.requireOutcome(listener, press, recording.OutcomeOffline)
+	f.requireOutcome(listener, press, receipt.OutcomeOffline)
 }
 
 func TestBurstBetweenANewMembershipAndItsJoinWasInAnotherGroup(t *testing.T) {
@@ -41,7 +41,7 @@ func TestBurstBetweenANewMembershipAndItsJoinWasInAnotherGroup(t *testing.T) {
 	f.RunFor(7 * time.Second)
 	listener.Call(func() { require.NoError(t, listener.Core.Join(f.group.Name)) })
 	f.requireEvent(listener, handset.EventBurstMissed, press.Token, 5*time.Second)
-	f.requireOutcome(listener, press, recording.OutcomeOtherGroup)
+	f.requireOutcome(listener, press, receipt.OutcomeOtherGroup)
 }
 
 func TestIncidentThatClosesWithoutCoverageReportsItsBurstsIfItStaysJoined(t *testing.T) {
@@ -59,7 +59,7 @@ func TestIncidentThatClosesWithoutCoverageReportsItsBurstsIfItStaysJoined(t *tes
 	f.requireEvent(listener, handset.EventBurstMissed, presses[0].Token, 30*time.Second)
 	listener.Call(func() { listener.Core.Leave(f.group.Name) })
 	for _, press := range presses {
-		f.requireOutcome(listener, press, recording.OutcomeOffline)
+		f.requireOutcome(listener, press, receipt.OutcomeOffline)
 		require.Len(t, f.listEvents(listener, handset.EventBurstMissed, press.Token), 1)
 	}
 }
@@ -93,10 +93,10 @@ func TestRestartWithReportMissedAfterKeepsADefiniteOutcome(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	deadZone.End()
 	f.RunFor(30 * time.Second)
-	f.requireOutcome(listener, missed, recording.OutcomeOffline)
+	f.requireOutcome(listener, missed, receipt.OutcomeOffline)
 	f.InjectHandsetFault(workload.ActionKill, listener).End()
 	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
-	f.requireOutcome(listener, missed, recording.OutcomeOffline)
+	f.requireOutcome(listener, missed, receipt.OutcomeOffline)
 }
 
 func TestMemberWithoutCoverageWasOfflineInAnIncidentThatReusesAName(t *testing.T) {
@@ -118,7 +118,7 @@ func TestMemberWithoutCoverageWasOfflineInAnIncidentThatReusesAName(t *testing.T
 	deadZone.End()
 	f.requireWithin(30*time.Second, func() bool { return len(listener.Core.Profile().Incidents) > 0 })
 	join()
-	f.requireOutcome(listener, press, recording.OutcomeOffline)
+	f.requireOutcome(listener, press, receipt.OutcomeOffline)
 }
 
 // The first burst after a crash is in TestBurstThatACrashedRunPlayedInPartIsUnknown.
@@ -144,9 +144,9 @@ func TestBurstsAfterACloseAndTheSecondAfterACrashAreOffline(t *testing.T) {
 			crash.End()
 			listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
 			if action == workload.ActionDrain {
-				f.requireOutcome(listener, first, recording.OutcomeOffline)
+				f.requireOutcome(listener, first, receipt.OutcomeOffline)
 			}
-			f.requireOutcome(listener, second, recording.OutcomeOffline)
+			f.requireOutcome(listener, second, receipt.OutcomeOffline)
 		})
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -21,7 +21,7 @@ func (f *recordingFixture) removeFromGroup(member *sim.Handset) {
 }
 
 // requirePlayedCount expects that listener has played frames of no other burst than that of press.
-func (f *recordingFixture) requirePlayedCount(listener *sim.Handset, press *sim.Press, expected recording.Outcome) {
+func (f *recordingFixture) requirePlayedCount(listener *sim.Handset, press *sim.Press, expected receipt.Outcome) {
 	f.t.Helper()
 	f.requireOutcome(listener, press, expected)
 	require.Positive(f.t, listener.PlayedFrames)
@@ -49,7 +49,7 @@ func TestAddedMemberThatLosesCoverageReportsWhatItPlayed(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	deadZone.End()
 	f.RunFor(20 * time.Second)
-	f.requirePlayedCount(listener, press, recording.OutcomeFramesLost)
+	f.requirePlayedCount(listener, press, receipt.OutcomeFramesLost)
 }
 
 func TestAddedMemberThatLeavesReportsALowerBoundUntilItLearnsOfTheEnd(t *testing.T) {
@@ -58,16 +58,16 @@ func TestAddedMemberThatLeavesReportsALowerBoundUntilItLearnsOfTheEnd(t *testing
 	listener.Call(func() { listener.Core.Leave(f.group.Name) })
 	f.RunFor(2 * time.Second)
 	press.ReleaseButton()
-	f.requirePlayedCount(listener, press, recording.OutcomeUnknown)
+	f.requirePlayedCount(listener, press, receipt.OutcomeUnknown)
 	listener.Call(func() { require.NoError(t, listener.Core.Join(f.group.Name)) })
-	f.requirePlayedCount(listener, press, recording.OutcomeOtherGroup)
+	f.requirePlayedCount(listener, press, receipt.OutcomeOtherGroup)
 }
 
 func TestMemberThatIsRemovedDuringABurstReportsWhatItPlayed(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	listener, press := f.members[1], f.removeMemberDuringBurst()
 	press.ReleaseButton()
-	f.requirePlayedCount(listener, press, recording.OutcomeUnknown)
+	f.requirePlayedCount(listener, press, receipt.OutcomeUnknown)
 }
 
 func TestMemberThatIsRemovedAndAddedDuringABurstReportsBothParts(t *testing.T) {
@@ -77,7 +77,7 @@ func TestMemberThatIsRemovedAndAddedDuringABurstReportsBothParts(t *testing.T) {
 	f.addToGroup(listener)
 	f.requireWithin(25*time.Second, func() bool { return listener.PlayedFrames > 2*firstCount })
 	press.ReleaseButton()
-	f.requirePlayedCount(listener, press, recording.OutcomeFramesLost)
+	f.requirePlayedCount(listener, press, receipt.OutcomeFramesLost)
 }
 
 // removeMemberDuringBurst returns a burst that continues after the removal of members[1].
@@ -90,7 +90,7 @@ func (f *recordingFixture) removeMemberDuringBurst() *sim.Press {
 }
 
 // restartAfterUnjoinedBursts returns the outcome of the last of burstCount bursts that an earlier run had not joined.
-func (f *recordingFixture) restartAfterUnjoinedBursts(burstCount int) recording.Outcome {
+func (f *recordingFixture) restartAfterUnjoinedBursts(burstCount int) receipt.Outcome {
 	listener := f.members[1]
 	heard := f.storeBurst(f.members[0])
 	listener.Call(func() { listener.Core.Leave(f.group.Name) })
@@ -99,7 +99,7 @@ func (f *recordingFixture) restartAfterUnjoinedBursts(burstCount int) recording.
 	for range burstCount {
 		press = f.storeBurst(f.members[0])
 	}
-	f.requireOutcome(listener, press, recording.OutcomeOtherGroup)
+	f.requireOutcome(listener, press, receipt.OutcomeOtherGroup)
 	f.InjectHandsetFault(workload.ActionKill, listener).End()
 	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
 	f.RunFor(30 * time.Second)
@@ -108,11 +108,11 @@ func (f *recordingFixture) restartAfterUnjoinedBursts(burstCount int) recording.
 
 func TestFirstBurstThatAnEarlierRunHadNotJoinedStaysInAnotherGroup(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-	require.Equal(t, recording.OutcomeOtherGroup, f.restartAfterUnjoinedBursts(1))
+	require.Equal(t, receipt.OutcomeOtherGroup, f.restartAfterUnjoinedBursts(1))
 }
 
 // crashDuringBurst returns the outcome of a burst during which members[1] crashes. Its next run names heard.
-func (f *recordingFixture) crashDuringBurst(heard *sim.Press) recording.Outcome {
+func (f *recordingFixture) crashDuringBurst(heard *sim.Press) receipt.Outcome {
 	listener := f.members[1]
 	press := f.startTalking(f.members[0])
 	f.RunFor(3 * time.Second)
@@ -128,5 +128,5 @@ func (f *recordingFixture) crashDuringBurst(heard *sim.Press) recording.Outcome 
 
 func TestBurstThatACrashedRunPlayedInPartIsUnknown(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-	require.Equal(t, recording.OutcomeUnknown, f.crashDuringBurst(f.storeBurst(f.members[0])))
+	require.Equal(t, receipt.OutcomeUnknown, f.crashDuringBurst(f.storeBurst(f.members[0])))
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -53,7 +53,7 @@ func TestDrainOfReadOnlyStoresKeepsABurstWhoseRetentionWasRaised(t *testing.T) {
 			f.drainInTurn(stores)
 			require.True(t, f.isInTwoSites(press))
 			f.requireRaisedRetention(1)
-			require.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, f.members[1].Name()).Outcome)
+			require.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, f.members[1].Name()).Outcome)
 		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/recordingclient"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -252,18 +252,18 @@ func TestDeliveryNamesWhyAHandsetDidNotHear(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	press.ReleaseButton()
 	f.RunFor(2 * time.Second)
-	assert.Equal(t, recording.OutcomeUnknown, f.fetchDelivery(press.Token, f.members[2].Name()).Outcome)
+	assert.Equal(t, receipt.OutcomeUnknown, f.fetchDelivery(press.Token, f.members[2].Name()).Outcome)
 	deadZone.End()
 	f.members[3].Call(func() { f.members[3].Core.Recordings().ReportReplayed(f.group.Name, press.Token) })
 
 	for _, delay := range []time.Duration{15 * time.Second, time.Minute} { // Before and after the commit.
 		f.RunFor(delay)
-		for name, expected := range map[string]recording.Outcome{
-			f.members[0].Name(): recording.OutcomeTalker, f.members[1].Name(): recording.OutcomeLive,
-			f.members[2].Name(): recording.OutcomeOffline, f.members[3].Name(): recording.OutcomeReplayed,
-			f.members[4].Name(): recording.OutcomeFramesLost, "closed": recording.OutcomeOffline,
-			"elsewhere": recording.OutcomeOtherGroup, "destroyed": recording.OutcomeUnknown,
-			"stranger": recording.OutcomeNotMember,
+		for name, expected := range map[string]receipt.Outcome{
+			f.members[0].Name(): receipt.OutcomeTalker, f.members[1].Name(): receipt.OutcomeLive,
+			f.members[2].Name(): receipt.OutcomeOffline, f.members[3].Name(): receipt.OutcomeReplayed,
+			f.members[4].Name(): receipt.OutcomeFramesLost, "closed": receipt.OutcomeOffline,
+			"elsewhere": receipt.OutcomeOtherGroup, "destroyed": receipt.OutcomeUnknown,
+			"stranger": receipt.OutcomeNotMember,
 		} {
 			delivery := f.fetchDelivery(press.Token, name)
 			assert.Equal(t, expected, delivery.Outcome, delivery.Explanation)
@@ -311,7 +311,7 @@ func checkReopenedIncident(t *testing.T, seed uint64) {
 		for _, member := range f.members[1:] {
 			assert.Empty(t, f.listEvents(member, handset.EventBurstMissed, press.Token), member.Name())
 			if member != restarted {
-				assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, member.Name()).Outcome)
+				assert.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, member.Name()).Outcome)
 			}
 		}
 	}

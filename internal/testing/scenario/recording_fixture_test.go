@@ -9,7 +9,9 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording"
+	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -99,21 +101,21 @@ func (f *recordingFixture) findRunningServer() *sim.Server {
 	return f.Servers[slices.IndexFunc(f.Servers, (*sim.Server).IsHealthy)]
 }
 
-func (f *recordingFixture) search(query recording.Query) (recording.Page, error) {
+func (f *recordingFixture) search(search query.Request) (query.Page, error) {
 	f.t.Helper()
 	server := f.findRunningServer()
 	return awaitCall(
 		f.fixture,
 		server.Call,
-		func(done func(recording.Page, error)) { server.Node.Recordings.Search(query, done) },
+		func(done func(query.Page, error)) { server.Node.Recordings.Queries.Search(search, done) },
 	)
 }
 
-func (f *recordingFixture) fetchDelivery(token uint64, name string) recording.Delivery {
+func (f *recordingFixture) fetchDelivery(token uint64, name string) receipt.Delivery {
 	f.t.Helper()
 	server := f.findRunningServer()
-	delivery, err := awaitCall(f.fixture, server.Call, func(done func(recording.Delivery, error)) {
-		server.Node.Recordings.FetchDelivery(f.group.Name, token, name, done)
+	delivery, err := awaitCall(f.fixture, server.Call, func(done func(receipt.Delivery, error)) {
+		server.Node.Recordings.Receipts.FetchDelivery(f.group.Name, token, name, done)
 	})
 	require.NoError(f.t, err)
 	return delivery
@@ -139,10 +141,10 @@ func (f *recordingFixture) isInTwoSites(presses ...*sim.Press) bool {
 // flushCaches runs until no server has an earlier burst in memory.
 func (f *recordingFixture) flushCaches() { f.RunFor(40 * time.Second) }
 
-func (f *recordingFixture) fetch(server *sim.Server, token uint64) (recording.Recording, error) {
+func (f *recordingFixture) fetch(server *sim.Server, token uint64) (query.Recording, error) {
 	f.t.Helper()
-	return awaitCall(f.fixture, server.Call, func(done func(recording.Recording, error)) {
-		server.Node.Recordings.Fetch(f.group.Name, token, done)
+	return awaitCall(f.fixture, server.Call, func(done func(query.Recording, error)) {
+		server.Node.Recordings.Queries.Fetch(f.group.Name, token, done)
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )

@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/recordingclient"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )

@@ -10,7 +10,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"

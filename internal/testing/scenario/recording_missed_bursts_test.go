@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -75,12 +75,12 @@ func TestReplayOfAnIncompleteRecordingDoesNotCountAsReplayed(t *testing.T) {
 	f.requireEvent(talker, handset.EventBurstStored, press.Token, 20*time.Second)
 	f.RunFor(20 * time.Second)
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
-	assert.Equal(t, recording.OutcomeFramesLost, outcome)
+	assert.Equal(t, receipt.OutcomeFramesLost, outcome)
 
 	f.requireDownload(listener, press)
 	listener.Call(func() { listener.Core.Recordings().ReportReplayed(f.group.Name, press.Token) })
 	f.RunFor(20 * time.Second)
-	assert.Equal(t, recording.OutcomeReplayed, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+	assert.Equal(t, receipt.OutcomeReplayed, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 }
 
 func TestOnlyTheBurstsOfEachJoinWithoutCoverageAreReported(t *testing.T) {
@@ -101,7 +101,7 @@ func TestOnlyTheBurstsOfEachJoinWithoutCoverageAreReported(t *testing.T) {
 	f.RunFor(2 * time.Minute)
 	for _, press := range missed {
 		assert.Len(t, f.listEvents(leaver, handset.EventBurstMissed, press.Token), 1, press.Token)
-		assert.Equal(t, recording.OutcomeOffline, f.fetchDelivery(press.Token, leaver.Name()).Outcome, press.Token)
+		assert.Equal(t, receipt.OutcomeOffline, f.fetchDelivery(press.Token, leaver.Name()).Outcome, press.Token)
 	}
 	for _, press := range skipped {
 		assert.Empty(t, f.listEvents(leaver, handset.EventBurstMissed, press.Token), press.Token)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -51,8 +51,8 @@ func TestIsolatedServerReturnsNoPartOfAStoredBurst(t *testing.T) {
 		for _, server := range siteServers {
 			fetched, err := f.fetch(server, press.Token)
 			require.Error(t, err, "%s returned %d of %d frames", server.Name(), len(fetched.Frames), press.FrameCount)
-			_, err = awaitCall(f.fixture, server.Call, func(done func(recording.Delivery, error)) {
-				server.Node.Recordings.FetchDelivery(f.group.Name, press.Token, f.members[1].Name(), done)
+			_, err = awaitCall(f.fixture, server.Call, func(done func(receipt.Delivery, error)) {
+				server.Node.Recordings.Receipts.FetchDelivery(f.group.Name, press.Token, f.members[1].Name(), done)
 			})
 			require.Error(t, err)
 		}

@@ -13,7 +13,8 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/recordingclient"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -116,12 +117,12 @@ func TestRaisedRetentionKeepsStoredBursts(t *testing.T) {
 		fetched, err := f.fetch(server, press.Token)
 		require.NoError(t, err)
 		require.Equal(t, expected, fetched.ExpiresAt.Sub(fetched.StartedAt))
-		require.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, f.members[1].Name()).Outcome)
+		require.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, f.members[1].Name()).Outcome)
 	}
 	f.RunFor(20 * time.Second)
 	f.changeGroup(directory.GroupChange{Retention: new(directory.Retention(600))})
 	unreachable, err := awaitCall(f.fixture, server.Call, func(done func([]string, error)) {
-		server.Node.Recordings.ExtendRetention(f.group.Name, done)
+		server.Node.Recordings.Store.ExtendRetention(f.group.Name, done)
 	})
 	require.NoError(t, err)
 	require.Empty(t, unreachable)
@@ -145,13 +146,13 @@ func TestReportsSurviveTheDrainOfEveryServer(t *testing.T) {
 		added, addition := f.AddServer(site)
 		f.requireWithin(time.Minute, addition.IsEnded)
 		f.requireWithin(time.Minute, f.DrainServer(founder).IsEnded)
-		deliveries, err := awaitCall(f.fixture, added.Call, func(done func([]recording.Delivery, error)) {
-			added.Node.Recordings.FetchDeliveries(f.group.Name, press.Token, done)
+		deliveries, err := awaitCall(f.fixture, added.Call, func(done func([]receipt.Delivery, error)) {
+			added.Node.Recordings.Receipts.FetchDeliveries(f.group.Name, press.Token, done)
 		})
 		require.NoError(t, err)
 		require.Len(t, deliveries, len(f.members))
 		for _, delivery := range deliveries[1:] {
-			require.Equal(t, recording.OutcomeLive, delivery.Outcome, delivery.Explanation)
+			require.Equal(t, receipt.OutcomeLive, delivery.Outcome, delivery.Explanation)
 		}
 	}
 }
@@ -169,7 +170,7 @@ func TestHandsetKilledAfterItsFirstBurstWasNotOnAnotherGroup(t *testing.T) {
 	require.Positive(t, added.PlayedFrames)
 	f.InjectHandsetFault(workload.ActionKill, added)
 	f.flushCaches()
-	assert.Equal(t, recording.OutcomeUnknown, f.fetchDelivery(press.Token, "added").Outcome)
+	assert.Equal(t, receipt.OutcomeUnknown, f.fetchDelivery(press.Token, "added").Outcome)
 }
 
 func TestCopyIsRestoredIfItsPartnerIsWipedBeforeTheCommit(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -29,7 +29,7 @@ func TestReportOnAnEarlierBurstIsKeptAfterRecordingIsTurnedOff(t *testing.T) {
 	deadZone.End()
 	f.RunFor(time.Minute)
 	delivery := f.fetchDelivery(press.Token, listener.Name())
-	require.Equal(t, recording.OutcomeOffline, delivery.Outcome)
+	require.Equal(t, receipt.OutcomeOffline, delivery.Outcome)
 }
 
 func TestReportOfANonMemberIsNotStored(t *testing.T) {
@@ -58,7 +58,7 @@ func TestReportLastsAsLongAsItsBurstAfterTheRetentionIsShortened(t *testing.T) {
 	f.changeGroup(directory.GroupChange{Retention: new(directory.Retention(60))})
 	f.RunFor(63 * time.Minute)
 	for _, listener := range f.members[1:] {
-		assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+		assert.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestRemovedMemberReportsWhatItPlayedBefore(t *testing.T) {
 	press, removed := f.storeBurst(f.members[0]), f.members[1]
 	f.changeGroup(directory.GroupChange{RemovedMembers: []string{removed.Name()}})
 	f.RunFor(time.Minute)
-	assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, removed.Name()).Outcome)
+	assert.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, removed.Name()).Outcome)
 }
 
 func TestReportOfLiveAudioSurvivesTheCrashOfItsServer(t *testing.T) {
@@ -80,7 +80,7 @@ func TestReportOfLiveAudioSurvivesTheCrashOfItsServer(t *testing.T) {
 			f.InjectServerFault(workload.ActionKill, f.Servers...).EndAfter(time.Second)
 			f.RunFor(time.Minute)
 			for _, listener := range f.members[1:] {
-				assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+				assert.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 			}
 		})
 	}
@@ -97,7 +97,7 @@ func TestReportOfLiveAudioOutlastsFullStores(t *testing.T) {
 		f.RunFor(time.Minute)
 	}
 	for _, listener := range f.members[1:] {
-		assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+		assert.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 	}
 }
 

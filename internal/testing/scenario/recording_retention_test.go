@@ -9,7 +9,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -22,14 +22,14 @@ func (f *recordingFixture) raiseRetention() {
 	retention, server := directory.NewRetention(raisedRetention), f.Servers[0]
 	f.changeGroup(directory.GroupChange{Mode: directory.ModeUpdate, Retention: &retention})
 	_, err := awaitCall(f.fixture, server.Call, func(done func([]string, error)) {
-		server.Node.Recordings.ExtendRetention(f.group.Name, done)
+		server.Node.Recordings.Store.ExtendRetention(f.group.Name, done)
 	})
 	require.NoError(f.t, err)
 }
 
 func (f *recordingFixture) requireRaisedRetention(burstCount int) {
 	f.t.Helper()
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(f.t, err)
 	require.Len(f.t, page.Recordings, burstCount)
 	for _, entry := range page.Recordings {
@@ -133,7 +133,7 @@ func TestSearchReportsABurstThatExpiredWhileItsStoresWereDown(t *testing.T) {
 	retention := directory.NewRetention(time.Minute)
 	f.changeGroup(directory.GroupChange{Mode: directory.ModeUpdate, Retention: &retention})
 	stores := f.listStorageServers(f.storeBurst(f.members[0]))
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Zero(t, page.LatestExpiry)
 	entry := page.Recordings[0]
@@ -142,7 +142,7 @@ func TestSearchReportsABurstThatExpiredWhileItsStoresWereDown(t *testing.T) {
 	for _, delay := range []time.Duration{90 * time.Second, time.Hour + 2*time.Minute} {
 		f.RunFor(delay)
 		for from, expected := range map[time.Time]time.Time{entry.StartedAt: entry.ExpiresAt, entry.StartedAt.Add(time.Second): {}} {
-			page, err = f.search(recording.Query{From: from})
+			page, err = f.search(query.Request{From: from})
 			require.NoError(t, err)
 			require.Empty(t, page.Recordings)
 			require.Equal(t, expected, page.LatestExpiry)
@@ -178,7 +178,7 @@ func TestShorteningKeepsARaiseThatFullDisksRefused(t *testing.T) {
 	f.RunFor(2 * time.Minute)
 	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
 	f.RunFor(20 * time.Second)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 2)
 	for index, expected := range []time.Duration{2 * clock.Day, raisedRetention} {

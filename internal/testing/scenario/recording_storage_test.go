@@ -13,7 +13,8 @@ import (
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/recordingclient"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -133,8 +134,8 @@ func TestDamagedCopyIsNeverServedAndIsReplaced(t *testing.T) {
 	for _, storageServer := range f.listStorageServers(press) {
 		storageServer.Recordings.DamageSegments()
 		require.False(t, f.isInTwoSites(press))
-		fetched, err := awaitCall(f.fixture, storageServer.Call, func(done func(recording.Recording, error)) {
-			storageServer.Node.Recordings.Fetch(f.group.Name, press.Token, done)
+		fetched, err := awaitCall(f.fixture, storageServer.Call, func(done func(query.Recording, error)) {
+			storageServer.Node.Recordings.Queries.Fetch(f.group.Name, press.Token, done)
 		})
 		require.NoError(t, err)
 		require.True(t, f.members[1].VerifyRecording(f.group.Name, press.Token, fetched.Frames))
@@ -253,7 +254,7 @@ func TestRetentionIsFixedWhenABurstIsStored(t *testing.T) {
 	f.RunFor(time.Minute)
 	_, err = f.download(f.members[1], expiring.Token)
 	assert.ErrorIs(t, err, recordingclient.ErrNoRecording)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 1)
 	assert.Equal(t, kept.Token, page.Recordings[0].Token)
@@ -265,37 +266,37 @@ func TestSearchPagesThroughEachBurstOnce(t *testing.T) {
 	for index := range 7 {
 		f.storeBurst(f.members[index%3])
 	}
-	listTokens := func(query recording.Query) (tokens []uint64, entries []recording.Entry) {
-		for query.Limit = 2; ; {
-			page, err := f.search(query)
+	listTokens := func(search query.Request) (tokens []uint64, entries []query.Entry) {
+		for search.Limit = 2; ; {
+			page, err := f.search(search)
 			require.NoError(t, err)
 			for _, entry := range page.Recordings {
 				tokens, entries = append(tokens, entry.Token), append(entries, entry)
 			}
-			if query.Cursor = page.NextCursor; query.Cursor == "" {
+			if search.Cursor = page.NextCursor; search.Cursor == "" {
 				return tokens, entries
 			}
 		}
 	}
-	tokens, entries := listTokens(recording.Query{Group: f.group.Name})
+	tokens, entries := listTokens(query.Request{Group: f.group.Name})
 	require.Equal(t, []uint64{7, 6, 5, 4, 3, 2, 1}, tokens)
-	tokens, _ = listTokens(recording.Query{Talker: f.members[0].Name()})
+	tokens, _ = listTokens(query.Request{Talker: f.members[0].Name()})
 	assert.Equal(t, []uint64{7, 4, 1}, tokens)
-	tokens, _ = listTokens(recording.Query{From: entries[4].StartedAt, To: entries[1].StartedAt})
+	tokens, _ = listTokens(query.Request{From: entries[4].StartedAt, To: entries[1].StartedAt})
 	assert.Equal(t, []uint64{6, 5, 4, 3}, tokens)
-	tokens, _ = listTokens(recording.Query{Group: "south"})
+	tokens, _ = listTokens(query.Request{Group: "south"})
 	assert.Empty(t, tokens)
 
 	f.InjectServerFault(workload.ActionKill, f.Servers[0])
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	assert.Len(t, page.Recordings, 7)
 	assert.Equal(t, []string{f.Servers[0].Name()}, page.UnreachableServers)
-	for _, query := range []recording.Query{
+	for _, search := range []query.Request{
 		{Limit: -1}, {Limit: 1001}, {Cursor: "00"}, {Group: "a,b"}, {From: time.Unix(9, 0), To: time.Unix(8, 0)},
 	} {
-		_, err := f.search(query)
-		assert.True(t, directory.IsRefusal(err), "%+v", query)
+		_, err := f.search(search)
+		assert.True(t, directory.IsRefusal(err), "%+v", search)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -32,7 +32,7 @@ func (f *recordingFixture) requireUnreachable(removed *sim.Server, isExpected bo
 	f.t.Helper()
 	running := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return !server.IsRunning() })
 	for range 2 {
-		page, err := f.search(recording.Query{})
+		page, err := f.search(query.Request{})
 		require.NoError(f.t, err)
 		require.NotEmpty(f.t, page.UnreachableServers)
 		require.Equal(f.t, isExpected, slices.Contains(page.UnreachableServers, removed.Name()))
@@ -104,7 +104,7 @@ func TestSearchIsCompleteAfterARemovalBesideAFailedStore(t *testing.T) {
 	f.removeMember(removed)
 	require.True(t, f.isInTwoSites(press))
 
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.NotContains(t, page.UnreachableServers, removed.Name())
 }

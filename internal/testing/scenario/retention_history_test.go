@@ -8,7 +8,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -62,7 +62,7 @@ func TestShorteningKeepsARaiseThatEveryStoreMissed(t *testing.T) {
 			f.storeBurst(f.members[0])
 			f.InjectServerFault(workload.ActionKill, f.Servers...).End()
 			f.RunFor(2 * time.Minute)
-			page, err := f.search(recording.Query{})
+			page, err := f.search(query.Request{})
 			require.NoError(t, err)
 			require.Len(t, page.Recordings, 2)
 			for index, expected := range []time.Duration{2 * clock.Day, raisedRetention} {

@@ -10,7 +10,8 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -148,7 +149,7 @@ func TestWipedStoreWhosePartnerIsDownDeniesNoBurst(t *testing.T) {
 	outage := f.InjectServerFault(workload.ActionKill, partner)
 	f.InjectServerFault(workload.ActionWipe, wiped).End()
 	f.RunFor(20 * time.Second)
-	page, err := f.search(recording.Query{})
+	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Empty(t, page.Recordings)
 	require.ElementsMatch(t, []string{wiped.Name(), partner.Name()}, page.UnreachableServers)
@@ -156,7 +157,7 @@ func TestWipedStoreWhosePartnerIsDownDeniesNoBurst(t *testing.T) {
 	f.requireWithin(20*time.Second, func() bool { return f.isInTwoSites(press) })
 	f.RunFor(10 * time.Second)
 	f.InjectServerFault(workload.ActionKill, partner)
-	page, err = f.search(recording.Query{})
+	page, err = f.search(query.Request{})
 	require.NoError(t, err)
 	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -20,7 +20,7 @@ func TestBurstShortlyBeforeAJoinIsReportedAsNotHeard(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	listener.Call(func() { assert.NoError(t, listener.Core.Join(f.group.Name)) })
 	f.RunFor(40 * time.Second)
-	assert.Equal(t, recording.OutcomeOtherGroup, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+	assert.Equal(t, receipt.OutcomeOtherGroup, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 	assert.Empty(t, f.listEvents(listener, handset.EventBurstMissed, press.Token))
 }
 
@@ -33,5 +33,5 @@ func TestBurstThatStartsShortlyBeforeALeaveIsReportedAsNotHeard(t *testing.T) {
 	listener.Call(func() { listener.Core.Leave(f.group.Name) })
 	listener.Downlink.Blocked = false
 	f.RunFor(40 * time.Second)
-	assert.Equal(t, recording.OutcomeOtherGroup, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+	assert.Equal(t, receipt.OutcomeOtherGroup, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 }

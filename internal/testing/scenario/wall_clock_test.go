@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -65,7 +65,7 @@ func TestWrongClockOfAControllerDoesNotChangeWhyABurstWasNotHeard(t *testing.T) 
 		require.Less(t, fetched.StartedAt, f.WallClock())
 	}
 	f.RunFor(20 * time.Second)
-	assert.NotEqual(t, recording.OutcomeOtherGroup, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+	assert.NotEqual(t, receipt.OutcomeOtherGroup, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 }
 
 func (f *fixture) stepServerClocks(step time.Duration) {

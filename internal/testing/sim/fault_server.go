@@ -7,8 +7,8 @@ import (
 
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
-	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/network/netem"
+	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )

@@ -7,8 +7,9 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/recording/archive"
+	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/history"
 )
 
@@ -69,7 +70,7 @@ func (s *scenario) verifyRecordings() error {
 func (s *scenario) verifyRepairsEnd(servers []*Server) error {
 	isBusy := func(server *Server) bool {
 		stats := server.Node.Recordings.Stats()
-		return stats.PendingRepairCount > 0 || stats.PendingRepairBytes > 0 || server.Node.Recordings.CheckCatchUp() != nil
+		return stats.PendingRepairCount > 0 || stats.PendingRepairBytes > 0 || server.Node.Recordings.Store.CheckCatchUp() != nil
 	}
 	if !s.WaitUntil(func() bool { return !slices.ContainsFunc(servers, isBusy) }, 2*progressTimeout) {
 		return fmt.Errorf("P7: the repair of recordings does not end on %v", listNames(selectElements(servers, isBusy)))
@@ -97,7 +98,7 @@ func (s *scenario) verifyCopies(stored handset.Event) error {
 
 // verifyFetch requires that server returns every frame of a burst.
 func (s *scenario) verifyFetch(server *Server, stored handset.Event, done func(error)) {
-	server.Node.Recordings.Fetch(stored.Group, stored.Token, func(fetched recording.Recording, err error) {
+	server.Node.Recordings.Queries.Fetch(stored.Group, stored.Token, func(fetched query.Recording, err error) {
 		now := history.ConvertDuration(server.TrueTime())
 		isIntact := history.VerifyBurst(fetched.Frames, stored.Group, stored.Token, now)
 		if err == nil && (!fetched.IsComplete || len(fetched.Frames) != stored.FrameCount || !isIntact) {
@@ -109,8 +110,8 @@ func (s *scenario) verifyFetch(server *Server, stored handset.Event, done func(e
 
 // verifyDeliveries requires that no answer of server about a burst contradicts what a handset played.
 func (s *scenario) verifyDeliveries(server *Server, stored handset.Event, done func(error)) {
-	server.Node.Recordings.FetchDeliveries(stored.Group, stored.Token,
-		func(deliveries []recording.Delivery, err error) {
+	server.Node.Recordings.Receipts.FetchDeliveries(stored.Group, stored.Token,
+		func(deliveries []receipt.Delivery, err error) {
 			playedCounts := map[string]int{}
 			for _, user := range s.Handsets {
 				playedCounts[user.Name()] += user.playedCounts[burstID{stored.Group, stored.Token}]
@@ -129,11 +130,11 @@ func (s *scenario) verifyDeliveries(server *Server, stored handset.Event, done f
 }
 
 // isConsistent reports whether delivery is true of a handset that played playedCount frames, in all of its runs.
-func isConsistent(delivery recording.Delivery, playedCount int) bool {
+func isConsistent(delivery receipt.Delivery, playedCount int) bool {
 	switch delivery.Outcome {
-	case recording.OutcomeUnknown, recording.OutcomeTalker:
+	case receipt.OutcomeUnknown, receipt.OutcomeTalker:
 		return true
-	case recording.OutcomeLive:
+	case receipt.OutcomeLive:
 		return playedCount >= delivery.FrameCount
 	default:
 		return playedCount == delivery.PlayedFrameCount

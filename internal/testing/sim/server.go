@@ -13,9 +13,9 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
-	"ringtalk/internal/media/recording"
-	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/network/transport"
+	"ringtalk/internal/recording"
+	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/simnet"
 )

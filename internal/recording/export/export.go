@@ -1,0 +1,161 @@
+package export
+
+import (
+	"archive/zip"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
+)
+
+// fetchConcurrency is how many requests an export has in progress.
+const fetchConcurrency = 16
+
+// item is what an export knows of one recording.
+type item struct {
+	query.Entry
+	// File is empty unless the audio has been written.
+	File       string `json:"file"`
+	SHA256     string `json:"sha256"`
+	FrameSizes string `json:"frame_sizes,omitempty"`
+	// Failure says what the latest attempt could not export.
+	Failure string `json:"error,omitempty"`
+
+	// baseName is File without its extension.
+	baseName string
+}
+
+// audience is who heard one recording, as the servers knew at CheckedAt.
+type audience struct {
+	CheckedAt  time.Time          `json:"checked_at,omitzero"`
+	Deliveries []receipt.Delivery `json:"deliveries,omitempty"`
+}
+
+// isPartial reports whether members that reported nothing may be absent.
+func (a audience) isPartial() bool {
+	return len(a.Deliveries) > 0 && a.Deliveries[0].IsMembershipUnknown
+}
+
+// mayLackReports reports whether a member's answer may differ once all stores answer.
+func (a audience) mayLackReports() bool {
+	return slices.ContainsFunc(a.Deliveries, func(delivery receipt.Delivery) bool {
+		return delivery.MayLackReports && !hasHeard(delivery)
+	})
+}
+
+// createFunc adds a file, whose content write supplies, to an export.
+type createFunc func(name string, write func(io.Writer) error) error
+
+func (create createFunc) writeFile(name string, data []byte) error {
+	return create(name, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// assignNames gives each item a base name of its own. Two can be equal after sanitizing, or on a file system that
+// ignores case.
+func assignNames(items []*item) {
+	isUsed := map[string]bool{}
+	for _, item := range items {
+		item.baseName = strings.TrimSuffix(item.File, path.Ext(item.File))
+		isUsed[strings.ToLower(item.baseName)] = true
+	}
+	for _, item := range items {
+		if item.baseName != "" {
+			continue
+		}
+		item.baseName = formatBaseName(item.Entry)
+		for number := 2; isUsed[strings.ToLower(item.baseName)]; number++ {
+			item.baseName = fmt.Sprintf("%d_%s", number, formatBaseName(item.Entry))
+		}
+		isUsed[strings.ToLower(item.baseName)] = true
+	}
+}
+
+// fetchAudio writes the item's file. It returns only an error of create, and keeps one of source in Failure.
+func (i *item) fetchAudio(source Source, create createFunc) error {
+	fetched, err := source.Fetch(i.Group, i.Token)
+	if err != nil {
+		i.Failure = "not exported: " + err.Error()
+		return nil //nolint:nilerr // The export continues with the other recordings.
+	}
+	file := Encode(fetched)
+	i.Entry, i.File = fetched.Entry, i.baseName+path.Ext(file.Name)
+	i.SHA256, i.FrameSizes = computeChecksum(file.Data), ""
+	if !file.IsOpus {
+		i.FrameSizes = formatFrameSizes(fetched.Frames)
+	}
+	return create.writeFile(i.File, file.Data)
+}
+
+func computeChecksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+// fetchAudience returns the zero value after an error, which it keeps in Failure.
+func (i *item) fetchAudience(source Source) audience {
+	deliveries, err := source.FetchDeliveries(i.Group, i.Token)
+	if err != nil {
+		i.Failure = "who heard it is not exported: " + err.Error()
+		return audience{}
+	}
+	fetched := audience{time.Now().UTC(), deliveries}
+	if fetched.isPartial() {
+		i.Failure = "who heard it is incomplete: the servers do not know the members at that time"
+	} else if fetched.mayLackReports() {
+		i.Failure = "who heard it is incomplete: the servers that may store the reports did not answer"
+	}
+	return fetched
+}
+
+// visitConcurrently calls visit with each index below count, until one call fails or ctx ends.
+func visitConcurrently(ctx context.Context, count int, visit func(index int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchConcurrency)
+	for index := 0; index < count && groupCtx.Err() == nil; index++ {
+		group.Go(func() error { return visit(index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// WriteZIP streams the recordings and their tables. After an error the archive lacks its central directory, so it
+// does not open.
+func (s Selection) WriteZIP(ctx context.Context, source Source, output io.Writer) error {
+	archive := zip.NewWriter(output)
+	var mutex sync.Mutex
+	create := func(name string, write func(io.Writer) error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		file, err := archive.CreateHeader(&zip.FileHeader{Name: name, Modified: time.Now()})
+		if err != nil {
+			return err
+		}
+		return write(file)
+	}
+	var items []*item
+	for _, entry := range s.Entries {
+		items = append(items, &item{Entry: entry})
+	}
+	assignNames(items)
+	err := visitConcurrently(ctx, len(items), func(index int) error { return items[index].fetchAudio(source, create) })
+	if err == nil {
+		loadAudience := func(item *item) (audience, error) { return item.fetchAudience(source), nil }
+		_, err = writeTables(ctx, items, []incompleteExport{newIncompleteExport(s)}, loadAudience, create)
+	}
+	if err != nil {
+		return err
+	}
+	return archive.Close()
+}

@@ -1,0 +1,123 @@
+package export
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
+)
+
+// outageSource has a recording in each of the groups "depot" and "lines". Its faults affect only "lines".
+type outageSource struct {
+	listSource
+	linesPage query.Page
+	linesErr  error
+}
+
+var unreachablePage = query.Page{UnreachableServers: []string{"north-1", "south-1"}}
+
+func newOutageSource() *outageSource {
+	source, frames := &outageSource{}, [][]byte{[]byte("one")}
+	source.outcome = receipt.OutcomeLive
+	source.recordings = []query.Recording{newRecording("depot", 1, frames), newRecording("lines", 1, frames)}
+	source.linesPage.Recordings = []query.Entry{source.recordings[1].Entry}
+	return source
+}
+
+func (s *outageSource) Search(search query.Request) (query.Page, error) {
+	if search.Group == "lines" {
+		return s.linesPage, s.linesErr
+	}
+	return query.Page{Recordings: []query.Entry{s.recordings[0].Entry}}, nil
+}
+
+// exportFilter returns the number of failures of this export, and the errors of the whole index.
+func (s *outageSource) exportFilter(t *testing.T, outputDirectory string, filter Filter) (failureCount int, indexErrors []string) {
+	selection, err := Select(s, filter)
+	require.NoError(t, err)
+	summary, err := selection.WriteDirectory(t.Context(), s, outputDirectory, func(int) {})
+	require.NoError(t, err)
+	rows := readTable(t, outputDirectory, IndexName)
+	for _, row := range rows[1:] {
+		if message := row[slices.Index(rows[0], "error")]; message != "" {
+			indexErrors = append(indexErrors, message)
+		}
+	}
+	return summary.FailureCount, indexErrors
+}
+
+var linesFilter, depotFilter = Filter{Groups: []string{"lines"}}, Filter{Groups: []string{"depot"}}
+
+func TestExportWithAnotherFilterKeepsAnErrorUntilItIsResolved(t *testing.T) {
+	for name, injectFault := range map[string]func(*outageSource){
+		"search":  func(source *outageSource) { source.linesPage = unreachablePage },
+		"audio":   func(source *outageSource) { source.recordings[1].Frames = nil },
+		"heard":   func(source *outageSource) { source.outcome = "" },
+		"members": func(source *outageSource) { source.isPartial = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, outputDirectory := newOutageSource(), t.TempDir()
+			source.exportFilter(t, outputDirectory, depotFilter)
+			injectFault(source)
+			failureCount, expectedErrors := source.exportFilter(t, outputDirectory, linesFilter)
+			require.Equal(t, 1, failureCount)
+
+			for _, source.linesErr = range []error{nil, errors.New("timeout")} {
+				failureCount, indexErrors := source.exportFilter(t, outputDirectory, depotFilter)
+				assert.Zero(t, failureCount)
+				assert.Equal(t, expectedErrors, indexErrors)
+			}
+
+			_, indexErrors := newOutageSource().exportFilter(t, outputDirectory, depotFilter)
+			assert.Empty(t, indexErrors)
+			assert.Contains(t, readFile(t, outputDirectory, heardName), ",lines,1,bob,,live,")
+			assert.Len(t, readTable(t, outputDirectory, heardName), 1+2)
+		})
+	}
+}
+
+func TestIndexKeepsTheErrorOfABurstThatExpiredBeforeItsExport(t *testing.T) {
+	source, outputDirectory := newOutageSource(), t.TempDir()
+	source.recordings[1].Frames, source.linesPage.UnreachableServers = nil, unreachablePage.UnreachableServers
+	source.exportFilter(t, outputDirectory, linesFilter)
+	source.linesPage, source.linesErr = query.Page{}, httpapi.NewError(http.StatusNotFound, "group does not exist")
+	failureCount, indexErrors := source.exportFilter(t, outputDirectory, depotFilter)
+	assert.Zero(t, failureCount)
+	assert.Equal(t, []string{"not exported: its servers do not answer"}, indexErrors[:1])
+	require.Len(t, indexErrors, 2)
+	assert.Contains(t, indexErrors[1], expiredFailure)
+}
+
+func TestPeriodicExportsDuringAnOutageShareOneError(t *testing.T) {
+	source, outputDirectory, filter := newOutageSource(), t.TempDir(), linesFilter
+	source.linesPage = unreachablePage
+	for hour := range 3 {
+		filter.From = time.Date(2020, 1, 2, hour, 0, 0, 0, time.UTC)
+		failureCount, indexErrors := source.exportFilter(t, outputDirectory, filter)
+		assert.Equal(t, 1, failureCount)
+		require.Len(t, indexErrors, 1)
+		assert.Contains(t, indexErrors[0], "from 2020-01-02T00:00:00.000Z")
+	}
+}
+
+func TestIndexKeepsTheErrorOfASearchWhoseBurstsExpiredDuringTheOutage(t *testing.T) {
+	for expiryAge, expectedErrorCount := range map[time.Duration]int{0: 1, time.Hour: 0} {
+		source, outputDirectory := newOutageSource(), t.TempDir()
+		source.linesPage = unreachablePage
+		_, indexErrors := source.exportFilter(t, outputDirectory, linesFilter)
+		require.Len(t, indexErrors, 1)
+		for _, source.linesPage = range []query.Page{{LatestExpiry: time.Now().Add(-expiryAge)}, {}} {
+			failureCount, indexErrors := source.exportFilter(t, outputDirectory, depotFilter)
+			assert.Zero(t, failureCount)
+			assert.Len(t, indexErrors, expectedErrorCount)
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/recording/archive"
+	"ringtalk/internal/recording/ingest"
+	"ringtalk/internal/recording/replication"
+)
+
+// Limits on the recordings of one page.
+const (
+	DefaultSearchLimit = 100
+	MaxSearchLimit     = replication.MaxSearchCount - 1
+)
+
+// Request selects recordings. A zero field selects all.
+type Request struct {
+	Group, Talker string
+	// From and To bound the start of a burst, inclusively.
+	From, To time.Time
+	// Limit of zero means DefaultSearchLimit.
+	Limit int
+	// Cursor is Page.NextCursor of the previous page.
+	Cursor string
+}
+
+// Entry describes a recording.
+type Entry struct {
+	Group  string `json:"group"`
+	Token  uint64 `json:"token"`
+	Talker string `json:"talker"`
+	// TalkerDisplayName is the talker's display name at StartedAt. The admin API sets it.
+	TalkerDisplayName string    `json:"talker_display_name,omitempty"`
+	Priority          int       `json:"priority"`
+	StartedAt         time.Time `json:"started_at"`
+	ExpiresAt         time.Time `json:"expires_at"`
+	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
+	FrameCount        int  `json:"frame_count"`
+	MissingFrameCount int  `json:"missing_frame_count"`
+	IsComplete        bool `json:"is_complete"`
+}
+
+// Page is one page of a search, newest first.
+type Page struct {
+	Recordings []Entry `json:"recordings"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor"`
+	// UnreachableServers did not answer, or have lost copies that one which did not has yet to replace.
+	// A recording is absent only if both of its servers are listed.
+	UnreachableServers []string `json:"unreachable_servers"`
+	// LatestExpiry is the latest time at which a recording that may have matched has expired, or zero.
+	LatestExpiry time.Time `json:"latest_expiry,omitzero"`
+}
+
+// Recording is an Entry with its frames. A missing frame is nil.
+type Recording struct {
+	Entry
+	Frames [][]byte `json:"frames"`
+}
+
+func describeEntry(info *wire.BurstInfo) Entry {
+	return Entry{
+		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: int(info.Priority),
+		StartedAt: time.UnixMilli(info.StartedAtMs).UTC(), ExpiresAt: time.UnixMilli(info.ExpiresAtMs).UTC(),
+		FrameCount: int(info.FrameCount), MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
+		IsComplete: info.IsComplete(),
+	}
+}
+
+func newRefusal(code directory.ErrorCode, format string, arguments ...any) error {
+	return &directory.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (q Request) encode() (*wire.ArchiveCall_Search, error) {
+	search := &wire.ArchiveCall_Search{
+		Group: q.Group, Talker: q.Talker, FromMs: q.From.UnixMilli(),
+		Limit:  uint32(cmp.Or(q.Limit, DefaultSearchLimit)),
+		Before: archive.EncodePosition(math.MaxInt64, wire.ID{}, 0),
+	}
+	if !q.To.IsZero() {
+		search.Before = archive.EncodePosition(q.To.UnixMilli()+1, wire.ID{}, 0)
+	}
+	cursor, err := hex.DecodeString(q.Cursor)
+	switch {
+	case q.Limit < 0 || q.Limit > MaxSearchLimit:
+		return nil, newRefusal(directory.CodeInvalid, "limit is %d, expected 1 to %d", q.Limit, MaxSearchLimit)
+	case !q.To.IsZero() && q.To.Before(q.From):
+		return nil, newRefusal(directory.CodeInvalid, "to (%s) is before from (%s)",
+			q.To.Format(time.RFC3339), q.From.Format(time.RFC3339))
+	case err != nil || q.Cursor != "" && len(cursor) != archive.PositionSize:
+		return nil, newRefusal(directory.CodeInvalid, "cursor is not the next_cursor of a page")
+	case q.Cursor != "" && bytes.Compare(cursor, search.Before) < 0:
+		search.Before = cursor
+	}
+	return search, cmp.Or(validateOptionalName("group", q.Group), validateOptionalName("talker", q.Talker))
+}
+
+func validateOptionalName(kind, name string) error {
+	if name == "" {
+		return nil
+	}
+	return directory.ValidateName(kind, name)
+}
+
+// Search asks the stores for one page of recordings.
+func (s *Service) Search(query Request, done func(Page, error)) {
+	search, err := query.encode()
+	if err != nil {
+		done(Page{}, err)
+		return
+	}
+	type positioned struct {
+		position []byte
+		info     *wire.BurstInfo
+	}
+	var found []positioned
+	var latestExpiryMillis int64
+	limit := int(search.Limit)
+	search.Limit++ // The extra burst shows whether another page follows.
+	keepNewest := func() {
+		slices.SortFunc(found, func(a, b positioned) int {
+			return cmp.Or(bytes.Compare(b.position, a.position), ingest.CompareProgress(b.info, a.info))
+		})
+		isSameBurst := func(a, b positioned) bool {
+			return a.info.Token == b.info.Token && a.info.Group == b.info.Group
+		}
+		found = slices.CompactFunc(found, isSameBurst)
+		found = found[:min(len(found), limit+1)]
+	}
+	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}
+	s.Store.AskStores(replication.NewDispatcherQuery(query.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
+		latestExpiryMillis = max(latestExpiryMillis, result.LatestExpiryMs)
+		for _, info := range result.Bursts {
+			found = append(found, positioned{archive.GetPosition(info), info})
+		}
+		if len(found) > 4*limit {
+			keepNewest()
+		}
+	}), func(silent []wire.ID) {
+		unreachable, err := s.Store.NameServers(silent)
+		keepNewest()
+		page := Page{Recordings: []Entry{}, UnreachableServers: unreachable}
+		if latestExpiryMillis != 0 {
+			page.LatestExpiry = time.UnixMilli(latestExpiryMillis).UTC()
+		}
+		if len(found) > limit {
+			page.NextCursor = hex.EncodeToString(found[limit-1].position)
+		}
+		for _, match := range found[:min(len(found), limit)] {
+			page.Recordings = append(page.Recordings, describeEntry(match.info))
+		}
+		done(page, err)
+	})
+}
+
+// NewNotFoundError returns the error for a burst that no store has.
+func NewNotFoundError(group string, token uint64) error {
+	return newRefusal(directory.CodeNotFound, "group %q has no recording with token %d; it may have expired", group, token)
+}
+
+// Fetch collects one recording, without a check of entitlement.
+func (s *Service) Fetch(group string, token uint64, done func(Recording, error)) {
+	s.Bursts.LoadBurst(wire.GroupID(group), token, replication.AskStoresOrEveryone, func(b *ingest.Burst, refusal wire.RecordingRefusal) {
+		switch refusal {
+		case accepted:
+			frames, err := wire.ParseAudio(b.GetAudio())
+			done(Recording{describeEntry(b.GetInfo()), wire.PadFrames(frames, b.GetInfo())}, err)
+		case notFound:
+			done(Recording{}, NewNotFoundError(group, token))
+		default:
+			done(Recording{}, fmt.Errorf("burst %d of group %q is in progress, or its servers do not answer", token, group))
+		}
+	})
+}

@@ -1,0 +1,226 @@
+package receipt
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/network/transport"
+	"ringtalk/internal/recording/archive"
+	"ringtalk/internal/recording/replication"
+)
+
+const (
+	// maxReceiptCount bounds what one handset can write per receiptCountInterval. It repeats the others later.
+	maxReceiptCount      = 1024
+	receiptCountInterval = 4 * time.Second
+	// Servers send their reports at multiples of reportInterval on the wall clock, so that a store
+	// merges those of several servers with one write.
+	reportInterval = 3 * time.Second
+	// maxReportBytes bounds the receipts that wait for their stores.
+	maxReportBytes = 16 << 20
+)
+
+// reportQueue collects the receipts of this server's handsets into reports, until two stores have them.
+type reportQueue struct {
+	batches         []*reportBatch
+	batchesByStores map[[replication.CopyCount]wire.ID]*reportBatch
+	open            map[reportKey]*wire.DeliveryReport
+	// byteCount includes the batches that are being stored.
+	byteCount int
+	// refusedCount is the number of batches that no store has accepted at the first attempt, and that are retried.
+	refusedCount int
+	timer        *clock.Timer
+	// receiptCounts has each handset's receipts until countsExpireAt.
+	receiptCounts  map[wire.ID]int
+	countsExpireAt clock.Time
+	buffer         []byte
+}
+
+type reportKey struct {
+	group wire.ID
+	token uint64
+	hour  int64
+}
+
+// reportBatch has reports that normally go to the same two stores as those of group.
+type reportBatch struct {
+	group            wire.ID
+	reports          []*wire.DeliveryReport
+	acknowledgements []acknowledgement
+	// hasAcknowledgedReceipts says that the batch may be the last copy of some receipts.
+	hasAcknowledgedReceipts bool
+	isRefused               bool
+}
+
+type acknowledgement struct {
+	session   *transport.Session
+	requestID uint64
+}
+
+func (a acknowledgement) send() {
+	reply := &wire.ReceiptsReply{Id: a.requestID}
+	a.session.SendProtoWithOptions(wire.KindReceiptsReply, reply, transport.SendOptions{IsDeferrable: true})
+}
+
+// handleReceiptsRequest acknowledges receipts once they are durable. Those that say only "played live" are
+// acknowledged at once, in the datagram that answers the refresh: their handset repeats them after a crash.
+// It does so only for a few seconds, so all receipts must be durable while the stores refuse a batch.
+func (s *Service) handleReceiptsRequest(session *transport.Session, request *wire.ReceiptsRequest) {
+	q, id, handset := &s.reports, wire.ParseID(request.Group), session.Peer().ID
+	if now := s.env.Scheduler.Now(); now >= q.countsExpireAt {
+		clear(q.receiptCounts)
+		q.countsExpireAt = now.Add(receiptCountInterval)
+	}
+	q.receiptCounts[handset] += len(request.Receipts)
+	if q.receiptCounts[handset] > maxReceiptCount || q.byteCount > maxReportBytes {
+		s.Endpoint.CountDrop(transport.DropOverloaded)
+		return
+	}
+	sentAt := s.getWallMillis()
+	if localTime, _ := session.ConvertPeerTime(clock.Time(request.SentAt)); request.SentAt != 0 {
+		sentAt -= min(max(s.env.Scheduler.Since(localTime), 0), transport.IdleTimeout).Milliseconds()
+	}
+	s.Access.FindReportTerms(session, id, func(terms directory.ReportTerms) {
+		expiries := map[*wire.Receipt]int64{}
+		rpc.VisitAll(request.Receipts, func(receipt *wire.Receipt, finish func()) {
+			normalizeReceipt(receipt, session.Peer().Name, sentAt)
+			s.findReportExpiry(id, receipt, terms, sentAt, func(expiresAt int64) {
+				expiries[receipt] = expiresAt
+				finish()
+			})
+		}, func() {
+			receipts := slices.DeleteFunc(request.Receipts, func(receipt *wire.Receipt) bool { return expiries[receipt] <= sentAt })
+			mustBeDurable := len(receipts) > 0 && (s.Overlay.Self().State != overlay.StateActive || q.refusedCount > 0)
+			for _, receipt := range receipts {
+				s.addReceipt(id, receipt, sentAt, expiries[receipt])
+				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
+				s.scheduleReportFlush()
+			}
+			if reply := (acknowledgement{session, request.Id}); mustBeDurable {
+				batch := s.getReportBatch(id)
+				batch.acknowledgements = append(batch.acknowledgements, reply)
+			} else {
+				if len(receipts) > 0 {
+					s.getReportBatch(id).hasAcknowledgedReceipts = true
+				}
+				reply.send()
+			}
+		})
+	})
+}
+
+// normalizeReceipt gives receipt its stored form.
+func normalizeReceipt(receipt *wire.Receipt, handset string, sentAt int64) {
+	changedAt := int64(0)
+	if receipt.Token == 0 {
+		changedAt = sentAt - int64(min(receipt.AgeMs, uint64(sentAt)))
+	}
+	*receipt = wire.Receipt{
+		Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount,
+		IsLowerBound: receipt.IsLowerBound, ReplayedFrameCount: receipt.ReplayedFrameCount,
+		ChangedAtMs: changedAt, Handset: handset,
+	}
+}
+
+func (s *Service) addReceipt(id wire.ID, receipt *wire.Receipt, sentAt, expiresAt int64) {
+	q := &s.reports
+	key := reportKey{id, receipt.Token, archive.TruncateToHour(receipt.ChangedAtMs)}
+	report := q.open[key]
+	if report == nil {
+		report = &wire.DeliveryReport{Group: id.Bytes(), Token: key.token, HourAtMs: key.hour}
+		batch := s.getReportBatch(id)
+		q.open[key], batch.reports = report, append(batch.reports, report)
+	}
+	report.ReportedAtMs, report.ExpiresAtMs = sentAt, max(report.ExpiresAtMs, expiresAt)
+	q.buffer, _ = proto.MarshalOptions{}.MarshalAppend(q.buffer[:0], receipt) // The name is valid UTF-8.
+	q.byteCount -= len(report.Receipts)
+	report.Receipts = wire.AppendAudioFrame(report.Receipts, q.buffer)
+	q.byteCount += len(report.Receipts)
+}
+
+func (s *Service) getReportBatch(id wire.ID) *reportBatch {
+	var stores [replication.CopyCount]wire.ID
+	for index, replica := range s.Locations.LocateRange(id).Replicas {
+		if index < replication.CopyCount {
+			stores[index] = replica.Server
+		}
+	}
+	slices.SortFunc(stores[:], wire.ID.Compare)
+	q := &s.reports
+	if q.batchesByStores[stores] == nil {
+		q.batchesByStores[stores] = &reportBatch{group: id}
+		q.batches = append(q.batches, q.batchesByStores[stores])
+	}
+	return q.batchesByStores[stores]
+}
+
+func (s *Service) scheduleReportFlush() {
+	if s.Overlay.Self().State != overlay.StateActive {
+		s.reports.timer.ResetIfEarlier(s.env.Scheduler.Now())
+	} else if !s.reports.timer.IsArmed() {
+		s.reports.timer.ResetAfter(reportInterval - time.Duration(s.env.WallClock().UnixNano())%reportInterval)
+	}
+}
+
+func (s *Service) flushReports() {
+	batches := s.reports.batches
+	s.reports.batches = nil
+	clear(s.reports.batchesByStores)
+	clear(s.reports.open)
+	for _, batch := range batches {
+		s.storeReports(batch)
+	}
+}
+
+// storeReports tries again unless one store has the batch, which then finds a partner.
+// If every store is full, it discards a batch that its handsets will repeat.
+func (s *Service) storeReports(batch *reportBatch) {
+	copies := replication.Placement{Group: batch.group, Policy: replication.PlaceNewReport}
+	copies.Send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
+		s.Store.SendReports(server, &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes()}, done)
+	}
+	s.Store.PlaceCopies(copies, func(storedCount int, refusal wire.RecordingRefusal) {
+		if storedCount == 0 && (refusal == unavailable || batch.hasAcknowledgedReceipts) {
+			if !batch.isRefused {
+				batch.isRefused = true
+				s.reports.refusedCount++
+			}
+			s.env.Scheduler.AfterFunc(reportInterval, func() { s.storeReports(batch) })
+			return
+		}
+		if batch.isRefused {
+			s.reports.refusedCount--
+		}
+		for _, report := range batch.reports {
+			s.reports.byteCount -= len(report.Receipts)
+		}
+		for _, reply := range batch.acknowledgements {
+			if storedCount > 0 && !reply.session.IsClosed() {
+				reply.send()
+			}
+		}
+	})
+}
+
+// findReportExpiry passes the Unix time until which receipt is kept to done. That is no earlier than the expiry of
+// a burst that it concerns, which may have had a longer retention than the group has now.
+func (s *Service) findReportExpiry(
+	id wire.ID, receipt *wire.Receipt, terms directory.ReportTerms, sentAt int64, done func(expiresAt int64),
+) {
+	current, longest := sentAt+terms.Retention.Milliseconds(), sentAt+terms.LongestRetention.Milliseconds()
+	switch {
+	case current == longest, receipt.Token == 0 && receipt.ChangedAtMs > terms.ChangedAtMs+wire.PlayoutAllowance.Milliseconds():
+		done(current)
+	case receipt.Token == 0:
+		done(longest)
+	default:
+		s.Bursts.FindExpiry(id, receipt.Token, longest, func(expiresAt int64) { done(max(current, expiresAt)) })
+	}
+}

@@ -1,0 +1,224 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/recording/archive"
+)
+
+// awaitedCopies has the peers that may have the only copy of a record which this store has lost. While one of them is silent,
+// the absence of a record here proves nothing. A peer is removed only when it confirms the replacement or leaves the ring.
+type awaitedCopies struct {
+	// requests has the zero ID while a store that opened empty, or in a new lineage, has not determined its peers.
+	requests replacementRequests
+	// stored is the state of the index. Its IDs follow the keys of requests.
+	stored    archive.AwaitedPeers
+	timer     *clock.Timer
+	isPolling bool
+	// lineage is that of the volume, once it has opened.
+	lineage uint64
+	// failedVersions is the value of stored.FailedVersions when the store opened, if a new lineage is its only loss. Otherwise it is nil.
+	// Until then, and after an upgrade, it has the failed peers of the stored membership table.
+	failedVersions map[wire.ID]uint64
+	// currentFailedVersions is the next value of stored.FailedVersions.
+	currentFailedVersions map[wire.ID]uint64
+}
+
+func (s *Store) initializeAwaitedCopies() {
+	s.awaited = awaitedCopies{
+		requests: replacementRequests{}, currentFailedVersions: map[wire.ID]uint64{}, timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers),
+	}
+	for _, member := range s.Overlay.Members() {
+		s.updateFailedVersion(member.ID)
+	}
+	s.awaited.failedVersions = maps.Clone(s.awaited.currentFailedVersions)
+	s.Overlay.OnMemberChange(s.updateFailedVersion)
+	if s.Overlay.Self().AwaitsCopies {
+		s.awaited.timer.ResetAfter(maxCatchUpInterval)
+	}
+}
+
+func (s *Store) updateFailedVersion(peer wire.ID) {
+	a := &s.awaited
+	if member, _ := s.Overlay.GetMember(peer); member.IsFailed {
+		a.currentFailedVersions[peer] = member.Version
+	} else {
+		delete(a.currentFailedVersions, peer)
+	}
+	s.scheduleFailedVersionsWrite()
+}
+
+// hasUnstoredFailure ignores the stored entries that are outdated, since their versions exempt no peer.
+func (a *awaitedCopies) hasUnstoredFailure() bool {
+	for peer, version := range a.currentFailedVersions {
+		if storedVersion, isStored := a.stored.FailedVersions[peer]; !isStored || storedVersion != version {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) scheduleFailedVersionsWrite() {
+	if s.writer.isOpen && s.awaited.hasUnstoredFailure() {
+		s.writer.timer.ResetIfEarlier(s.getTime().Add(commitInterval))
+	}
+}
+
+// loadAwaitedPeers runs when the store has opened.
+func (s *Store) loadAwaitedPeers(stored archive.AwaitedPeers, lineage uint64, hasRecords bool) {
+	a := &s.awaited
+	// The index of an earlier release has no failed peers, but the membership table is from that release's last run.
+	if a.stored, a.lineage = stored, lineage; stored.Lineage != 0 || lineage != storage.UpgradeLineage {
+		a.failedVersions = stored.FailedVersions
+	}
+	if s.awaitCopiesSinceStart(stored.IDs...); !hasRecords || a.requests[wire.ID{}] != nil {
+		a.failedVersions = nil
+	}
+	if stored.Lineage != lineage && s.catchUp.unconfirmed == nil {
+		s.awaitCopiesSinceStart(wire.ID{})
+	} else if stored.Lineage != lineage && hasRecords { // Without a commit, the next start has a new lineage.
+		s.writer.timer.ResetIfEarlier(s.getTime())
+	}
+}
+
+// awaitCopiesSinceStart adds peers for a loss that precedes this run, whose boot ID notifies them.
+func (s *Store) awaitCopiesSinceStart(peers ...wire.ID) {
+	for _, peer := range peers {
+		if s.awaited.requests[peer] == nil {
+			s.awaited.requests[peer] = &replacementRequest{isNotified: true}
+		}
+		if !peer.IsZero() {
+			s.awaited.timer.ResetIfEarlier(s.getTime().Add(maxCatchUpInterval))
+		}
+	}
+}
+
+// awaitDiscardedCopies invalidates each confirmation of peers that is in transit.
+func (s *Store) awaitDiscardedCopies(peers []wire.ID) {
+	for _, peer := range peers {
+		s.awaited.requests[peer] = &replacementRequest{}
+		s.awaited.timer.ResetIfEarlier(s.getTime().Add(maxCatchUpInterval))
+	}
+}
+
+// listPossiblePartners returns the peers that may have the other copies of records. A pass changes the
+// partner of a record before it reads the audio, and to the zero ID if there is no candidate.
+func (s *Store) listPossiblePartners(records []*wire.ArchiveRecord) []wire.ID {
+	isPartner := map[wire.ID]bool{}
+	for _, record := range records {
+		isPartner[wire.ParseID(record.Partner)] = true
+	}
+	if len(s.repair.queue) > 0 {
+		isPartner[s.repair.queue[0]] = true
+	}
+	if isPartner[wire.ID{}] {
+		return s.Overlay.ListPeers()
+	}
+	return wire.SortedIDs(isPartner)
+}
+
+// resolveAwaitedPeers replaces the zero ID by peers.
+func (s *Store) resolveAwaitedPeers(peers []wire.ID) {
+	if s.awaited.requests[wire.ID{}] != nil {
+		delete(s.awaited.requests, wire.ID{})
+		s.awaitCopiesSinceStart(slices.DeleteFunc(peers, func(peer wire.ID) bool {
+			member, _ := s.Overlay.GetMember(peer)
+			version, hadFailed := s.awaited.failedVersions[peer]
+			isNoPartner := s.awaited.failedVersions != nil && !s.areSeparate(s.Overlay.SelfID(), peer)
+			return isNoPartner || hadFailed && member.Version == version
+		})...)
+		s.scheduleAwaitedPeersWrite()
+	}
+}
+
+// removeAwaitedPeer does nothing if a later loss has replaced request.
+func (s *Store) removeAwaitedPeer(peer wire.ID, request *replacementRequest) {
+	if s.awaited.requests[peer] == request {
+		delete(s.awaited.requests, peer)
+		s.scheduleAwaitedPeersWrite()
+	}
+}
+
+func (s *Store) pollAwaitedPeers() {
+	a, ring := &s.awaited, s.Overlay
+	if len(a.requests) > 0 || ring.Self().AwaitsCopies {
+		a.timer.ResetAfter(maxCatchUpInterval)
+	}
+	if a.isPolling || !ring.IsJoined() || !s.writer.isOpen {
+		return
+	}
+	a.isPolling = true
+	rpc.VisitWithLimit(maxCatchUpCalls, wire.SortedIDs(a.requests), func(peer wire.ID, finish func()) {
+		request := a.requests[peer]
+		switch member, isKnown := ring.GetMember(peer); {
+		case request == nil || peer.IsZero():
+			finish()
+		case member.State == overlay.StateLeft || !isKnown && ring.KnowsRing():
+			s.removeAwaitedPeer(peer, request)
+			finish()
+		default:
+			s.requestReplacement(peer, request, func() {
+				if request.isConfirmed {
+					s.removeAwaitedPeer(peer, request)
+				}
+				finish()
+			})
+		}
+	}, func() {
+		a.isPolling = false
+		ring.AnnounceAwaitsCopies(len(a.requests) > 0 && (a.requests[wire.ID{}] == nil || ring.Self().AwaitsCopies))
+	})
+}
+
+// listAwaitedPeers returns the value of ArchiveResult.awaited_peers.
+func (s *Store) listAwaitedPeers() (peers [][]byte) {
+	const maxListedCount = 16
+	if len(s.awaited.requests) > maxListedCount {
+		return [][]byte{nil}
+	}
+	for _, peer := range wire.SortedIDs(s.awaited.requests) {
+		peers = append(peers, peer.Bytes())
+	}
+	return peers
+}
+
+func (s *Store) scheduleAwaitedPeersWrite() {
+	if !slices.Equal(wire.SortedIDs(s.awaited.requests), s.awaited.stored.IDs) {
+		s.writer.timer.ResetIfEarlier(s.getTime())
+	}
+}
+
+// scheduleLineageWrite runs before a stop, so that the next run can tell a store without commits from an emptied one.
+func (s *Store) scheduleLineageWrite() {
+	if s.writer.isOpen && s.awaited.stored.Lineage != s.awaited.lineage {
+		s.writer.timer.ResetIfEarlier(s.getTime())
+	}
+}
+
+// addAwaitedPeersWrite makes the index have the awaited peers no later than the other changes of batch.
+func (s *Store) addAwaitedPeersWrite(batch *writeBatch) {
+	a := &s.awaited
+	isOutdated := s.writer.isOpen && (a.lineage != a.stored.Lineage || a.hasUnstoredFailure())
+	if ids := wire.SortedIDs(a.requests); isOutdated || !slices.Equal(ids, a.stored.IDs) {
+		peers := archive.AwaitedPeers{IDs: ids, Lineage: a.lineage, FailedVersions: maps.Clone(a.currentFailedVersions)}
+		batch.writes = append(batch.writes, &archive.Write{Action: archive.ActionSetAwaitedPeers, AwaitedPeers: peers})
+	}
+}
+
+func (s *Store) finishAwaitedPeersWrite(batch writeBatch) {
+	for _, write := range batch.writes {
+		if write.Action == archive.ActionSetAwaitedPeers && write.Err == nil && s.writer.isOpen {
+			s.awaited.stored = write.AwaitedPeers
+			s.scheduleAwaitedPeersWrite()
+		}
+	}
+	if s.writer.fault == nil && !s.stats.IsDiskFull {
+		s.scheduleFailedVersionsWrite()
+	}
+}
