@@ -67,9 +67,6 @@ func (t Transfer) CountBytes() (byteCount int) {
 	return byteCount
 }
 
-// IsLast reports whether Through was the source's last arrival number. It may be false for a large last transfer.
-func (t Transfer) IsLast() bool { return t.Through != 0 && t.CountBytes() < maxPageBytes/2 }
-
 // Describe returns record as an archive would return it.
 func Describe(record *wire.AuditRecord) Entry { return describeRecord(computeKey(record), record) }
 

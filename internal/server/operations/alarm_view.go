@@ -98,7 +98,7 @@ func (s *Service) catchUpAlarms() {
 	}
 	var peers []wire.ID
 	for _, site := range s.Overlay.Sites() {
-		for _, peer := range s.Overlay.ListSuccessorsWhere(s.Overlay.SelfID(), site, 1, s.canListAlarms) {
+		for _, peer := range s.Overlay.ListSuccessorsWhere(s.Overlay.SelfID(), site, 1, s.isLivePeer) {
 			peers = append(peers, peer.ID)
 		}
 	}
@@ -119,9 +119,8 @@ func (s *Service) catchUpAlarms() {
 	})
 }
 
-func (s *Service) canListAlarms(server wire.ID) bool {
-	member, _ := s.Overlay.GetMember(server)
-	return server != s.Overlay.SelfID() && s.Overlay.IsAlive(server) && member.ProtocolVersion() >= wire.ProtocolVersion3
+func (s *Service) isLivePeer(server wire.ID) bool {
+	return server != s.Overlay.SelfID() && s.Overlay.IsAlive(server)
 }
 
 func (s *Service) isAlarmStored(version alarmVersion) bool {

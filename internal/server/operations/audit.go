@@ -84,7 +84,7 @@ func (s *Service) OpenArchive(config audit.Config) (err error) {
 	s.Directory.OnAudit(s.auditBypass.appendRecord)
 	s.Directory.SetAuditWriter(newAuditCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchAuditPage)
-	registerArchiveMethod(s, auditTransferMethod, s.auditCatchUp.acceptTransfer)
+	registerArchiveMethod(s, auditTransferMethod, s.Archive.AcceptTransfer)
 	registerArchiveMethod(s, auditPageMethod, func(query auditQuery, done func(auditAnswer, error)) {
 		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {
 			done(auditAnswer{LostBootIDs: s.lostBootIDs}, nil)

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	auditArrivalMethod method[auditArrivalQuery, auditArrival] = "audit_arrival"
 
 	auditCatchUpInterval = 50 * time.Millisecond
-	// unknownArrival is the auditArrival.Number of a peer of protocol version 2 until its copy has ended.
-	unknownArrival = math.MaxUint64
 )
 
 // auditArrivalQuery is empty unless Archivist lacked records at its last check.
@@ -206,41 +203,13 @@ func (c *auditCatchUp) finishCheck(isComplete bool) {
 	})
 }
 
-// acceptTransfer takes the last arrival number of a peer of protocol version 2 from the end of its copy.
-func (c *auditCatchUp) acceptTransfer(transfer audit.Transfer, done func(cursor uint64, err error)) {
-	if arrival := c.arrivals[transfer.Source]; arrival != nil && arrival.Number == unknownArrival && transfer.IsLast() {
-		arrival.Number = transfer.Through
-	}
-	c.service.Archive.AcceptTransfer(transfer, done)
-}
-
-// fetchArrival calls auditArrivalMethod. A peer of protocol version 2 refuses that, but returns an empty page if this
-// server has all its records.
-func (c *auditCatchUp) fetchArrival(peer wire.ID, done func(auditArrival, error)) {
-	s := c.service
-	var arrivalQuery auditArrivalQuery
-	if arrival := c.arrivals[peer]; arrival != nil && !arrival.isCopied {
-		arrivalQuery = auditArrivalQuery{s.Overlay.SelfID(), arrival.cursor}
-	}
-	auditArrivalMethod.call(s, peer, arrivalQuery, func(answer auditArrival, err error) {
-		_, isRefused := errors.AsType[*directory.Error](err)
-		if member, _ := s.Overlay.GetMember(peer); !isRefused || member.ProtocolVersion() >= wire.ProtocolVersion3 {
-			done(answer, err)
-			return
-		}
-		query := auditQuery{audit.Filter{Limit: 1}, []wire.ID{s.Overlay.SelfID()}}
-		auditPageMethod.call(s, peer, query, func(page auditAnswer, err error) {
-			if len(page.Entries) > 0 {
-				answer.Number = unknownArrival
-			}
-			done(answer, err)
-		})
-	})
-}
-
 func (c *auditCatchUp) checkCopy(peer wire.ID, isArchivist bool, done func(hasCopy, isRefused bool)) {
 	s := c.service
-	c.fetchArrival(peer, func(answer auditArrival, err error) {
+	var query auditArrivalQuery
+	if arrival := c.arrivals[peer]; arrival != nil && !arrival.isCopied {
+		query = auditArrivalQuery{s.Overlay.SelfID(), arrival.cursor}
+	}
+	auditArrivalMethod.call(s, peer, query, func(answer auditArrival, err error) {
 		if err != nil {
 			_, isRefused := errors.AsType[*directory.Error](err) // A peer with a failed store refuses.
 			done(false, isRefused)

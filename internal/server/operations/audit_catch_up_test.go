@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/server/operations"
@@ -40,16 +39,13 @@ func TestAuditLogSurvivesTheReplacementOfEachDiskAsSoonAsAllServersAreReady(t *t
 const founderEntryCount = 10_000
 
 // replaceFounder adds servers until the sole founder has no replica. The copy of its audit log is then in progress.
-func replaceFounder(t *testing.T, founderVersion wire.ProtocolVersion) (auditFixture, *sim.Server) {
+func replaceFounder(t *testing.T) (auditFixture, *sim.Server) {
 	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 1, RangeCount: 1, Acceleration: sim.Acceleration{StubsCryptography: true}})
 	require.NoError(t, err)
 	f, founder := auditFixture{cluster, t}, cluster.Servers[0]
-	founder.AuditDisk, founder.ProtocolVersion = storage.NewMemoryDisk(), founderVersion
+	founder.AuditDisk = storage.NewMemoryDisk()
 	f.InjectServerFault(workload.ActionKill, founder).End()
 	f.RunFor(5 * time.Second)
-	if founderVersion < wire.ProtocolVersion3 {
-		founder.Call(founder.Node.Operations.RemoveAuditArrivalMethod)
-	}
 	for batch := range founderEntryCount / 1000 {
 		founder.Call(func() {
 			for index := range 1000 {
@@ -69,7 +65,7 @@ func replaceFounder(t *testing.T, founderVersion wire.ProtocolVersion) (auditFix
 
 func TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady(t *testing.T) {
 	for _, restartsServers := range []bool{false, true} {
-		f, founder := replaceFounder(t, wire.CurrentProtocolVersion)
+		f, founder := replaceFounder(t)
 		if restartsServers {
 			f.InjectServerFault(workload.ActionKill, f.Servers...).End()
 		}
@@ -93,38 +89,22 @@ func (f auditFixture) fetchReadError() (readErr error) {
 }
 
 func TestAuditLogIsPartialWhileAnUnfinishedPredecessorIsDown(t *testing.T) {
-	for _, version := range []wire.ProtocolVersion{wire.ProtocolVersion2, wire.CurrentProtocolVersion} {
-		for _, restartsSuccessors := range []bool{false, true} {
-			t.Run(fmt.Sprintf("version %d, restart %t", version, restartsSuccessors), func(t *testing.T) {
-				f, founder := replaceFounder(t, version)
-				crash := f.InjectServerFault(workload.ActionKill, founder)
-				if restartsSuccessors {
-					f.InjectServerFault(workload.ActionKill, f.Servers[1:]...).End()
-				}
-				f.RunFor(30 * time.Second)
-				require.ErrorIs(t, f.fetchReadError(), operations.ErrPartialView)
-				crash.End()
-				f.RunFor(time.Minute)
-				f.InjectServerFault(workload.ActionKill, founder)
-				f.RunFor(10 * time.Second)
-				assert.Equal(t, founderEntryCount, len(f.listDetails(audit.Filter{})))
-			})
-		}
+	for _, restartsSuccessors := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restart %t", restartsSuccessors), func(t *testing.T) {
+			f, founder := replaceFounder(t)
+			crash := f.InjectServerFault(workload.ActionKill, founder)
+			if restartsSuccessors {
+				f.InjectServerFault(workload.ActionKill, f.Servers[1:]...).End()
+			}
+			f.RunFor(30 * time.Second)
+			require.ErrorIs(t, f.fetchReadError(), operations.ErrPartialView)
+			crash.End()
+			f.RunFor(time.Minute)
+			f.InjectServerFault(workload.ActionKill, founder)
+			f.RunFor(10 * time.Second)
+			assert.Equal(t, founderEntryCount, len(f.listDetails(audit.Filter{})))
+		})
 	}
-}
-
-func TestReadinessAwaitsTheAuditLogOfABusyPredecessorOfVersion2(t *testing.T) {
-	f, founder := replaceFounder(t, wire.ProtocolVersion2)
-	isUnready := func(server *sim.Server) bool { return !server.Node.IsReady() }
-	for index := 0; slices.ContainsFunc(f.Servers[1:], isUnready); index++ {
-		require.Less(t, index, 3000, "the successors are unready after a minute")
-		founder.Call(func() { founder.Node.Directory.RecordAudit(audit.Entry{Target: fmt.Sprint(index)}) })
-		f.RunFor(20 * time.Millisecond)
-	}
-	f.InjectServerFault(workload.ActionKill, founder)
-	f.RunFor(10 * time.Second)
-	details := slices.DeleteFunc(f.listDetails(audit.Filter{}), func(detail string) bool { return detail == "" })
-	assert.Equal(t, founderEntryCount, len(details))
 }
 
 func TestAuditLogDoesNotAwaitTheServersLostInAForcedRecovery(t *testing.T) {

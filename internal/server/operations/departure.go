@@ -41,14 +41,7 @@ func (s *Service) confirmDeparture() {
 	}
 	var witnesses []wire.ID
 	for _, witness := range s.Overlay.ListSuccessors(d.lastWitness, "", departureWitnessCount) {
-		if d.lastWitness = witness.ID; witness.ProtocolVersion() >= wire.ProtocolVersion3 {
-			witnesses = append(witnesses, witness.ID)
-		}
-	}
-	if len(witnesses) == 0 {
-		// A server of an earlier release cannot confirm the write.
-		d.isStored = s.Overlay.IsJoined() && s.reachesActiveServer()
-		return
+		d.lastWitness, witnesses = witness.ID, append(witnesses, witness.ID)
 	}
 	d.isRoundPending = true
 	storeDepartureMethod.callAll(s, witnesses, d.version, func(isStored map[wire.ID]bool) {

@@ -3,7 +3,6 @@ package operations
 import (
 	"fmt"
 
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 )
@@ -12,7 +11,7 @@ import (
 // limit that version, so the ranges may hold formats that it cannot apply. Nor does it announce its upgrade.
 func (s *Service) cancelDrainIfUpgraded(member overlay.Member, done func(ServerStatus, error)) {
 	s.FetchServerStatus(member.Name, func(status ServerStatus, err error) {
-		switch version, required := max(status.ProtocolVersion, wire.ProtocolVersion1), s.Overlay.ClusterVersion(); {
+		switch version, required := status.ProtocolVersion, s.Overlay.ClusterVersion(); {
 		case err != nil:
 			done(status, err)
 		case !status.IsReachable:

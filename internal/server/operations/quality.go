@@ -81,14 +81,11 @@ func (s *Service) handleQualityReport(
 		case !isRegistered: // This server may be cut off.
 			continue
 		case !slices.Contains(s.histories.getOrCreate(handset).intervalIDs[:], interval.Id):
-			isQueued := s.Overlay.SendWithPing(server, wire.KindForwardedInterval, &wire.ForwardedInterval{
+			s.Overlay.SendWithPing(server, wire.KindForwardedInterval, &wire.ForwardedInterval{
 				Handset: handset.Bytes(), Site: site,
 				Interval: &wire.QualityInterval{Id: interval.Id, Counts: counters[:]},
 			})
-			// An earlier release sends no confirmation.
-			if !isQueued || s.Overlay.ClusterVersion() >= wire.ProtocolVersion3 {
-				continue
-			}
+			continue
 		}
 		acknowledgedIDs = append(acknowledgedIDs, interval.Id)
 	}

@@ -22,6 +22,9 @@ const resumptionDelay = 500 * time.Millisecond
 // electionGracePeriod covers a change of leader, which would otherwise make all replicas of the range unready at once.
 const electionGracePeriod = time.Second
 
+// pingMethod does nothing. Its name is the one that the previous release calls.
+const pingMethod method[struct{}, struct{}] = "release_2"
+
 // ErrPartialView means that other servers may know a different answer than this one.
 var ErrPartialView = errors.New("the answer may be incomplete")
 
@@ -125,7 +128,7 @@ func (s *Service) contactMajority(done func(responders []wire.ID, err error)) {
 	var responders []wire.ID
 	tally, isDone := s.newMajorityTally(), false
 	rpc.VisitAll(s.Overlay.ListPeers(), func(server wire.ID, finish func()) {
-		releaseMethod.call(s, server, struct{}{}, func(_ struct{}, err error) {
+		pingMethod.call(s, server, struct{}{}, func(_ struct{}, err error) {
 			if err == nil && !isDone {
 				responders = append(responders, server)
 				tally.addServer(server)

@@ -83,12 +83,9 @@ func (s *Service) checkRemovable(member overlay.Member, isForced bool, done func
 			return
 		}
 		tally := s.newMajorityTally()
-		for _, witness := range s.Overlay.ListCurrentMembers() {
-			// A peer of an earlier release answers without a view, so it can only show that member.State is current.
-			confirmsState := witness.ProtocolVersion() < wire.ProtocolVersion3 && s.Overlay.IsAlive(witness.ID)
-			_, hasView := views[witness.ID]
-			if witness.ID != s.Overlay.SelfID() && (hasView || confirmsState && member.State == overlay.StateLeft) {
-				tally.addServer(witness.ID)
+		for witness := range views {
+			if witness != s.Overlay.SelfID() {
+				tally.addServer(witness)
 			}
 		}
 		done(tally.checkMajority())

@@ -24,16 +24,6 @@ func (f auditFixture) removeServer(through, target *sim.Server) (result error) {
 	return result
 }
 
-func TestPeersOfAnEarlierReleaseDoNotProveThatAServerIsDown(t *testing.T) {
-	f := startAuditFixture(t)
-	for _, server := range f.Servers[1:] {
-		server.Node.Operations.RemoveServerStatusMethod()
-	}
-	f.InjectServerFault(sim.ActionCutLinks, f.Servers[0], f.Servers[1])
-	f.RunFor(10 * time.Second)
-	assert.ErrorIs(t, f.removeServer(f.Servers[0], f.Servers[1]), operations.ErrPartialView)
-}
-
 func TestDrainedServerRemovesNoOther(t *testing.T) {
 	f := startAuditFixture(t)
 	drained, stopped := f.Servers[0], f.Servers[1]

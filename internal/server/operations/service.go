@@ -68,7 +68,7 @@ func New(env machine.Environment, layers Layers) *Service {
 	serverStatusMethod.registerAsync(s, s.FetchServerStatus)
 	openAlarmsMethod.register(s, s.listOpenAlarmVersions)
 	treeNodeMethod.register(s, s.describeTreeNode)
-	releaseMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
+	pingMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
 	shareMethod.registerWithCaller(s, s.supplyShare)
 	issuerMethod.register(s, s.confirmIssuer)
 	renewalMethod.registerAsync(s, s.serveForwardedRenewal)

@@ -50,7 +50,7 @@ func (s *Service) PlanShareFile(done func(*identity.ShareFile)) {
 
 // hasShareEpoch reports whether the server has confirmed that its disk has a share of epoch, or no share.
 func (s ServerStatus) hasShareEpoch(epoch uint64) bool {
-	return s.ProtocolVersion >= wire.ProtocolVersion3 && (s.KeyShare == nil || s.KeyShare.Epoch == epoch)
+	return s.IsReachable && (s.KeyShare == nil || s.KeyShare.Epoch == epoch)
 }
 
 // advanceEpoch seals the key for the file's epoch and for each that it skips, since a peer may have stopped at any.

@@ -16,7 +16,7 @@ type ClusterStatus struct {
 	ReportedBy string    `json:"reported_by"`
 	RangeCount int       `json:"range_count"`
 	Sites      []string  `json:"sites"`
-	// ClusterVersion is the protocol version that all servers have. A server before version 3 omits it.
+	// ClusterVersion is the protocol version that all servers have.
 	ClusterVersion wire.ProtocolVersion `json:"cluster_version,omitempty"`
 	// Servers is ordered by Node-ID, and omits the servers that have left.
 	Servers []ServerStatus `json:"servers"`
@@ -57,7 +57,7 @@ type ServerStatus struct {
 	IsDiskStalled bool `json:"is_disk_stalled"`
 	// StoreFaults maps each of StoreNames that takes no writes to the reason.
 	StoreFaults map[string]string `json:"store_faults,omitempty"`
-	// ProtocolVersion is absent for a server of version 1.
+	// ProtocolVersion is the highest version that the server supports.
 	ProtocolVersion wire.ProtocolVersion `json:"protocol_version,omitempty"`
 	// IsDrained means that a drain has finished and shutdown is safe.
 	IsDrained    bool `json:"is_drained"`
