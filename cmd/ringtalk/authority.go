@@ -13,7 +13,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/server/admin"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 func init() {
@@ -34,7 +34,7 @@ func init() {
 }
 
 func newAuthorityCommand(
-	template cobra.Command, run func(*deployment.Deployment, operations.ClusterStatus, io.Writer, []string) error,
+	template cobra.Command, run func(*deployment.Deployment, status.Cluster, io.Writer, []string) error,
 ) *cobra.Command {
 	var directory string
 	addOverlayFlag(&template, &directory)
@@ -110,7 +110,7 @@ func reportTLSAuthorityChange(output io.Writer, overlay *deployment.Deployment, 
 }
 
 func renewServers(
-	overlay *deployment.Deployment, status operations.ClusterStatus, output io.Writer, serversOrHosts []string,
+	overlay *deployment.Deployment, clusterStatus status.Cluster, output io.Writer, serversOrHosts []string,
 ) error {
 	var names []string
 	for _, name := range serversOrHosts {
@@ -123,7 +123,7 @@ func renewServers(
 		}
 	}
 	for _, name := range names {
-		if isRemoved(overlay, status, name) {
+		if isRemoved(overlay, clusterStatus, name) {
 			return fmt.Errorf("server %s was removed; 'ringtalk replace-server' gives it new keys", name)
 		}
 	}
@@ -133,7 +133,7 @@ func renewServers(
 			return err
 		}
 		for _, server := range servers {
-			if isRemoved(overlay, status, server.Name) {
+			if isRemoved(overlay, clusterStatus, server.Name) {
 				fmt.Fprintln(output, "Skipped", server.Name+", which was removed.")
 			} else {
 				names = append(names, server.Name)
@@ -173,7 +173,7 @@ func renewOperator(s *adminSession, overlay *deployment.Deployment, _ []string) 
 }
 
 func rotateAuthority(
-	overlay *deployment.Deployment, status operations.ClusterStatus, output io.Writer, _ []string,
+	overlay *deployment.Deployment, clusterStatus status.Cluster, output io.Writer, _ []string,
 ) error {
 	if err := overlay.AdvanceRotation(); err != nil {
 		return err
@@ -187,5 +187,5 @@ func rotateAuthority(
 		return err
 	}
 	fmt.Fprintln(output, "Wrote", overlay.GetOperatorPath())
-	return renewServers(overlay, status, output, nil)
+	return renewServers(overlay, clusterStatus, output, nil)
 }

@@ -14,7 +14,7 @@ import (
 
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 func init() {
@@ -60,12 +60,12 @@ func init() {
 
 func drainServer(s *adminSession, name string) error {
 	progress := rate.Sometimes{Interval: 2 * time.Second}
-	return s.client.DrainServer(s.ctx, name, func(status operations.ServerStatus) {
+	return s.client.DrainServer(s.ctx, name, func(serverStatus status.Server) {
 		progress.Do(func() {
 			fmt.Fprintf(s.command.ErrOrStderr(),
 				"%s holds %d replicas, leads %d ranges and has %d subscriptions; %.1f MB of recordings and %d alarms remain to copy\n",
-				name, status.ReplicaCount, status.LeaderCount, status.SubscriptionCount,
-				float64(status.PendingRecordingBytes)/1e6, status.PendingAlarmCount)
+				name, serverStatus.ReplicaCount, serverStatus.LeaderCount, serverStatus.SubscriptionCount,
+				float64(serverStatus.PendingRecordingBytes)/1e6, serverStatus.PendingAlarmCount)
 		})
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 func init() {
@@ -53,21 +53,22 @@ func showGroup(s *adminSession, args []string) error {
 	})
 }
 
-func printFloor(w io.Writer, status operations.GroupStatus) {
-	formatRequest := func(request operations.FloorRequest) string {
+func printFloor(w io.Writer, groupStatus status.Group) {
+	formatRequest := func(request status.FloorRequest) string {
 		return fmt.Sprintf("%s (priority %d)", request.Handset, request.Priority)
 	}
 	holder := "none"
-	if status.Holder != nil {
-		holder = formatRequest(*status.Holder)
+	if groupStatus.Holder != nil {
+		holder = formatRequest(*groupStatus.Holder)
 	}
 	var queue []string
-	for _, request := range status.Queue {
+	for _, request := range groupStatus.Queue {
 		queue = append(queue, formatRequest(request))
 	}
-	fmt.Fprintf(w, "Controller:\t%s\nEpoch:\t%d\nToken:\t%d\nHolder:\t%s\n", status.Controller, status.Epoch, status.Token, holder)
+	fmt.Fprintf(w, "Controller:\t%s\nEpoch:\t%d\nToken:\t%d\nHolder:\t%s\n",
+		groupStatus.Controller, groupStatus.Epoch, groupStatus.Token, holder)
 	fmt.Fprintf(w, "Queue:\t%s\n", cmp.Or(strings.Join(queue, ", "), "empty"))
-	fmt.Fprintf(w, "Members:\t%d, of which %d connected\n", status.MemberCount, len(status.Connected))
+	fmt.Fprintf(w, "Members:\t%d, of which %d connected\n", groupStatus.MemberCount, len(groupStatus.Connected))
 }
 
 func revokeHolder(s *adminSession, args []string) error {

@@ -5,14 +5,14 @@ import (
 	"io"
 
 	"ringtalk/internal/base/quality"
-	"ringtalk/internal/server/operations"
+	serverquality "ringtalk/internal/server/quality"
 )
 
-func printQuality(w io.Writer, sites []operations.SiteQuality) {
+func printQuality(w io.Writer, sites []serverquality.Site) {
 	if len(sites) == 0 {
 		return
 	}
-	fmt.Fprintf(w, "\nReported by handsets in the last %d minutes:\n", operations.QualityWindowMinutes)
+	fmt.Fprintf(w, "\nReported by handsets in the last %d minutes:\n", serverquality.WindowMinutes)
 	fmt.Fprintln(w, "SITE\tBURSTS\tMISSED\tFAILED PRESSES\tGRANT P50\tGRANT P99\tFRAME DELAY P50\tFRAME DELAY P99")
 	for _, site := range sites {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%s\t%s\t%s\t%s\n", site.Site, site.BurstCount,
@@ -22,7 +22,7 @@ func printQuality(w io.Writer, sites []operations.SiteQuality) {
 	}
 }
 
-func printConnections(w io.Writer, connections []operations.Connection) {
+func printConnections(w io.Writer, connections []serverquality.Connection) {
 	if len(connections) > 0 {
 		fmt.Fprintln(w, "\nFIRST SEEN\tLAST SEEN\tSERVER\tADDRESS\tTRANSPORT\tDATAGRAMS LOST\tBURSTS\tMISSED")
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/server/admin"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/drain"
 )
 
 func init() {
@@ -39,7 +39,7 @@ func printRecovery(w io.Writer, recovery admin.Recovery) {
 	fmt.Fprintf(w, "%d ranges lost their majority. Changes that only the lost servers held are not recovered: recent changes of\n"+
 		"groups and handsets, revocations, and queued floor requests.\n", len(recovery.Ranges))
 	printSection(w, "Affected groups", recovery.Groups, strings.Clone)
-	printSection(w, "Ranges", recovery.Ranges, func(plan operations.RangeRecovery) string {
+	printSection(w, "Ranges", recovery.Ranges, func(plan drain.RangeRecovery) string {
 		if plan.Survivor == "" {
 			return fmt.Sprintf("range %d has no surviving replica and restarts EMPTY; then use: ringtalk restore --range %d FILE", plan.ID, plan.ID)
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 // maxListedItems bounds each list in the text form of a status. --json gives all items.
@@ -25,13 +25,13 @@ func init() {
 	}))
 }
 
-func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
+func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
 	fmt.Fprintln(w, "SERVER\tSITE\tADDRESS\tSTATE\tHEALTH\tREPLICAS\tLEADS\tSUBSCRIPTIONS\tPACKETS/S")
-	slices.SortFunc(status.Servers, func(left, right operations.ServerStatus) int {
+	slices.SortFunc(clusterStatus.Servers, func(left, right status.Server) int {
 		return cmp.Or(cmp.Compare(left.Site, right.Site),
 			cmp.Compare(len(left.Name), len(right.Name)), cmp.Compare(left.Name, right.Name))
 	})
-	for _, server := range status.Servers {
+	for _, server := range clusterStatus.Servers {
 		load := "-\t-\t-\t-"
 		if server.IsReachable {
 			load = fmt.Sprintf("%d\t%d\t%d\t%d",
@@ -41,22 +41,24 @@ func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
 			server.Name, server.Site, server.Address, server.State, formatHealth(server), load)
 	}
 	fmt.Fprintf(w, "\n%d ranges: %d in handoff, %d under-replicated, %d without a majority\n",
-		status.RangeCount, len(status.Handoffs), len(status.UnderReplicated), len(status.WithoutMajority))
-	if status.UnlistedRangeCount > 0 {
+		clusterStatus.RangeCount, len(clusterStatus.Handoffs),
+		len(clusterStatus.UnderReplicated), len(clusterStatus.WithoutMajority))
+	if clusterStatus.UnlistedRangeCount > 0 {
 		fmt.Fprintf(w, "At least %d groups have no majority: no replica reported the groups of %d of those ranges\n",
-			len(status.GroupsWithoutMajority), status.UnlistedRangeCount)
+			len(clusterStatus.GroupsWithoutMajority), clusterStatus.UnlistedRangeCount)
 	}
-	printSection(w, "Groups without a majority", status.GroupsWithoutMajority, strings.Clone)
-	printSection(w, "Failed stores", listStoreFaults(status.Servers), strings.Clone)
-	printSection(w, "Recordings without a confirmed second copy", listPendingRecordings(status.Servers), strings.Clone)
-	printSection(w, "Ranges without a majority", status.WithoutMajority, formatRange)
-	printSection(w, "Under-replicated ranges", status.UnderReplicated, formatRange)
-	printSection(w, "Handoffs", status.Handoffs, formatRange)
-	printQuality(w, status.Quality)
-	warnOfMissingShare(w, status)
+	printSection(w, "Groups without a majority", clusterStatus.GroupsWithoutMajority, strings.Clone)
+	printSection(w, "Failed stores", listStoreFaults(clusterStatus.Servers), strings.Clone)
+	printSection(w, "Recordings without a confirmed second copy",
+		listPendingRecordings(clusterStatus.Servers), strings.Clone)
+	printSection(w, "Ranges without a majority", clusterStatus.WithoutMajority, formatRange)
+	printSection(w, "Under-replicated ranges", clusterStatus.UnderReplicated, formatRange)
+	printSection(w, "Handoffs", clusterStatus.Handoffs, formatRange)
+	printQuality(w, clusterStatus.Quality)
+	warnOfMissingShare(w, clusterStatus)
 }
 
-func listStoreFaults(servers []operations.ServerStatus) (faults []string) {
+func listStoreFaults(servers []status.Server) (faults []string) {
 	for _, server := range servers {
 		for _, store := range slices.Sorted(maps.Keys(server.StoreFaults)) {
 			faults = append(faults, fmt.Sprintf("%s, %s: %s", server.Name, store, server.StoreFaults[store]))
@@ -65,7 +67,7 @@ func listStoreFaults(servers []operations.ServerStatus) (faults []string) {
 	return faults
 }
 
-func listPendingRecordings(servers []operations.ServerStatus) (lines []string) {
+func listPendingRecordings(servers []status.Server) (lines []string) {
 	for _, server := range servers {
 		if server.PendingRecordingBytes > 0 {
 			lines = append(lines, fmt.Sprintf("%s: %d bytes", server.Name, server.PendingRecordingBytes))
@@ -74,7 +76,7 @@ func listPendingRecordings(servers []operations.ServerStatus) (lines []string) {
 	return lines
 }
 
-func formatHealth(server operations.ServerStatus) string {
+func formatHealth(server status.Server) string {
 	switch {
 	case server.IsDiskStalled:
 		return "disk stalled"
@@ -103,15 +105,15 @@ func printSection[T any](w io.Writer, title string, items []T, format func(T) st
 	}
 }
 
-func formatRange(status operations.RangeStatus) string {
-	text := fmt.Sprintf("range %d on %s", status.ID, strings.Join(status.Voters, ", "))
+func formatRange(rangeStatus status.Range) string {
+	text := fmt.Sprintf("range %d on %s", rangeStatus.ID, strings.Join(rangeStatus.Voters, ", "))
 	appendNames := func(label string, names []string) {
 		if len(names) > 0 {
 			text += "; " + label + " " + strings.Join(names, ", ")
 		}
 	}
-	appendNames("unhealthy:", status.Unhealthy)
-	appendNames("leaving", status.From)
-	appendNames("moving to", status.To)
+	appendNames("unhealthy:", rangeStatus.Unhealthy)
+	appendNames("leaving", rangeStatus.From)
+	appendNames("moving to", rangeStatus.To)
 	return text
 }

@@ -38,7 +38,7 @@ func (s *server) mountGateway(adminHandler http.Handler) http.Handler {
 		mount.followState()
 		s.gateway.Load().NotifyServerChange()
 	})
-	s.node.Operations.SetGatewayCheck(func() bool { return mount.pendingDrains.Load() == 0 })
+	s.node.Drain.SetGatewayCheck(func() bool { return mount.pendingDrains.Load() == 0 })
 	return mount
 }
 

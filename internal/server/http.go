@@ -38,7 +38,7 @@ func (s *server) buildHTTPHandler() http.Handler {
 	mux.Handle("/v1/", adminHandler)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(s.port.Address(), s.sockets, s.hasSession))
 	mux.Handle("GET /healthz", s.buildProbe(func() error { return nil }))
-	mux.Handle("GET /readyz", s.buildProbe(s.node.Operations.CheckReadiness))
+	mux.Handle("GET /readyz", s.buildProbe(s.node.Status.CheckReadiness))
 	mux.Handle("GET /metrics", s.buildMetricsHandler())
 	if s.config.Profiling {
 		mux.Handle("GET /debug/pprof/", restrictToLoopback(pprof.Index))
@@ -58,7 +58,7 @@ func (s *server) hasSession(source netip.AddrPort, datagram []byte) bool {
 
 func (s *server) replaceAdminHandler() {
 	s.adminHandler.Store(admin.NewHandler(admin.Config{
-		Directory: s.node.Directory, Operations: s.node.Operations, SetIsolation: s.setIsolation, Post: s.port.Post,
+		Directory: s.node.Directory, Node: s.node, SetIsolation: s.setIsolation, Post: s.port.Post,
 		Credentials: s.keys.credentials,
 		Logger:      s.logger,
 	}))

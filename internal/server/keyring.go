@@ -145,7 +145,7 @@ func (k *keyring) saveShare(planned *identity.ShareFile) error {
 // planShareFile returns nil if the loop has stopped or ctx has ended.
 func (s *server) planShareFile(ctx context.Context) (planned *identity.ShareFile) {
 	result := make(chan *identity.ShareFile, 1)
-	if s.port.Call(func() { s.node.Operations.PlanShareFile(func(file *identity.ShareFile) { result <- file }) }) == nil {
+	if s.port.Call(func() { s.node.Authority.PlanShareFile(func(file *identity.ShareFile) { result <- file }) }) == nil {
 		select {
 		case planned = <-result:
 		case <-ctx.Done():
@@ -164,8 +164,8 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 			s.node.Endpoint.SetCredentials(s.keys.credentials)
 			s.node.Endpoint.CloseUntrustedSessions()
 		}
-		s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
-		s.node.Operations.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })
+		s.node.Authority.SetAuthority(s.keys.authority, s.keys.share)
+		s.node.Authority.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })
 	})
 	if err != nil {
 		return nil

@@ -105,7 +105,7 @@ func (s *server) watchMembers() *stateFile {
 	file := s.newStateFile(datadirectory.MembersFileName, func() []byte {
 		return encodeMembers(ring.ListMembersToStore())
 	})
-	s.node.Operations.SaveMembers = file.saveNow
+	s.node.Drain.SaveMembers = file.saveNow
 	records := durableRecords{}
 	ring.OnMemberChange(func(id wire.ID) {
 		if member, _ := ring.GetMember(id); records.updateRecord(member) || id == ring.SelfID() {

@@ -68,7 +68,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 			samples = append(samples, read(c.server.node)...)
 		}
 		samples = append(samples, sampleLoop(c.server.loop)...)
-		qualityTotals = c.server.node.Operations.GetQualityTotals()
+		qualityTotals = c.server.node.Quality.GetTotals()
 	})
 	for site, totals := range qualityTotals {
 		collectQuality(metrics, site, totals)

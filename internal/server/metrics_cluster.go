@@ -3,7 +3,7 @@ package server
 import (
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/node"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 func sampleTransport(n *node.Node) []sample {
@@ -48,7 +48,7 @@ func sampleOverlay(n *node.Node) []sample {
 func sampleReplicas(n *node.Node) []sample {
 	var withoutMajorityCount, underReplicatedCount int
 	for _, local := range n.Host.ListLocalRanges() {
-		hasMajority, isUnderReplicated := n.Operations.AssessRange(local)
+		hasMajority, isUnderReplicated := n.Status.AssessRange(local)
 		withoutMajorityCount += countIf(!hasMajority)
 		underReplicatedCount += countIf(isUnderReplicated && local.IsLeader())
 	}
@@ -72,8 +72,8 @@ func sampleReplicas(n *node.Node) []sample {
 }
 
 func sampleStores(n *node.Node) (samples []sample) {
-	faults := n.Operations.ListStoreFaults()
-	for _, name := range operations.StoreNames {
+	faults := n.Status.ListStoreFaults()
+	for _, name := range status.StoreNames {
 		failed := newSample("store_failed", countIf(faults[name] != ""), "1 if the store takes no writes.")
 		samples = append(samples, failed.addLabel("store", name))
 	}

@@ -124,8 +124,8 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
 		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, *s.config.FaultInjection).setIsolation
 	}
-	s.node.Operations.CertificateLifetime = s.config.CertificateLifetime
-	s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
+	s.node.Authority.CertificateLifetime = s.config.CertificateLifetime
+	s.node.Authority.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)
 	s.node.Host.SetReplacementTime(s.config.ServersValidFrom)
 	s.logRevocation()
@@ -164,13 +164,13 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 func (s *server) handOver() {
 	start, isHandedOver := time.Now(), false
 	poll := func() {
-		s.node.Operations.BeginStop()
-		isHandedOver = s.node.Operations.IsHandedOver()
+		s.node.Drain.BeginStop()
+		isHandedOver = s.node.Drain.IsHandedOver()
 	}
 	for s.port.Call(poll) == nil && !isHandedOver && time.Since(start) < handoverTimeout {
 		time.Sleep(handoverPollInterval)
 	}
-	_ = s.port.Call(s.node.Operations.AnnounceExit) // It fails only if the loop has stopped.
+	_ = s.port.Call(s.node.Drain.AnnounceExit) // It fails only if the loop has stopped.
 	if isHandedOver {
 		s.logger.Info("handover complete; exiting", "duration_ms", time.Since(start).Milliseconds())
 	} else {

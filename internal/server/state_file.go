@@ -155,6 +155,6 @@ func (s *server) watchRevocations() *stateFile {
 	service := s.node.Directory
 	file := s.openStateFile("revocations", service.RestoreRevocations, service.ExportRevocations)
 	service.OnRevocationChange(func() { file.scheduleSave(directory.RevocationSaveDelay) })
-	s.node.Operations.SaveRevocations = file.saveNow
+	s.node.Drain.SaveRevocations = file.saveNow
 	return file
 }

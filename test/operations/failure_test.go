@@ -13,8 +13,8 @@ import (
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
-	"ringtalk/internal/server/operations"
 	"ringtalk/internal/server/serverconfig"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -95,7 +95,9 @@ func TestRingsMergeAfterIsolationBeyondHoldDown(t *testing.T) {
 	firstToken := talker.acquireToken()
 
 	require.NoError(t, servers[2].Isolate(newContext(t)))
-	status := waitForStatus(t, cluster, func(status operations.ClusterStatus) bool { return len(status.UnderReplicated) == status.RangeCount })
+	status := waitForStatus(t, cluster, func(clusterStatus status.Cluster) bool {
+		return len(clusterStatus.UnderReplicated) == clusterStatus.RangeCount
+	})
 	assert.Equal(t, []string{servers[2].Name}, status.UnderReplicated[0].Unhealthy)
 	assert.ErrorContains(t, servers[0].Admin.DrainServer(newContext(t), servers[1].Name, nil), "without a majority")
 

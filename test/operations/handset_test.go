@@ -16,7 +16,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 const (
@@ -41,23 +41,25 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 // waitForStatus polls the first server until condition holds, and returns that status.
-func waitForStatus(t *testing.T, cluster *localcluster.Cluster, condition func(operations.ClusterStatus) bool) (status operations.ClusterStatus) {
+func waitForStatus(
+	t *testing.T, cluster *localcluster.Cluster, condition func(status.Cluster) bool,
+) (clusterStatus status.Cluster) {
 	t.Helper()
 	defer func() {
 		if t.Failed() {
-			t.Logf("last status: %+v", status)
+			t.Logf("last status: %+v", clusterStatus)
 		}
 	}()
 	waitUntil(t, "the status satisfies the condition", func() bool {
 		var err error
-		status, err = cluster.Servers()[0].Admin.GetStatus(t.Context())
-		return err == nil && condition(status)
+		clusterStatus, err = cluster.Servers()[0].Admin.GetStatus(t.Context())
+		return err == nil && condition(clusterStatus)
 	})
-	return status
+	return clusterStatus
 }
 
-func isSettled(status operations.ClusterStatus) bool {
-	return len(status.Handoffs)+len(status.UnderReplicated)+len(status.WithoutMajority) == 0
+func isSettled(clusterStatus status.Cluster) bool {
+	return len(clusterStatus.Handoffs)+len(clusterStatus.UnderReplicated)+len(clusterStatus.WithoutMajority) == 0
 }
 
 func createGroup(t *testing.T, cluster *localcluster.Cluster) {

@@ -15,7 +15,7 @@ import (
 
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/datadirectory"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 func TestRemovalWithoutAMajorityIsConfirmedOnlyOnceItIsStored(t *testing.T) {
@@ -31,7 +31,7 @@ func TestRemovalWithoutAMajorityIsConfirmedOnlyOnceItIsStored(t *testing.T) {
 	restart := func() {
 		survivor.Kill()
 		require.NoError(t, survivor.Start())
-		waitForStatus(t, cluster, func(operations.ClusterStatus) bool { return true })
+		waitForStatus(t, cluster, func(status.Cluster) bool { return true })
 	}
 	restart()
 	_, err := survivor.Admin.RemoveServer(newContext(t), removed.Name, true)

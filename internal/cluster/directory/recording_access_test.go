@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/server/node"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -52,7 +52,7 @@ func (s *simulation) backUpGroup(group string) (restore func(hasTypedEntries boo
 	require.NoError(s.t, err)
 	return func(hasTypedEntries bool) {
 		page, err := callNode(s, func(n *node.Node, done func(audit.Page, error)) {
-			n.Operations.FetchAuditPage(audit.Filter{Limit: 100}, done)
+			n.Audit.FetchPage(audit.Filter{Limit: 100}, done)
 		})
 		require.NoError(s.t, err)
 		var history directory.AccessHistory
@@ -148,9 +148,9 @@ func TestLongestConfiguredRetentionAppliesUntilAnOperatorSetsOne(t *testing.T) {
 func TestListsCountTheRangesThatLostAllReplicas(t *testing.T) {
 	s := startSimulation(t, 1, 0)
 	s.changeGroups(directory.GroupChange{Name: "storm", IsIncident: true})
-	fetchStatus := func() operations.ClusterStatus {
-		status, _ := callNode(s, func(n *node.Node, done func(operations.ClusterStatus, error)) {
-			n.Operations.FetchStatus(func(status operations.ClusterStatus) { done(status, nil) })
+	fetchStatus := func() status.Cluster {
+		status, _ := callNode(s, func(n *node.Node, done func(status.Cluster, error)) {
+			n.Status.FetchCluster(func(clusterStatus status.Cluster) { done(clusterStatus, nil) })
 		})
 		return status
 	}

@@ -13,7 +13,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/server/admin"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 // maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
@@ -106,18 +106,19 @@ func (b *Backup) restoreRanges(
 }
 
 func (b *Backup) checkTarget(
-	ctx context.Context, client *admin.Client, status operations.ClusterStatus, options RestoreOptions,
+	ctx context.Context, client *admin.Client, clusterStatus status.Cluster, options RestoreOptions,
 ) error {
 	switch {
 	case int(slices.Max(options.Ranges)) >= b.RangeCount:
 		return fmt.Errorf("range %d is not in the backup, which has ranges 0 to %d", slices.Max(options.Ranges), b.RangeCount-1)
-	case status.RangeCount != b.RangeCount:
-		return fmt.Errorf("the overlay has %d ranges; initialize it with --ranges %d for this backup", status.RangeCount, b.RangeCount)
-	case status.OverlayID != b.OverlayID && !options.Overwrites:
+	case clusterStatus.RangeCount != b.RangeCount:
+		return fmt.Errorf("the overlay has %d ranges; initialize it with --ranges %d for this backup",
+			clusterStatus.RangeCount, b.RangeCount)
+	case clusterStatus.OverlayID != b.OverlayID && !options.Overwrites:
 		return errors.New("the backup is of another overlay; initialize with --authority and its CA key, or pass --overwrite and enroll every handset again")
-	case status.Time.Before(b.CreatedAt):
+	case clusterStatus.Time.Before(b.CreatedAt):
 		return fmt.Errorf("the clock of %s reads %s, before the backup's time %s; new tokens derive from it, so correct it first",
-			status.ReportedBy, status.Time.Format(time.RFC3339), b.CreatedAt.Format(time.RFC3339))
+			clusterStatus.ReportedBy, clusterStatus.Time.Format(time.RFC3339), b.CreatedAt.Format(time.RFC3339))
 	case options.Overwrites:
 		return b.checkOperators(ctx, client, options.Ranges)
 	default:

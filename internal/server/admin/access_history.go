@@ -15,7 +15,7 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 // AccessReport says what access a restore or a forced recovery kept from returning.
@@ -52,10 +52,10 @@ type AccessCorrector struct {
 var errNotRead = errors.New("not read")
 
 // NewAccessCorrector returns a corrector for the changes since a time, or for all if since is zero.
-func (c *Client) NewAccessCorrector(status operations.ClusterStatus, since time.Time) *AccessCorrector {
+func (c *Client) NewAccessCorrector(clusterStatus status.Cluster, since time.Time) *AccessCorrector {
 	return &AccessCorrector{
-		client: c, rangeCount: status.RangeCount, clusterVersion: status.ClusterVersion,
-		startedAt: status.Time, since: since, auditErr: errNotRead, handsetErr: errNotRead,
+		client: c, rangeCount: clusterStatus.RangeCount, clusterVersion: clusterStatus.ClusterVersion,
+		startedAt: clusterStatus.Time, since: since, auditErr: errNotRead, handsetErr: errNotRead,
 		corrections: map[string]directory.AccessCorrection{}, rolledBackVersions: map[string]uint64{},
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 const (
@@ -32,30 +32,30 @@ type GroupAcknowledgement struct {
 
 func (h *Handler) addAlarmRoutes() {
 	const role = identity.RoleDispatcher
-	h.route("GET "+alarmsPath, role, withConfirmedView(h.config.Operations.ConfirmAlarms, h.listAlarms))
+	h.route("GET "+alarmsPath, role, withConfirmedView(h.config.Node.Status.ConfirmAlarms, h.listAlarms))
 	h.route("POST "+acknowledgeAlarmPath, role, withBody(func(r *request, seen AlarmReference) (any, error) {
 		return await(r, func(done func(alarm.Info, error)) {
 			key := alarm.Key{Handset: seen.Handset, ID: seen.ID}
-			h.config.Operations.Alarms.AcknowledgeAlarm(r.caller, key, seen.Sequence, done)
+			h.config.Node.Alarms.AcknowledgeAlarm(r.caller, key, seen.Sequence, done)
 		})
 	}))
 	h.route("POST "+
 		importAlarmsPath, identity.RoleOperator, withBody(func(r *request, alarms []alarm.Info) (any, error) {
 		return noContent{}, awaitError(r, func(done func(error)) {
-			h.config.Operations.Alarms.ImportAlarms(alarms, done)
+			h.config.Node.Alarms.ImportAlarms(alarms, done)
 		})
 	}))
 	h.route("POST "+groupsPath+"/{name}/acknowledge-emergency", role, h.acknowledgeGroup)
 }
 
 // addGroupAlarms sets status.Emergencies, and records that the caller has seen them.
-func (h *Handler) addGroupAlarms(r *request, status *operations.GroupStatus) {
-	status.Emergencies = append([]string{}, h.config.Operations.Alarms.ViewGroup(r.caller.Name, r.PathValue("name"))...)
+func (h *Handler) addGroupAlarms(r *request, groupStatus *status.Group) {
+	groupStatus.Emergencies = append([]string{}, h.config.Node.Alarms.ViewGroup(r.caller.Name, r.PathValue("name"))...)
 }
 
 // acknowledgeGroup needs neither the group nor a majority if the group has an alarm.
 func (h *Handler) acknowledgeGroup(r *request) (any, error) {
-	name, layers, hadAlarm := r.PathValue("name"), h.config.Operations, false
+	name, layers, hadAlarm := r.PathValue("name"), h.config.Node, false
 	result, err := await(r, func(done func(GroupAcknowledgement, error)) {
 		hadAlarm = len(layers.Alarms.ListGroupHandsets(name)) > 0
 		layers.Alarms.AcknowledgeGroup(r.caller, name, func(remainingCount int, err error) {
@@ -76,7 +76,7 @@ func (h *Handler) listAlarms(r *request) (any, error) {
 		return nil, err
 	}
 	alarms, err := awaitValue(r, func(done func([]alarm.Info)) {
-		done(h.config.Operations.Alarms.ListAlarms(includesAcknowledged))
+		done(h.config.Node.Alarms.ListAlarms(includesAcknowledged))
 	})
 	if err == nil && len(alarms) == 0 {
 		err = r.viewErr

@@ -12,8 +12,8 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
 )
 
 const auditPath = "/v1/audit"
@@ -35,7 +35,7 @@ func (h *Handler) addAuditRoutes() {
 				return nil, httpapi.NewError(http.StatusBadRequest, "the time of entry %d is invalid in UTC: %v", index, err)
 			}
 		}
-		importEntries := func(done func(error)) { h.config.Operations.Archive.Import(entries, done) }
+		importEntries := func(done func(error)) { h.config.Node.Audit.Archive.Import(entries, done) }
 		if err := awaitError(r, importEntries); err != nil {
 			return nil, err
 		}
@@ -94,8 +94,8 @@ func (h *Handler) listAudit(r *request) (any, error) {
 func (h *Handler) fetchAudit(r *request, permitsShortPage bool, filter audit.Filter) ([]audit.Entry, error) {
 	entries := []audit.Entry{}
 	for byteCount := 0; ; {
-		page, err := await(r, func(done func(audit.Page, error)) { h.config.Operations.FetchAuditPage(filter, done) })
-		if errors.Is(err, operations.ErrPartialView) {
+		page, err := await(r, func(done func(audit.Page, error)) { h.config.Node.Audit.FetchPage(filter, done) })
+		if errors.Is(err, majority.ErrPartialView) {
 			r.writer.Header().Set(httpapi.PartialViewHeader, err.Error())
 			err = nil
 		}

@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/authority"
 )
 
 const ownRevocationPath = "/v1/own-revocation"
@@ -59,7 +59,7 @@ func (h *Handler) renewCertificate(r *request, body httpapi.CertificateRequest) 
 	}
 	_, bearerToken, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	issued, forwardingErr := await(r, func(done func(httpapi.CertificateResponse, error)) {
-		h.config.Operations.ForwardRenewal(operations.SignedRenewal{BearerToken: bearerToken, Body: r.body}, done)
+		h.config.Node.Authority.ForwardRenewal(authority.SignedRenewal{BearerToken: bearerToken, Body: r.body}, done)
 	})
 	if forwardingErr != nil { // After this status a client tries its next URL.
 		return nil, httpapi.NewError(http.StatusNotImplemented, "%v (forwarding the renewal failed: %v)", err, forwardingErr)
@@ -89,9 +89,9 @@ func (h *Handler) issueCertificate(
 			len(publicKey), expectedSize)
 	}
 	issued, err := await(r, func(done func(httpapi.CertificateResponse, error)) {
-		h.config.Operations.IssueCertificate(identity.PublicKey(publicKey), approve, done)
+		h.config.Node.Authority.IssueCertificate(identity.PublicKey(publicKey), approve, done)
 	})
-	if errors.Is(err, operations.ErrNoAuthority) {
+	if errors.Is(err, authority.ErrNoAuthority) {
 		return nil, httpapi.NewError(http.StatusNotImplemented, "%s: %v", h.config.Credentials.Name, err)
 	} else if err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 type revokeRequest struct {
@@ -29,8 +29,8 @@ func (h *Handler) addFloorRoutes() {
 	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
 	h.route("GET "+groupPath+"/status", role, h.getGroupStatus)
 	h.route("GET "+groupPath+"/tree", role, func(r *request) (any, error) {
-		return awaitValue(r, func(done func(operations.GroupStatus)) {
-			h.config.Operations.FetchGroupTree(r.PathValue("name"), done)
+		return awaitValue(r, func(done func(status.Group)) {
+			h.config.Node.Status.FetchGroupTree(r.PathValue("name"), done)
 		})
 	})
 	h.route("POST "+groupPath+"/revoke-holder", role, withBody(h.revokeHolder))
@@ -43,19 +43,19 @@ func (h *Handler) getGroupStatus(r *request) (any, error) {
 		return nil, err
 	}
 	serve := func(r *request) (any, error) {
-		return await(r, func(done func(operations.GroupStatus, error)) {
-			h.config.Operations.FetchGroupStatus(r.PathValue("name"), func(status operations.GroupStatus, err error) {
+		return await(r, func(done func(status.Group, error)) {
+			h.config.Node.Status.FetchGroup(r.PathValue("name"), func(groupStatus status.Group, err error) {
 				if err == nil && !omitsAlarms {
-					h.addGroupAlarms(r, &status)
+					h.addGroupAlarms(r, &groupStatus)
 				}
-				done(status, err)
+				done(groupStatus, err)
 			})
 		})
 	}
 	if omitsAlarms {
 		return serve(r)
 	}
-	return withConfirmedView(h.config.Operations.ConfirmAlarms, serve)(r)
+	return withConfirmedView(h.config.Node.Status.ConfirmAlarms, serve)(r)
 }
 
 func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
@@ -67,7 +67,7 @@ func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
 	}
 	group := r.PathValue("name")
 	return await(r, func(done func(RevokeResult, error)) {
-		h.config.Operations.Controller.RevokeHolder(wire.GroupID(group), body.Token, func(holder string, err error) {
+		h.config.Node.Controller.RevokeHolder(wire.GroupID(group), body.Token, func(holder string, err error) {
 			if holder == "" {
 				done(RevokeResult{}, err)
 				return
@@ -81,18 +81,18 @@ func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
 }
 
 // ShowGroup returns a group with its controller, floor and tree.
-func (c *Client) ShowGroup(ctx context.Context, name string) (operations.GroupStatus, error) {
-	return fetchJSON[operations.GroupStatus](ctx, c, joinPath(groupsPath, name)+"/status")
+func (c *Client) ShowGroup(ctx context.Context, name string) (status.Group, error) {
+	return fetchJSON[status.Group](ctx, c, joinPath(groupsPath, name)+"/status")
 }
 
 // ShowGroupFloor is ShowGroup without Emergencies, for a caller that would not display them.
-func (c *Client) ShowGroupFloor(ctx context.Context, name string) (operations.GroupStatus, error) {
-	return fetchJSON[operations.GroupStatus](ctx, c, joinPath(groupsPath, name)+"/status?omit_emergencies=true")
+func (c *Client) ShowGroupFloor(ctx context.Context, name string) (status.Group, error) {
+	return fetchJSON[status.Group](ctx, c, joinPath(groupsPath, name)+"/status?omit_emergencies=true")
 }
 
 // ShowGroupTree is a cheaper ShowGroup that sets only Name, Range, Controller and Tree.
-func (c *Client) ShowGroupTree(ctx context.Context, name string) (operations.GroupStatus, error) {
-	return fetchJSON[operations.GroupStatus](ctx, c, joinPath(groupsPath, name)+"/tree")
+func (c *Client) ShowGroupTree(ctx context.Context, name string) (status.Group, error) {
+	return fetchJSON[status.Group](ctx, c, joinPath(groupsPath, name)+"/tree")
 }
 
 // RevokeHolder ends the hold with token. It has no effect if that hold has ended.

@@ -15,7 +15,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/node"
 )
 
 // Limits on the requests in progress and on the size of a body in bytes. Handsets enroll and renew
@@ -32,8 +32,8 @@ const (
 
 // Config connects a Handler to its server.
 type Config struct {
-	Directory  *directory.Service
-	Operations *operations.Service
+	Directory *directory.Service
+	Node      *node.Node
 	// SetIsolation runs on the event loop. It is nil unless the server permits fault injection.
 	SetIsolation func(Isolation)
 	// Post runs a function on the event loop that owns Directory.

@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/quality"
 )
 
 const (
@@ -25,7 +25,7 @@ type Handset struct {
 	directory.HandsetInfo
 	IsConnected bool `json:"is_connected"`
 	// Connections is absent in listings.
-	Connections []operations.Connection `json:"connections,omitempty"`
+	Connections []quality.Connection `json:"connections,omitempty"`
 }
 
 func (h *Handler) addHandsetRoutes() {
@@ -75,8 +75,8 @@ func (h *Handler) getHandset(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	connections, err := awaitValue(r, func(done func([]operations.Connection)) {
-		h.config.Operations.FetchConnections(record.Name, done)
+	connections, err := awaitValue(r, func(done func([]quality.Connection)) {
+		h.config.Node.Quality.FetchConnections(record.Name, done)
 	})
 	return Handset{HandsetInfo: record, IsConnected: presence.Contains(record.Name), Connections: connections}, err
 }

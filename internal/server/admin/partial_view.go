@@ -11,8 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 )
 
 // serverProbeTimeout bounds a client's question to one server about another.
@@ -21,18 +22,18 @@ const serverProbeTimeout = 5 * time.Second
 // requireMembership refuses every request on a server that has been removed.
 func (h *Handler) requireMembership(serve serveFunc) serveFunc {
 	return func(r *request) (any, error) {
-		if err := awaitError(r, func(done func(error)) { done(h.config.Operations.CheckMembership()) }); err != nil {
+		if err := awaitError(r, func(done func(error)) { done(h.config.Node.Status.CheckMembership()) }); err != nil {
 			return nil, err
 		}
 		return serve(r)
 	}
 }
 
-// withConfirmedView runs confirm before serve. After operations.ErrPartialView it still serves the request,
+// withConfirmedView runs confirm before serve. After majority.ErrPartialView it still serves the request,
 // and marks the response, so that a client asks its other servers first.
 func withConfirmedView(confirm func(done func(error)), serve serveFunc) serveFunc {
 	return func(r *request) (any, error) {
-		if r.viewErr = awaitError(r, confirm); errors.Is(r.viewErr, operations.ErrPartialView) {
+		if r.viewErr = awaitError(r, confirm); errors.Is(r.viewErr, majority.ErrPartialView) {
 			r.writer.Header().Set(httpapi.PartialViewHeader, r.viewErr.Error())
 		} else if r.viewErr != nil {
 			return nil, r.viewErr
@@ -42,16 +43,16 @@ func withConfirmedView(confirm func(done func(error)), serve serveFunc) serveFun
 }
 
 // isServerRunning reports whether server is in service according to its own URL or to any of the client's.
-func (c *Client) isServerRunning(ctx context.Context, server operations.ServerStatus) bool {
+func (c *Client) isServerRunning(ctx context.Context, server status.Server) bool {
 	ctx, cancel := context.WithTimeout(ctx, serverProbeTimeout)
 	defer cancel()
 	var isRunning atomic.Bool
 	var group sync.WaitGroup
 	for _, baseURL := range append(c.ListURLs(), server.URL) {
 		group.Go(func() {
-			var status operations.ServerStatus
-			err := c.CallServer(ctx, baseURL, http.MethodGet, joinPath(serversPath, server.Name), &status)
-			if err == nil && status.IsInService() {
+			var serverStatus status.Server
+			err := c.CallServer(ctx, baseURL, http.MethodGet, joinPath(serversPath, server.Name), &serverStatus)
+			if err == nil && serverStatus.IsInService() {
 				isRunning.Store(true)
 				cancel()
 			}
@@ -62,10 +63,10 @@ func (c *Client) isServerRunning(ctx context.Context, server operations.ServerSt
 }
 
 // checkStopped refuses if one of lostNames runs, although the server that reported status does not reach it.
-func (c *Client) checkStopped(ctx context.Context, status operations.ClusterStatus, lostNames []string) error {
+func (c *Client) checkStopped(ctx context.Context, clusterStatus status.Cluster, lostNames []string) error {
 	var group errgroup.Group
 	group.SetLimit(recoveryConcurrency)
-	for _, server := range status.Servers {
+	for _, server := range clusterStatus.Servers {
 		if server.IsReachable || !slices.Contains(lostNames, server.Name) {
 			continue
 		}
@@ -73,7 +74,7 @@ func (c *Client) checkStopped(ctx context.Context, status operations.ClusterStat
 			if c.isServerRunning(ctx, server) {
 				return httpapi.NewError(http.StatusConflict,
 					"nothing was changed: server %s is running, but %s does not reach it; repair the network, or stop %[1]s",
-					server.Name, status.ReportedBy)
+					server.Name, clusterStatus.ReportedBy)
 			}
 			return ctx.Err()
 		})

@@ -16,7 +16,7 @@ import (
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/drain"
 )
 
 const (
@@ -40,7 +40,7 @@ func (h *Handler) addRangeRoutes() {
 // withRange adapts a function that takes the range of the request's path.
 func (h *Handler) withRange(serve func(*request, wire.RangeID) (any, error)) serveFunc {
 	return func(r *request) (any, error) {
-		rangeCount := h.config.Operations.Overlay.RangeCount()
+		rangeCount := h.config.Node.Overlay.RangeCount()
 		index, err := strconv.Atoi(r.PathValue("id"))
 		if err != nil || index < 0 || index >= rangeCount {
 			return nil, httpapi.NewError(http.StatusNotFound, "range is %q, expected 0 to %d",
@@ -51,7 +51,7 @@ func (h *Handler) withRange(serve func(*request, wire.RangeID) (any, error)) ser
 }
 
 func (h *Handler) exportRange(r *request, rangeID wire.RangeID) (any, error) {
-	exported, err := await(r, func(done func([]byte, error)) { h.config.Operations.Controller.ExportRange(rangeID, done) })
+	exported, err := await(r, func(done func([]byte, error)) { h.config.Node.Controller.ExportRange(rangeID, done) })
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func (h *Handler) keepFirstOperator(r *request, rangeID wire.RangeID, snapshot [
 
 func (h *Handler) keepTicketKeys(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
 	keys, err := await(r, func(done func(controller.RangeKeys, error)) {
-		h.config.Operations.Controller.FetchRangeKeys(rangeID, done)
+		h.config.Node.Controller.FetchRangeKeys(rangeID, done)
 	})
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 	}
 	options := directory.Import{Time: time.Now()}
 	history, err := awaitValue(r, func(done func(*directory.AccessHistory)) {
-		if options.ClusterVersion = h.config.Operations.Overlay.ClusterVersion(); options.ClusterVersion < wire.ProtocolVersion3 {
+		if options.ClusterVersion = h.config.Node.Overlay.ClusterVersion(); options.ClusterVersion < wire.ProtocolVersion3 {
 			done(&directory.AccessHistory{})
 			return
 		}
@@ -141,7 +141,7 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 
 // requireVersion3 refuses an import while a server has a protocol version below wire.ProtocolVersion3.
 func (h *Handler) requireVersion3(r *request) error {
-	version, err := awaitValue(r, func(done func(wire.ProtocolVersion)) { done(h.config.Operations.Overlay.ClusterVersion()) })
+	version, err := awaitValue(r, func(done func(wire.ProtocolVersion)) { done(h.config.Node.Overlay.ClusterVersion()) })
 	if err == nil && version < wire.ProtocolVersion3 {
 		return httpapi.NewError(http.StatusServiceUnavailable,
 			"the snapshot needs cluster version %d, but a server has protocol version %d", wire.ProtocolVersion3, version)
@@ -151,13 +151,13 @@ func (h *Handler) requireVersion3(r *request) error {
 
 func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {
 	isDryRun := r.Method != http.MethodPost
-	start := func(done func(operations.RangeRecovery, error)) {
-		h.config.Operations.RecoverRange(rangeID, isDryRun, r.isAbandoned, done)
+	start := func(done func(drain.RangeRecovery, error)) {
+		h.config.Node.Drain.RecoverRange(rangeID, isDryRun, r.isAbandoned, done)
 	}
 	if isDryRun {
 		return await(r, start)
 	}
-	return awaitOperation(r, start, func(recovery operations.RangeRecovery) directory.AuditEntry {
+	return awaitOperation(r, start, func(recovery drain.RangeRecovery) directory.AuditEntry {
 		return directory.AuditEntry{
 			Action: "range.recover", Target: fmt.Sprint("range ", rangeID), Detail: "lost " + strings.Join(recovery.Lost, ", "),
 		}

@@ -19,7 +19,7 @@ import (
 func awaitAudited[T any](
 	r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error)),
 ) (T, error) {
-	return awaitOperation(r, func(done func(T, error)) { start(r.handler.config.Operations.Recordings, done) },
+	return awaitOperation(r, func(done func(T, error)) { start(r.handler.config.Node.Recordings, done) },
 		func(T) directory.AuditEntry { return entry })
 }
 

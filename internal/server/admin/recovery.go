@@ -13,7 +13,8 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/drain"
+	"ringtalk/internal/server/status"
 )
 
 // recoveryConcurrency overlaps the timeouts with which each range proves that it has no majority.
@@ -26,10 +27,10 @@ type Recovery struct {
 	Lost   []string `json:"lost"`
 	Groups []string `json:"groups"`
 	// Ranges starts with those that have no survivor.
-	Ranges []operations.RangeRecovery `json:"ranges"`
+	Ranges []drain.RangeRecovery `json:"ranges"`
 	AccessReport
 
-	status operations.ClusterStatus
+	status status.Cluster
 }
 
 // PlanRecovery finds the ranges without a majority. It changes nothing.
@@ -40,7 +41,7 @@ func (c *Client) PlanRecovery(ctx context.Context) (Recovery, error) {
 	}
 	plan := Recovery{Groups: status.GroupsWithoutMajority, status: status}
 	for _, unavailable := range status.WithoutMajority {
-		plan.Ranges = append(plan.Ranges, operations.RangeRecovery{ID: unavailable.ID})
+		plan.Ranges = append(plan.Ranges, drain.RangeRecovery{ID: unavailable.ID})
 	}
 	if plan, err = c.requestRecovery(ctx, http.MethodGet, plan, func(wire.RangeID) {}); err != nil {
 		return plan, err
@@ -86,7 +87,7 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost
 func (c *Client) requestRecovery(
 	ctx context.Context, method string, recovery Recovery, onSuccess func(wire.RangeID),
 ) (Recovery, error) {
-	results := make([]*operations.RangeRecovery, len(recovery.Ranges))
+	results := make([]*drain.RangeRecovery, len(recovery.Ranges))
 	var group errgroup.Group
 	group.SetLimit(recoveryConcurrency)
 	for index, planned := range recovery.Ranges {
@@ -107,7 +108,7 @@ func (c *Client) requestRecovery(
 			recovery.Ranges, recovery.Lost = append(recovery.Ranges, *result), append(recovery.Lost, result.Lost...)
 		}
 	}
-	slices.SortStableFunc(recovery.Ranges, func(left, right operations.RangeRecovery) int {
+	slices.SortStableFunc(recovery.Ranges, func(left, right drain.RangeRecovery) int {
 		return cmp.Compare(left.Survivor, right.Survivor)
 	})
 	slices.Sort(recovery.Lost)

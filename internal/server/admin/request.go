@@ -15,9 +15,9 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
 )
 
 // request is an HTTP request whose body has been read.
@@ -199,7 +199,7 @@ func convertError(err error) *httpapi.Error {
 		converted.Reason = string(refusal.Reason)
 	} else if response, isResponse := errors.AsType[*httpapi.Error](err); isResponse {
 		converted.Status, converted.Reason = response.Status, response.Reason
-	} else if errors.Is(err, operations.ErrPartialView) {
+	} else if errors.Is(err, majority.ErrPartialView) {
 		converted.Reason = httpapi.ReasonPartialView
 	} else if errors.Is(err, directory.ErrSuperseded) {
 		converted.Reason = httpapi.ReasonSuperseded

@@ -46,7 +46,7 @@ func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any
 // repeats that for a store that fails, which denies no burst meanwhile, so only the end of the request is an error.
 func (h *Handler) extendRetention(r *request, group string) error {
 	return awaitError(r, func(done func(error)) {
-		h.config.Operations.Recordings.Store.ExtendRetention(group, func([]string, error) { done(nil) })
+		h.config.Node.Recordings.Store.ExtendRetention(group, func([]string, error) { done(nil) })
 	})
 }
 

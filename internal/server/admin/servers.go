@@ -12,8 +12,9 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/drain"
 	"ringtalk/internal/server/serverconfig"
+	"ringtalk/internal/server/status"
 )
 
 const (
@@ -35,10 +36,9 @@ type Isolation struct {
 
 func (h *Handler) addServerRoutes() {
 	const serverPath = serversPath + "/{name}"
-	service := h.config.Operations
 	h.route("GET "+statusPath, identity.RoleDispatcher,
-		withConfirmedView(service.ConfirmMajority, func(r *request) (any, error) {
-			return awaitValue(r, service.FetchStatus)
+		withConfirmedView(h.config.Node.Majority.Confirm, func(r *request) (any, error) {
+			return awaitValue(r, h.config.Node.Status.FetchCluster)
 		}))
 	h.route("GET "+serverPath, identity.RoleDispatcher, h.getServerStatus)
 	h.route("DELETE "+serverPath, identity.RoleOperator, h.removeServer)
@@ -49,13 +49,13 @@ func (h *Handler) addServerRoutes() {
 
 // getServerStatus needs a majority only to state that the server is unknown or does not answer.
 func (h *Handler) getServerStatus(r *request) (any, error) {
-	status, err := await(r, func(done func(operations.ServerStatus, error)) {
-		h.config.Operations.FetchServerStatus(r.PathValue("name"), done)
+	status, err := await(r, func(done func(status.Server, error)) {
+		h.config.Node.Status.FetchServer(r.PathValue("name"), done)
 	})
 	if status.IsReachable {
 		return status, err
 	}
-	return withConfirmedView(h.config.Operations.ConfirmMajority, func(*request) (any, error) { return status, err })(r)
+	return withConfirmedView(h.config.Node.Majority.Confirm, func(*request) (any, error) { return status, err })(r)
 }
 
 func (h *Handler) removeServer(r *request) (any, error) {
@@ -67,7 +67,7 @@ func (h *Handler) removeServer(r *request) (any, error) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
 	validFrom, err := awaitOperation(r, func(done func(time.Time, error)) {
-		h.config.Operations.RemoveServer(r.PathValue("name"), isForced, r.isAbandoned, done)
+		h.config.Node.Drain.RemoveServer(r.PathValue("name"), isForced, r.isAbandoned, done)
 	}, func(time.Time) audit.Entry {
 		return audit.Entry{Action: "server.remove", Target: r.PathValue("name"), Detail: "certificates revoked"}
 	})
@@ -80,17 +80,17 @@ func (h *Handler) setDraining(r *request) (any, error) {
 	if isDraining {
 		action = "server.drain"
 	}
-	var status any
+	var result any
 	err := r.runOnce(func() (isComplete bool, err error) {
-		status, err = awaitOperation(r, func(done func(operations.ServerStatus, error)) {
-			h.config.Operations.SetDraining(name, isDraining, done)
-		}, func(operations.ServerStatus) audit.Entry { return audit.Entry{Action: action, Target: name} })
+		result, err = awaitOperation(r, func(done func(status.Server, error)) {
+			h.config.Node.Drain.SetDraining(name, isDraining, done)
+		}, func(status.Server) audit.Entry { return audit.Entry{Action: action, Target: name} })
 		return true, err
 	})
-	if status == nil {
+	if result == nil {
 		return h.getServerStatus(r)
 	}
-	return status, err
+	return result, err
 }
 
 func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
@@ -105,19 +105,19 @@ func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
 }
 
 // GetStatus returns the state of all servers and of the ranges that need attention.
-func (c *Client) GetStatus(ctx context.Context) (operations.ClusterStatus, error) {
-	return fetchJSON[operations.ClusterStatus](ctx, c, statusPath)
+func (c *Client) GetStatus(ctx context.Context) (status.Cluster, error) {
+	return fetchJSON[status.Cluster](ctx, c, statusPath)
 }
 
 // GetServerStatus returns the state and the counters of one server.
-func (c *Client) GetServerStatus(ctx context.Context, name string) (operations.ServerStatus, error) {
-	return fetchJSON[operations.ServerStatus](ctx, c, joinPath(serversPath, name))
+func (c *Client) GetServerStatus(ctx context.Context, name string) (status.Server, error) {
+	return fetchJSON[status.Server](ctx, c, joinPath(serversPath, name))
 }
 
 // DrainServer starts a drain and waits until shutdown is safe. onProgress may be nil. The drain
 // continues if the wait ends early.
-func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(operations.ServerStatus)) error {
-	status, err := callForResult[operations.ServerStatus](ctx, c,
+func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(status.Server)) error {
+	status, err := callForResult[status.Server](ctx, c,
 		http.MethodPut, joinPath(serversPath, name)+"/drain", nil)
 	for reachedAt := time.Now(); err == nil && !status.IsDrained; status, err = c.GetServerStatus(ctx, name) {
 		switch {
@@ -157,7 +157,7 @@ func (c *Client) RemoveServer(ctx context.Context, name string, isForced bool) (
 		return time.Time{}, err
 	}
 	if c.isServerRunning(ctx, server) {
-		return time.Time{}, convertError(operations.NewRunningServerError(name))
+		return time.Time{}, convertError(drain.NewRunningServerError(name))
 	}
 	return c.RemoveServer(ctx, name, true)
 }

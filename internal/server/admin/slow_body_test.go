@@ -50,7 +50,7 @@ func TestSlowBodyFailsOnlyIfItStallsOrItsCallerIsRevoked(t *testing.T) {
 			}
 			synctest.Test(t, func(t *testing.T) {
 				h := NewHandler(Config{
-					Directory: server.Node.Directory, Operations: server.Node.Operations, Logger: slog.New(slog.DiscardHandler),
+					Directory: server.Node.Directory, Node: server.Node, Logger: slog.New(slog.DiscardHandler),
 					Post: func(work func()) error { server.Call(work); return nil },
 				})
 				h.addEndpoint("PUT /body", func(r *request) (any, error) {

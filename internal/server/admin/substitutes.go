@@ -28,7 +28,7 @@ func (r *request) probeGroups(groups []string, search query.Request) (groupProbe
 		var firstErr error
 		rpc.VisitAll(groups, func(group string, finish func()) {
 			search.Group, search.Limit, search.Cursor = group, 1, ""
-			r.handler.config.Operations.Recordings.Queries.Search(search, func(page query.Page, err error) {
+			r.handler.config.Node.Recordings.Queries.Search(search, func(page query.Page, err error) {
 				if len(page.Recordings) > 0 {
 					probe.groupsWithRecordings = append(probe.groupsWithRecordings, group)
 				}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ringtalk/internal/server/admin"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/bench/adminpool"
 	"ringtalk/internal/testing/workload"
 )
@@ -30,7 +30,7 @@ type incidentObservation struct {
 	Controllers map[int]string `json:"controllers"`
 	Error       string         `json:"error,omitempty"`
 
-	previousNodes map[string]operations.TreeNode
+	previousNodes map[string]status.TreeNode
 }
 
 func newIncidentObservation(groupName string) *incidentObservation {
@@ -39,7 +39,7 @@ func newIncidentObservation(groupName string) *incidentObservation {
 			Group: groupName, FramesByServer: map[string]uint64{}, JoinsByServer: map[string]uint64{},
 		},
 		Controllers:   map[int]string{},
-		previousNodes: map[string]operations.TreeNode{},
+		previousNodes: map[string]status.TreeNode{},
 	}
 }
 
@@ -67,15 +67,15 @@ func (h *host) runIncident(ctx context.Context, group workload.Group, observatio
 	}
 }
 
-func (o *incidentObservation) addTree(second int, status operations.GroupStatus) {
-	o.Controllers[second] = status.Controller
-	for _, node := range status.Tree {
+func (o *incidentObservation) addTree(second int, groupStatus status.Group) {
+	o.Controllers[second] = groupStatus.Controller
+	for _, node := range groupStatus.Tree {
 		if !node.IsReachable {
 			continue
 		}
 		previous := o.previousNodes[node.Server]
 		if node.FramesSent < previous.FramesSent || node.JoinsAdmitted < previous.JoinsAdmitted {
-			previous = operations.TreeNode{} // The server has restarted.
+			previous = status.TreeNode{} // The server has restarted.
 		}
 		o.Report.FramesByServer[node.Server] += node.FramesSent - previous.FramesSent
 		o.Report.JoinsByServer[node.Server] += node.JoinsAdmitted - previous.JoinsAdmitted

@@ -10,9 +10,9 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -20,7 +20,7 @@ import (
 // fetchAuditActions returns the action of each entry that a query through server lists.
 func (f *fixture) fetchAuditActions(server *sim.Server) (actions []string, err error) {
 	page, err := awaitCall(f, server.Call, func(done func(audit.Page, error)) {
-		server.Node.Operations.FetchAuditPage(audit.Filter{Limit: 100}, done)
+		server.Node.Audit.FetchPage(audit.Filter{Limit: 100}, done)
 	})
 	for _, entry := range page.Entries {
 		actions = append(actions, entry.Action)
@@ -42,7 +42,7 @@ func TestStaleArchivistDoesNotReturnItsLogAsComplete(t *testing.T) {
 	outage.End()
 	f.RunFor(5 * time.Second)
 	_, err = f.fetchAuditActions(stale)
-	assert.ErrorIs(t, err, operations.ErrPartialView)
+	assert.ErrorIs(t, err, majority.ErrPartialView)
 }
 
 func TestArchivistThatLostItsDiskDoesNotCountTowardsACompleteRead(t *testing.T) {
@@ -62,7 +62,7 @@ func TestArchivistThatLostItsDiskDoesNotCountTowardsACompleteRead(t *testing.T) 
 		f.RunFor(10 * time.Second)
 		actions, err := f.fetchAuditActions(stale)
 		require.NotContains(t, actions, "recording.fetch")
-		require.ErrorIs(t, err, operations.ErrPartialView, "after the action %s", action)
+		require.ErrorIs(t, err, majority.ErrPartialView, "after the action %s", action)
 	}
 
 	crash.End()
@@ -161,7 +161,7 @@ func TestArchivistWithAnOldDiskDoesNotCountTowardsACompleteRead(t *testing.T) {
 				f.RunFor(10 * time.Second)
 				actions, err := f.fetchAuditActions(stale)
 				require.NotContains(t, actions, "recording.fetch")
-				require.ErrorIs(t, err, operations.ErrPartialView)
+				require.ErrorIs(t, err, majority.ErrPartialView)
 			}
 			crash.End()
 			f.RunFor(15 * time.Second)

@@ -7,14 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/workload"
 )
 
 // setDraining asks the first server to start or cancel the drain of the second, and appends the answer to outcomes.
 func (f *fixture) setDraining(isDraining bool, outcomes *[]error) {
 	f.Servers[0].Call(func() {
-		f.Servers[0].Node.Operations.SetDraining(f.Servers[1].Name(), isDraining, func(_ operations.ServerStatus, err error) { *outcomes = append(*outcomes, err) })
+		f.Servers[0].Node.Drain.SetDraining(f.Servers[1].Name(), isDraining, func(_ status.Server, err error) {
+			*outcomes = append(*outcomes, err)
+		})
 	})
 }
 

@@ -56,7 +56,7 @@ func TestQualityIsCountedOnceIfItsRegistrarFailsBeforeTheAcknowledgement(t *test
 	name := f.fetchConnections(listener)[0].Server
 	registrar := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server.Name() == name })]
 	countBursts := func(server *sim.Server) (burstCount uint64) {
-		for _, counters := range server.Node.Operations.GetQualityTotals() {
+		for _, counters := range server.Node.Quality.GetTotals() {
 			burstCount += counters[quality.Bursts]
 		}
 		return burstCount

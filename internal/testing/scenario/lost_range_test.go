@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/replica"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -45,9 +45,9 @@ func TestRangeThatLostAllReplicasWaitsForRecoveryAndRepeatsNoToken(t *testing.T)
 			f.requireWithin(2*time.Second, refused.IsEnded)
 			require.False(t, refused.IsGranted())
 			callSurvivor(func(done func(error)) {
-				survivor.Node.Operations.FetchStatus(func(status operations.ClusterStatus) {
-					isLost := func(listed operations.RangeStatus) bool { return listed.ID == rangeID }
-					require.True(t, slices.ContainsFunc(status.WithoutMajority, isLost))
+				survivor.Node.Status.FetchCluster(func(clusterStatus status.Cluster) {
+					isLost := func(listed status.Range) bool { return listed.ID == rangeID }
+					require.True(t, slices.ContainsFunc(clusterStatus.WithoutMajority, isLost))
 					done(nil)
 				})
 			})

@@ -13,7 +13,7 @@ import (
 func TestServerThatLostItsReplicasDuringAPauseIsNotReady(t *testing.T) {
 	f := startConfiguredCluster(t, sim.Config{ServerCount: 3, RangeCount: 1, HoldDown: 10 * time.Second})
 	paused := f.Servers[0]
-	isReady := func() bool { return paused.Node.Operations.CheckReadiness() == nil }
+	isReady := func() bool { return paused.Node.Status.CheckReadiness() == nil }
 	f.requireWithin(10*time.Second, isReady)
 	pause := f.InjectServerFault(workload.ActionPause, paused)
 	f.RunFor(22 * time.Second)

@@ -32,7 +32,7 @@ func TestForwardedQualitySurvivesLossBetweenServers(t *testing.T) {
 	}
 	var burstCount uint64
 	for _, server := range f.Servers {
-		for _, counters := range server.Node.Operations.GetQualityTotals() {
+		for _, counters := range server.Node.Quality.GetTotals() {
 			burstCount += counters[quality.Bursts]
 		}
 	}

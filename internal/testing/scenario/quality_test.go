@@ -11,22 +11,24 @@ import (
 
 	"ringtalk/internal/base/quality"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/node"
+	serverquality "ringtalk/internal/server/quality"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
-func fetchFromServer[Result any](f *fixture, fetch func(*operations.Service, func(Result))) (result Result) {
+func fetchFromServer[Result any](f *fixture, fetch func(*node.Node, func(Result))) (result Result) {
 	server, isDone := f.Servers[slices.IndexFunc(f.Servers, (*sim.Server).IsHealthy)], false
-	server.Call(func() { fetch(server.Node.Operations, func(fetched Result) { result, isDone = fetched, true }) })
+	server.Call(func() { fetch(server.Node, func(fetched Result) { result, isDone = fetched, true }) })
 	f.requireWithin(5*time.Second, func() bool { return isDone })
 	return result
 }
 
-func (f *fixture) fetchConnections(member *sim.Handset) []operations.Connection {
-	return fetchFromServer(f, func(service *operations.Service, done func([]operations.Connection)) {
-		service.FetchConnections(member.Credentials.Name, done)
+func (f *fixture) fetchConnections(member *sim.Handset) []serverquality.Connection {
+	return fetchFromServer(f, func(n *node.Node, done func([]serverquality.Connection)) {
+		n.Quality.FetchConnections(member.Credentials.Name, done)
 	})
 }
 
@@ -76,7 +78,7 @@ func compareQuality(t *testing.T, seed uint64, lossPercent float64) (lossRate fl
 	outagePairCount := 4 * outageBurstCount // The checker expects no burst of a partitioned handset.
 	// A run of losses can outlast a press. The checker counts a miss for each listener, the servers one failed press.
 	refusedPairCount := int64(expected.MissesByCause["press_no_quorum"])
-	sites := fetchFromServer(f, (*operations.Service).FetchStatus).Quality
+	sites := fetchFromServer(f, func(n *node.Node, done func(status.Cluster)) { n.Status.FetchCluster(done) }).Quality
 	require.Len(t, sites, 3)
 	var burstCount, missedCount, grantCount, frameCount, failedPressCount uint64
 	for _, site := range sites {
@@ -117,7 +119,7 @@ func checkQualityAfterCrash(t *testing.T, seed uint64) {
 	})]
 	var total quality.Counters
 	addTotals := func(server *sim.Server) {
-		for _, counters := range server.Node.Operations.GetQualityTotals() {
+		for _, counters := range server.Node.Quality.GetTotals() {
 			total.Add(counters)
 		}
 	}

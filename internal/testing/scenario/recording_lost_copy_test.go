@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/recording/archive"
-	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -26,11 +26,11 @@ func TestWipedServerThatHasNotJoinedDeniesNothing(t *testing.T) {
 	_, err := f.fetch(wiped, press.Token)
 	assert.ErrorContains(t, err, "do not answer")
 	_, err = f.fetchAuditActions(wiped)
-	assert.ErrorIs(t, err, operations.ErrPartialView)
+	assert.ErrorIs(t, err, majority.ErrPartialView)
 	_, err = awaitCall(f.fixture, wiped.Call, func(done func(struct{}, error)) {
-		wiped.Node.Operations.ConfirmMajority(func(err error) { done(struct{}{}, err) })
+		wiped.Node.Majority.Confirm(func(err error) { done(struct{}{}, err) })
 	})
-	assert.ErrorIs(t, err, operations.ErrPartialView)
+	assert.ErrorIs(t, err, majority.ErrPartialView)
 }
 
 func TestServerWithoutItsAudioFilesIsReadyOnlyWithItsRecordings(t *testing.T) {

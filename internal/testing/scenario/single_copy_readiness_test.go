@@ -35,8 +35,8 @@ func TestStopWaitsForTheSecondCopyOfARecordWithoutAPartner(t *testing.T) {
 	f, press, _, survivor, restart := startWithSingleCopy(t)
 	restart()
 	f.RunFor(300 * time.Millisecond)
-	survivor.Call(survivor.Node.Operations.BeginStop)
-	f.requireWithin(10*time.Second, survivor.Node.Operations.IsHandedOver)
+	survivor.Call(survivor.Node.Drain.BeginStop)
+	f.requireWithin(10*time.Second, survivor.Node.Drain.IsHandedOver)
 	require.True(t, f.isInTwoSites(press))
 }
 

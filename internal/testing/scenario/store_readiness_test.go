@@ -63,9 +63,9 @@ func TestStalledRecordingStoreDelaysReadinessOnlyUntilItCountsAsFailed(t *testin
 	f.InjectServerFault(workload.ActionKill, storageServers...).End()
 	storageServers[0].Recordings.SetStalled(true)
 	f.RunFor(65 * time.Second)
-	require.Contains(t, storageServers[0].Node.Operations.ListStoreFaults(), "recordings")
+	require.Contains(t, storageServers[0].Node.Status.ListStoreFaults(), "recordings")
 	for _, server := range f.Servers {
-		require.NoError(t, server.Node.Operations.CheckReadiness(), server.Name())
+		require.NoError(t, server.Node.Status.CheckReadiness(), server.Name())
 	}
 }
 
@@ -75,8 +75,8 @@ func TestStopWaitsForTheCopiesThatAWipedPartnerLacks(t *testing.T) {
 	wiped, partner := f.listStorageServers(press)[0], f.listStorageServers(press)[1]
 	f.InjectServerFault(workload.ActionWipe, wiped).End()
 	f.RunFor(300 * time.Millisecond)
-	partner.Call(partner.Node.Operations.BeginStop)
-	f.requireWithin(10*time.Second, partner.Node.Operations.IsHandedOver)
+	partner.Call(partner.Node.Drain.BeginStop)
+	f.requireWithin(10*time.Second, partner.Node.Drain.IsHandedOver)
 	require.True(t, f.isInTwoSites(press))
 }
 

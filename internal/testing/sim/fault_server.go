@@ -83,10 +83,10 @@ func (s *Server) replaceDisk(disk *storage.MemoryDisk) (restart func()) {
 // the handover, as a service manager's timeout would.
 func (s *Server) stopGracefully() (restart func()) {
 	stopping := s.Node
-	s.Call(stopping.Operations.BeginStop)
+	s.Call(stopping.Drain.BeginStop)
 	s.cluster.pollUntil(func() bool {
-		if s.Node == stopping && stopping.Operations.IsHandedOver() {
-			s.Call(stopping.Operations.AnnounceExit)
+		if s.Node == stopping && stopping.Drain.IsHandedOver() {
+			s.Call(stopping.Drain.AnnounceExit)
 			s.stopNode()
 		}
 		return s.Node != stopping || !s.IsRunning()
@@ -156,9 +156,9 @@ func (c *Cluster) DrainServer(server *Server) *Fault {
 		}
 		switch {
 		case server.Node.Overlay.Self().State == overlay.StateActive:
-			server.Call(func() { _ = server.Node.Operations.BeginDrain() })
-		case server.Node.Operations.HasDeparted():
-			server.Call(server.Node.Operations.AnnounceExit)
+			server.Call(func() { _ = server.Node.Drain.BeginDrain() })
+		case server.Node.Drain.HasDeparted():
+			server.Call(server.Node.Drain.AnnounceExit)
 			server.stopNode()
 			server.IsRemoved = true
 			fault.End()

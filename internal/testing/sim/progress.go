@@ -57,7 +57,7 @@ func (s *scenario) findObstacle() error {
 
 func (s *scenario) logReplicas() {
 	for _, server := range selectElements(s.Servers, (*Server).IsRunning) {
-		s.Logger().Info("final state", "host", server.Name(), "readiness", server.Node.Operations.CheckReadiness())
+		s.Logger().Info("final state", "host", server.Name(), "readiness", server.Node.Status.CheckReadiness())
 		for _, local := range server.Node.Host.ListLocalRanges() {
 			descriptor := local.Descriptor()
 			replicas := selectElements(s.Servers, func(other *Server) bool { return descriptor.HasReplica(other.ID) })

@@ -9,7 +9,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/deployment/localcluster"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/processusage"
 )
 
@@ -57,11 +57,11 @@ func (s *Supervisor) SampleServers(ctx context.Context) []Sample {
 	return samples
 }
 
-func (m *meter) fillSample(sample *Sample, status operations.ServerStatus) {
+func (m *meter) fillSample(sample *Sample, serverStatus status.Server) {
 	sample.CPUTime, m.unsampledCPUTime = m.unsampledCPUTime, 0
 	sample.ResidentBytes = m.usage.ResidentBytes
-	sample.Subscriptions, sample.HandoffRanges = status.SubscriptionCount, status.HandoffRanges
-	if total := status.DatagramsSent + status.DatagramsReceived; total > m.datagramCount {
+	sample.Subscriptions, sample.HandoffRanges = serverStatus.SubscriptionCount, serverStatus.HandoffRanges
+	if total := serverStatus.DatagramsSent + serverStatus.DatagramsReceived; total > m.datagramCount {
 		sample.Datagrams, m.datagramCount = total-m.datagramCount, total
 	}
 }
@@ -87,13 +87,13 @@ func (s *Supervisor) measureProcess(server *localcluster.Server) *meter {
 }
 
 // fetchStatus returns the zero status for a server that does not answer.
-func fetchStatus(ctx context.Context, server *localcluster.Server) (status operations.ServerStatus) {
+func fetchStatus(ctx context.Context, server *localcluster.Server) (serverStatus status.Server) {
 	if server.ProcessID() != 0 {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		status, _ = server.Admin.GetServerStatus(ctx, server.Name)
+		serverStatus, _ = server.Admin.GetServerStatus(ctx, server.Name)
 	}
-	return status
+	return serverStatus
 }
 
 // measureDirectory returns the total size of the files, ignoring those deleted meanwhile.

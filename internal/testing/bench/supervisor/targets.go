@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/admin"
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/bench/adminpool"
 	"ringtalk/internal/testing/workload"
 )
@@ -107,10 +107,10 @@ func (i *injector) selectGroupServers(ctx context.Context, shuffled []string) ([
 }
 
 // selectByRole returns the first of candidates that have the fault's target role in group.
-func selectByRole(fault workload.Fault, group operations.GroupStatus, candidates []string) []string {
+func selectByRole(fault workload.Fault, group status.Group, candidates []string) []string {
 	var controller, followers, fanoutServers []string
 	for _, name := range candidates {
-		index := slices.IndexFunc(group.Tree, func(node operations.TreeNode) bool {
+		index := slices.IndexFunc(group.Tree, func(node status.TreeNode) bool {
 			return node.Server == name && node.IsReachable
 		})
 		switch {

@@ -5,14 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/workload"
 )
 
 func TestSelectByRole(t *testing.T) {
-	group := operations.GroupStatus{Controller: "a", Range: operations.RangeStatus{Voters: []string{"a", "b", "c"}}}
+	group := status.Group{Controller: "a", Range: status.Range{Voters: []string{"a", "b", "c"}}}
 	for name, role := range map[string]string{"a": "controller", "b": "follower", "c": "follower", "d": "fanout", "e": "fanout"} {
-		node := operations.TreeNode{Server: name, Role: role, IsReachable: name != "e"}
+		node := status.TreeNode{Server: name, Role: role, IsReachable: name != "e"}
 		node.ListenerCount = 1
 		group.Tree = append(group.Tree, node)
 	}

@@ -1,0 +1,135 @@
+package drain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/server/status"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func (f fixture) restartWithVersion(server *sim.Server, version wire.ProtocolVersion) {
+	outage := f.InjectServerFault(workload.ActionKill, server)
+	server.ProtocolVersion = version
+	outage.End()
+	f.RunFor(5 * time.Second)
+}
+
+func (f fixture) listRanges(server *sim.Server) (rangeIDs []wire.RangeID) {
+	for rangeID := range wire.RangeID(server.Node.Overlay.RangeCount()) {
+		if slices.Contains(f.LocateRange(rangeID).ListServers(), server.ID) {
+			rangeIDs = append(rangeIDs, rangeID)
+		}
+	}
+	return rangeIDs
+}
+
+// drainOutdatedServer drains server under protocol version 2.
+func (f fixture) drainOutdatedServer(server *sim.Server) {
+	f.restartWithVersion(server, wire.ProtocolVersion2)
+	server.Call(func() { require.NoError(f.t, server.Node.Drain.BeginDrain()) })
+	require.True(f.t, f.WaitUntil(func() bool { return server.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
+	f.RunFor(5 * time.Second)
+}
+
+func (f fixture) cancelOwnDrain(server *sim.Server) {
+	server.Call(func() {
+		server.Node.Drain.SetDraining(server.Name(), false, func(_ status.Server, err error) { require.NoError(f.t, err) })
+	})
+	f.RunFor(20 * time.Second)
+}
+
+func (f fixture) encodeVersion3Command() []byte {
+	command, err := proto.Marshal(&wire.DirectoryCommand{FormatVersion: 1, MinorVersion: 3})
+	require.NoError(f.t, err)
+	return command
+}
+
+func (f fixture) storeVersion3Command(rangeID wire.RangeID) (result error) {
+	f.callServer(func(server *sim.Server, finish func()) {
+		server.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion3Command(), func(_ []byte, err error) {
+			result = err
+			finish()
+		})
+	})
+	return result
+}
+
+func TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion3(t *testing.T) {
+	f := startFixture(t)
+	outdated := f.Servers[1]
+	rangeIDs := f.listRanges(outdated)
+	require.Greater(t, len(rangeIDs), 2)
+	f.drainOutdatedServer(outdated)
+	require.NoError(t, f.storeVersion3Command(rangeIDs[0]))
+	f.callServer(func(server *sim.Server, finish func()) {
+		server.Node.Controller.ExportRange(rangeIDs[1], func(_ []byte, err error) { // It creates the root key.
+			require.NoError(t, err)
+			finish()
+		})
+	})
+
+	f.cancelOwnDrain(outdated)
+	require.Equal(t, rangeIDs[2:], f.listRanges(outdated))
+
+	leaving := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return slices.Contains(f.listRanges(server), rangeIDs[0]) })]
+	f.DrainServer(leaving)
+	require.True(t, f.WaitUntil(func() bool { return leaving.IsRemoved }, time.Minute))
+	require.Len(t, f.LocateRange(rangeIDs[0]).ListVoters(), overlay.ReplicaCount)
+	require.NotContains(t, f.listRanges(outdated), rangeIDs[0])
+
+	f.restartWithVersion(outdated, wire.CurrentProtocolVersion)
+	f.RunFor(20 * time.Second)
+	require.Subset(t, f.listRanges(outdated), rangeIDs)
+}
+
+func TestDelayedCommandOfVersion3ReachesNoOutdatedReplica(t *testing.T) {
+	f := startFixture(t)
+	outdated, proposer := f.Servers[1], f.Servers[2]
+	f.drainOutdatedServer(outdated)
+	outage := f.InjectServerFault(sim.ActionDisconnect, proposer)
+	f.RunFor(5 * time.Second)
+	f.cancelOwnDrain(outdated)
+	rangeIDs, leaders := f.listRanges(outdated), map[bool]int{}
+	for _, rangeID := range rangeIDs {
+		leaders[f.LocateRange(rangeID).Leader == outdated.ID]++
+	}
+	require.Len(t, leaders, 2, "the outdated server leads some of its ranges, and follows in others")
+
+	var errs []error
+	proposer.Call(func() {
+		require.Equal(t, wire.ProtocolVersion3, proposer.Node.Overlay.ClusterVersion())
+		for _, rangeID := range rangeIDs {
+			proposer.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion3Command(), func(_ []byte, err error) { errs = append(errs, err) })
+		}
+	})
+	outage.End()
+	require.True(t, f.RunUntil(func() bool { return len(errs) == len(rangeIDs) }, time.Minute))
+	require.NotContains(t, errs, nil)
+	_, err := f.CreateGroup("north", false, nil)
+	require.NoError(t, err)
+}
+
+func TestDrainIsRefusedIfOnlyAnOutdatedServerRemains(t *testing.T) {
+	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 2, RangeCount: 4})
+	require.NoError(t, err)
+	f := fixture{cluster, t}
+	upgraded, outdated := f.Servers[0], f.Servers[1]
+	f.drainOutdatedServer(outdated)
+	require.NoError(t, f.storeVersion3Command(0))
+	f.cancelOwnDrain(outdated)
+	require.Equal(t, []wire.RangeID{1, 2, 3}, f.listRanges(outdated))
+	upgraded.Call(func() { require.ErrorIs(t, upgraded.Node.Drain.BeginDrain(), replica.ErrUnsafeRemoval) })
+
+	f.restartWithVersion(outdated, wire.CurrentProtocolVersion)
+	upgraded.Call(func() { require.NoError(t, upgraded.Node.Drain.BeginDrain()) })
+	require.True(t, f.WaitUntil(func() bool { return upgraded.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
+}

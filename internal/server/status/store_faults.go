@@ -1,0 +1,18 @@
+package status
+
+// StoreNames are the keys of Server.StoreFaults.
+var StoreNames = []string{"ranges", "alarms", "audit", "recordings"}
+
+// ListStoreFaults returns the reason for each store that takes no writes.
+func (s *Service) ListStoreFaults() map[string]string {
+	faults := map[string]string{}
+	for index, fault := range []error{s.Host.StoreFault(), s.Alarms.StoreFault(), s.Audit.StoreFault()} {
+		if fault != nil {
+			faults[StoreNames[index]] = fault.Error()
+		}
+	}
+	if fault := s.Recordings.Stats().Fault; fault != "" {
+		faults["recordings"] = fault
+	}
+	return faults
+}
