@@ -1,4 +1,4 @@
-import type { Page } from "playwright-core";
+import type { CDPSession, Page } from "playwright-core";
 import { expect } from "vitest";
 import type { Probe } from "./probe";
 
@@ -7,6 +7,8 @@ const END_OF_BURST_WINDOWS = 50;
 
 /** One signed-in page. */
 export class User {
+  private debugSession: CDPSession | undefined;
+
   constructor(readonly page: Page) {}
 
   readProbe(): Promise<Probe> {
@@ -19,6 +21,13 @@ export class User {
 
   async setCoverage(hasCoverage: boolean): Promise<void> {
     await this.page.evaluate((value) => window.setCoverage(value), hasCoverage);
+  }
+
+  /** Stops the page's scripts, as a locked phone does. Its connections stay open. */
+  async setFrozen(isFrozen: boolean): Promise<void> {
+    this.debugSession ??= await this.page.context().newCDPSession(this.page);
+    await this.debugSession.send(isFrozen ? "Debugger.enable" : "Debugger.disable");
+    if (isFrozen) await this.debugSession.send("Debugger.pause");
   }
 
   async enterDeadZone(): Promise<void> {

@@ -3,6 +3,7 @@ import type { AudioDevices } from "./audio/devices";
 import { Console } from "./console/Console";
 import { deleteAccount, loadAccount, watchAccount } from "./core/account/account";
 import type { Account } from "./core/account/account_format";
+import { isOwnCode } from "./core/account/enrollment";
 import { deleteIdentity } from "./core/account/identity";
 import { requestPersistentStorage } from "./core/base/storage";
 import { Session } from "./core/session";
@@ -14,11 +15,14 @@ import { SignIn } from "./ui/SignIn";
 import { ToastProvider } from "./ui/Toast";
 import { useTalkKeys } from "./ui/talk_keys";
 
-/** Returns the enrollment code of a sign-in link, and removes it from the address bar and the history. */
+/**
+ * Returns the enrollment code of a sign-in link, unless this tab's account was enrolled with it. Removes it from
+ * the address bar and the history.
+ */
 function takeLinkCode(): string | undefined {
-  const code = new URLSearchParams(location.hash.slice(1)).get("code") ?? undefined;
+  const code = new URLSearchParams(location.hash.slice(1)).get("code");
   history.replaceState(null, "", location.pathname);
-  return code;
+  return code === null || isOwnCode(loadAccount(), code) ? undefined : code;
 }
 
 export function App({ devices }: { devices: AudioDevices }) {

@@ -51,11 +51,18 @@ export async function replayOldestMissedBurst(session: Session): Promise<string 
   }
 }
 
+/** Plays the latest finished burst of another talker in group. */
 export async function replayLatestRecording(session: Session, group: string): Promise<void> {
-  const { recordings, isPartial } = await listRecordings(session.pool, group, "0");
-  const latest = recordings.find(
-    ({ token }) => BigInt(token) !== session.reception.getReceiver(group).activeBurst?.token,
-  );
-  if (latest) return replayRecording(session, latest);
-  throw new Error(isPartial ? UNAVAILABLE_TEXT : `${group} has no recordings.`);
+  const isReplayable = ({ token, talker }: RecordingInfo) =>
+    talker !== session.account.name &&
+    BigInt(token) !== session.reception.getReceiver(group).activeBurst?.token;
+  let token = "0";
+  do {
+    const page = await listRecordings(session.pool, group, token);
+    const latest = page.recordings.find(isReplayable);
+    if (latest) return replayRecording(session, latest);
+    if (page.isPartial) throw new Error(UNAVAILABLE_TEXT);
+    token = page.nextToken;
+  } while (token !== "0");
+  throw new Error(`${group} has no recordings of other talkers.`);
 }

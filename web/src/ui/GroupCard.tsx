@@ -2,6 +2,7 @@ import type { ComponentChildren } from "preact";
 import { MAX_SCANNED_GROUPS } from "../core/group/membership";
 import type { Session } from "../core/session";
 import { viewGroup } from "../view/group_view";
+import { describeLastBurst } from "../view/page_view";
 import { useReportOutcome } from "./Toast";
 
 interface GroupCardProps {
@@ -15,6 +16,7 @@ interface GroupCardProps {
 export function GroupCard({ session, group, ...props }: GroupCardProps) {
   const { state, text, detail } = viewGroup(session, group);
   const { membership } = session;
+  const lastBurst = !membership.isDispatcher && state === "idle" && describeLastBurst(session, group);
   return (
     <article
       class={`card ${props.class}`}
@@ -31,6 +33,7 @@ export function GroupCard({ session, group, ...props }: GroupCardProps) {
         <span class="floor-line truncate" title={detail}>
           {state === "held" ? `${text} ${detail ?? ""}` : text}
         </span>
+        {lastBurst && <small class="truncate">{lastBurst}</small>}
       </button>
       {props.children}
     </article>

@@ -1,5 +1,6 @@
 import { Play, Square } from "lucide-preact";
 import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
 import type { MissedEntry } from "../core/account/account_format";
 import { FRAME_DURATION_MS, Priority, type RecordingInfo } from "../core/protocol/protocol";
 import { getBurstKey } from "../core/recording/catch_up";
@@ -14,22 +15,26 @@ import { useRecordingRevision } from "./recording_revision";
 const MISS_REASON_TEXTS: Record<string, string> = {
   offline: "you were offline",
   other_group: "other audio had priority",
-  frames_lost: "audio was lost or late, or the sound was off",
+  frames_lost: "audio was lost or late",
+  sound_off: "the sound was off",
+  suspended: "this page was suspended",
 };
 
 export const PARTIAL_HISTORY_TEXT = "Some servers did not answer, so recordings may be missing here.";
 
-/** The bursts that this handset missed, and the recordings of the selected group. */
+/** The bursts that this handset missed, and the recordings of one group, at first the selected one. */
 export function History({ session }: { session: Session }) {
   const { catchUp } = session.reception;
-  const { selected } = session.membership.selection;
-  const revision = useRecordingRevision(session, selected ?? "");
+  const { groups, formerGroups, selection } = session.membership;
+  const [chosenGroup, setChosenGroup] = useState<string>();
+  const listedGroup = chosenGroup ?? selection.selected ?? formerGroups[0];
+  const revision = useRecordingRevision(session, listedGroup ?? "");
   const getText = ({ group, talker, startedAt }: RecordingInfo) =>
     `${group} ${session.names.lookUpBoth(talker)} ${formatTime(startedAt)}`;
   const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
     const { recordings, nextToken, isPartial } = await listRecordings(
       session.pool,
-      selected ?? "",
+      listedGroup ?? "",
       cursor || "0",
     );
     return {
@@ -64,11 +69,17 @@ export function History({ session }: { session: Session }) {
           />
         </section>
       )}
-      {selected && (
+      {listedGroup && (
         <section class="section" aria-label="History">
-          <h2>Recordings of {selected}</h2>
+          <label class="history-group">
+            <h2>Recordings of</h2>
+            <select value={listedGroup} onChange={(event) => setChosenGroup(event.currentTarget.value)}>
+              <GroupOptions label="Your groups" groups={groups} />
+              <GroupOptions label="Closed incidents and former groups" groups={formerGroups} />
+            </select>
+          </label>
           <SearchList
-            key={selected}
+            key={listedGroup}
             refresh={{ revision, getKey: getBurstKey }}
             label="recordings"
             source={fetchPage}
@@ -81,6 +92,19 @@ export function History({ session }: { session: Session }) {
         </section>
       )}
     </>
+  );
+}
+
+function GroupOptions({ label, groups }: { label: string; groups: string[] }) {
+  if (groups.length === 0) return null;
+  return (
+    <optgroup label={label}>
+      {groups.map((group) => (
+        <option key={group} value={group}>
+          {group}
+        </option>
+      ))}
+    </optgroup>
   );
 }
 

@@ -21,7 +21,7 @@ export function TalkControls({ session }: { session: Session }) {
       <TalkButton session={session} />
       <ReplayButton
         session={session}
-        group={(isDispatcher ? undefined : session.reception.lastHeardGroup) ?? getTalkGroup(session)}
+        group={(isDispatcher ? undefined : session.reception.lastHeard?.group) ?? getTalkGroup(session)}
       />
       <EmergencyButton session={session} />
     </div>
@@ -75,7 +75,7 @@ function TalkButton({ session }: { session: Session }) {
   const group = getTalkGroup(session);
   const view = group === undefined ? undefined : viewGroup(session, group);
   const { press } = session.transmitter;
-  const isReceiveOnly = group === undefined || (session.account.receiveOnlyGroups?.includes(group) ?? false);
+  const isReceiveOnly = group === undefined || session.membership.isReceiveOnly(group);
   const isRefused = getRejection(session) !== undefined;
   const icon = isReceiveOnly || isRefused ? <MicOff /> : <Mic />;
   const restriction = group === undefined ? "No group" : "Listen only";
@@ -187,10 +187,21 @@ function ReplayButton({ session, group }: { session: Session; group: string | un
     if (replay.current) replay.stop();
     else if (group) reportOutcome(replayLatestRecording(session, group));
   };
+  const label = replay.current ? "Stop" : "Replay";
+  const namedGroup = replay.current?.recording.group ?? group;
   return (
-    <button class="button" disabled={!group && !replay.current} onClick={toggleReplay}>
+    <button
+      class="button replay-button"
+      aria-label={label}
+      aria-description={namedGroup}
+      disabled={namedGroup === undefined}
+      onClick={toggleReplay}
+    >
       {replay.current ? <Square /> : <RotateCcw />}
-      {replay.current ? "Stop" : "Replay"}
+      <span>
+        {label}
+        <small class="truncate">{namedGroup}</small>
+      </span>
     </button>
   );
 }

@@ -20,6 +20,8 @@ const SIGN_IN_ACTION = { label: "Enter a code", run: () => void (location.hash =
 export interface Notice {
   id: string;
   kind: "danger" | "warning" | "success";
+  /** Whether the user must say or do something because of it. It then precedes all but the dangers. */
+  needsAction?: boolean;
   Icon: LucideIcon;
   text: string;
   detail?: string;
@@ -42,21 +44,30 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
     ...activeAlarms,
     ...alarms.filter(isWithdrawalLate),
   ]);
-  const otherAlarms = alarms.filter((alarm) => !urgentAlarms.has(alarm));
+  const otherAlarms = alarms.filter((alarm) => !urgentAlarms.has(alarm) && !alarm.isWithdrawalDismissed);
   return [
     ...[...urgentAlarms].map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     buildConnectionNotice(session),
     buildAlarmWatchNotice(session),
-    ...otherAlarms.map((alarm) => buildAlarmNotice(session, alarm, handlers)),
+    ...otherAlarms
+      .filter((alarm) => !alarm.isWithdrawn)
+      .map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     ...session.alarms.board.lateWithdrawals.map((alarm) => buildWithdrawalNotice(session, alarm)),
     buildTalkGroupNotice(session),
     ...buildOutcomeNotices(session),
+    ...otherAlarms
+      .filter((alarm) => alarm.isWithdrawn)
+      .map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     buildIncidentNotice(session),
     buildReplayNotice(session) ?? buildMissedNotice(session, handlers),
     buildUpdateNotice(session),
   ]
     .filter((notice) => notice !== undefined)
-    .sort((a, b) => Number(b.kind === "danger") - Number(a.kind === "danger"));
+    .sort((a, b) => rankNotice(b) - rankNotice(a));
+}
+
+function rankNotice({ kind, needsAction = false }: Notice): number {
+  return kind === "danger" ? 2 : Number(needsAction);
 }
 
 function buildAlarmNotice(session: Session, alarm: Alarm, { confirmWithdrawal }: NoticeHandlers): Notice {
@@ -75,7 +86,7 @@ function buildAlarmNotice(session: Session, alarm: Alarm, { confirmWithdrawal }:
       describeOwnAlarm(session, alarm) +
       (isAtRisk ? " (keep this page open: the device cannot save it)" : ""),
     detail: `${describeOrigin(alarm)}, ${alarm.location ? "with your location" : "without a location"}`,
-    action: isOpen(alarm) ? openAction : dismiss,
+    action: isOpen(alarm) && !alarm.isWithdrawalStored ? openAction : dismiss,
   };
 }
 
@@ -83,6 +94,7 @@ function buildWithdrawalNotice({ alarms, names }: Session, alarm: Alarm): Notice
   return {
     id: `withdrawal ${getAlarmKey(alarm)}`,
     kind: "warning",
+    needsAction: true,
     Icon: Siren,
     text: `${names.lookUpBoth(alarm.handset)} has withdrawn the alarm that ${names.lookUp(alarm.acknowledgedBy ?? "")} acknowledged.`,
     detail: describeOrigin(alarm),
@@ -115,7 +127,9 @@ function buildAlarmWatchNotice({ membership, alarms, isStarting }: Session): Not
 function buildTalkGroupNotice(session: Session): Notice | undefined {
   const text = describeTalkGroupChange(session);
   const action = { label: "OK", run: () => session.membership.dismissTalkGroupChange() };
-  return text ? { id: "talk group", kind: "warning", Icon: ArrowRightLeft, text, action } : undefined;
+  return text
+    ? { id: "talk group", kind: "warning", needsAction: true, Icon: ArrowRightLeft, text, action }
+    : undefined;
 }
 
 /** Bursts with the same outcome share a notice, since on a slow link every burst has one. */
@@ -127,6 +141,7 @@ function buildOutcomeNotices({ outcomes }: Session): Notice[] {
     return {
       id: text,
       kind: "warning",
+      needsAction: bursts.some(({ isTruncated, hasGap }) => isTruncated || hasGap),
       Icon: Mic,
       text,
       detail:
@@ -139,7 +154,7 @@ function buildOutcomeNotices({ outcomes }: Session): Notice[] {
 function buildIncidentNotice({ account, membership }: Session): Notice | undefined {
   const text = account.groupNotice;
   const action = { label: "OK", run: () => membership.showNotice(undefined) };
-  return text ? { id: "incident", kind: "warning", Icon: Zap, text, action } : undefined;
+  return text ? { id: "incident", kind: "warning", needsAction: true, Icon: Zap, text, action } : undefined;
 }
 
 function buildReplayNotice({ speaker }: Session): Notice | undefined {

@@ -125,12 +125,9 @@ export function getTalkGroup(session: Session): string | undefined {
 
 /** A handset's display follows the scan while another group is audible. A console shows each group in its tile. */
 export function getDisplayedGroup(session: Session): string | undefined {
-  const { lastHeardGroup } = session.reception;
-  const followsScan =
-    !session.membership.isDispatcher && !session.transmitter.press?.isOpen && lastHeardGroup !== undefined;
-  return followsScan && session.reception.getReceiver(lastHeardGroup).burst?.isAudible
-    ? lastHeardGroup
-    : getTalkGroup(session);
+  const { lastHeard } = session.reception;
+  const followsScan = !session.membership.isDispatcher && !session.transmitter.press?.isOpen;
+  return followsScan && lastHeard?.burst.isAudible ? lastHeard.group : getTalkGroup(session);
 }
 
 function collectFacts(session: Session, group: string): GroupFacts {

@@ -3,7 +3,7 @@ import type { BurstOutcome } from "../core/account/account_format";
 import { isWithdrawalLate } from "../core/alarm/alarms";
 import { readClock } from "../core/base/clock";
 import { needsNotice } from "../core/floor/burst_outcomes";
-import { Priority, type Alarm, type Rejection } from "../core/protocol/protocol";
+import { getAlarmKey, Priority, type Alarm, type Rejection } from "../core/protocol/protocol";
 import { REJECTION_TEXTS } from "../core/protocol/rejection";
 import type { Session } from "../core/session";
 import { describeReason, formatTime } from "./text";
@@ -71,6 +71,11 @@ export function viewConnection(session: Session): ConnectionView {
   return { status, label: session.pool.primary?.server.name ?? "" };
 }
 
+/** Returns whether a gateway would report a change of alarm now. Otherwise its state may be outdated. */
+function isAlarmReported({ pool }: Session, alarm: Alarm): boolean {
+  return pool.connections.some(({ isUsable, alarms }) => isUsable && alarms.has(getAlarmKey(alarm)));
+}
+
 export function describeOwnAlarm(session: Session, alarm: Alarm): string {
   if (alarm.state === "acknowledged") {
     const text = `acknowledged by ${session.names.lookUp(alarm.acknowledgedBy ?? "")} at ${formatTime(alarm.acknowledgedAt ?? "")}`;
@@ -88,6 +93,8 @@ export function describeOwnAlarm(session: Session, alarm: Alarm): string {
     return "Alarm NOT SENT yet. Still trying. If you can, call for help another way";
   if (alarm.isWithdrawn)
     return alarm.isWithdrawalStored ? "Alarm withdrawn" : "Withdrawal not sent yet. Still trying…";
+  if (alarm.state !== "not_sent" && !isAlarmReported(session, alarm))
+    return `Alarm ${alarm.state === "shown" ? "shown on a console" : "sent"}. You get the answer when you are connected`;
   return {
     not_sent: "Alarm NOT SENT yet. Still trying…",
     stored: "Alarm sent. No dispatcher has seen it yet",
@@ -100,13 +107,15 @@ export function describeTalkGroupChange({ account, membership, transmitter }: Se
   if (!account.talkGroupChange) return undefined;
   const { previousGroup, cause } = account.talkGroupChange;
   const { selected } = membership.selection;
-  const isMemberAgain = cause !== "incident_opened" && membership.groups.includes(previousGroup);
+  const isMemberAgain =
+    (cause === "incident_ended" || cause === "removed") && membership.groups.includes(previousGroup);
   const causeText = isMemberAgain
     ? `You are in ${previousGroup} again.`
     : {
         incident_opened: "A dispatcher opened an incident.",
         incident_ended: `Incident ${previousGroup} has ended for you.`,
         removed: `You are no longer in ${previousGroup}.`,
+        receive_only: `You can only listen in ${previousGroup}.`,
       }[cause];
   if (!selected) return `${causeText} You have no group to talk in.`;
   const { press } = transmitter;
@@ -131,18 +140,33 @@ function describePressFailure(session: Session, reason: string): string {
     return `${viewConnection(session).label}: this handset can neither talk nor raise an alarm`;
   if (!press) return describeReason(reason);
   if (reason !== "revoked") {
-    const isAlarmOnly = press.priority === Priority.emergency && press.frames.length === 0;
-    const isOffline = reason === "no_quorum" && session.status !== "online";
+    const hasSpeech = press.frames.length > 0;
+    const prefix = press.priority === Priority.emergency && !hasSpeech ? "Alarm only, without speech. " : "";
+    if (!hasSpeech && (reason === "lease_expired" || reason === "max_burst"))
+      return `${prefix}Connection lost before your turn. Nothing was sent: press again`;
     return (
-      (isAlarmOnly ? "Alarm only, without speech. " : "") + describeReason(isOffline ? "offline" : reason)
+      prefix + describeReason(reason === "no_quorum" && session.status !== "online" ? "offline" : reason)
     );
   }
   const { group, frames } = press;
   if (!session.membership.groups.includes(group) || session.reception.getReceiver(group).refusalReason)
     return `Your burst ended: you are no longer in ${group}`;
-  if (session.account.receiveOnlyGroups?.includes(group)) return describeReason("receive_only");
+  if (session.membership.isReceiveOnly(group)) return describeReason("receive_only");
   const isCauseKnown = readClock() - (frames.at(-1)?.capturedAt ?? Infinity) > PERMISSION_DELAY_MS;
   return isCauseKnown && session.isJoined(group) ? "A dispatcher revoked the floor" : describeReason(reason);
+}
+
+/** Returns the latest burst of group that the page knows of, received or missed, unless its own came later. */
+function findLastBurst({ reception }: Session, group: string) {
+  const { burst, highestToken } = reception.getReceiver(group);
+  const missed = reception.catchUp.missedBursts.find((entry) => entry.group === group);
+  if (missed?.talker && highestToken > 0n && BigInt(missed.token) > highestToken) return missed;
+  return burst?.talker ? burst : undefined;
+}
+
+export function describeLastBurst(session: Session, group: string): string | undefined {
+  const burst = findLastBurst(session, group);
+  return burst && `Last: ${session.names.lookUp(burst.talker)} at ${formatTime(burst.startedAt)}`;
 }
 
 /** Returns the line under an idle floor: a recent refusal, or else the latest burst, own or heard. */
@@ -156,13 +180,16 @@ export function describeLatestActivity(
     const prefix = press && press.group !== group ? `${press.group}: ` : "";
     return { text: prefix + describePressFailure(session, recentFailure), isWarning: true };
   }
-  const heard = session.reception.getReceiver(group).burst;
-  if (heard?.talker) {
-    return {
-      text: `Last: ${session.names.lookUp(heard.talker)} at ${formatTime(heard.startedAt)}`,
-      isWarning: false,
-    };
+  const lastHeard = session.membership.isDispatcher ? undefined : session.reception.lastHeard;
+  const ownTime = ownBurst?.group === group ? Date.parse(ownBurst.startedAt) : 0;
+  const lastBurst = findLastBurst(session, group);
+  if (lastHeard && lastHeard.group !== group && lastHeard.burst.talker) {
+    const { talker, startedAt } = lastHeard.burst;
+    const text = `Last: ${session.names.lookUp(talker)} in ${lastHeard.group} at ${formatTime(startedAt)}`;
+    if (+startedAt > Math.max(ownTime, +new Date(lastBurst?.startedAt ?? 0)))
+      return { text, isWarning: false };
   }
+  if (lastBurst) return { text: describeLastBurst(session, group) ?? "", isWarning: false };
   if (ownBurst?.group !== group) return { text: "", isWarning: false };
   return { text: describeBurstOutcome(ownBurst), isWarning: needsNotice(ownBurst) };
 }

@@ -17,6 +17,8 @@ export interface Account {
   id: string;
   name: string;
   role: Role;
+  /** The spent code of this enrollment, by which the page recognizes its own sign-in link. */
+  enrollmentCode?: string;
   /** The PEM text of version 1, until identity.ts has moved its key out of localStorage. */
   credentials?: string;
   servers: Server[];
@@ -29,8 +31,10 @@ export interface Account {
   latestProfile?: { version: string; groups: string[]; endedAt: number; receivedAt: number };
   /** The groups that were selected before the current one, the latest first. */
   recentGroups?: string[];
+  /** The closed incidents and the other groups whose membership has ended, the latest first. */
+  formerGroups?: string[];
   talkGroupChange?: TalkGroupChange;
-  /** Says who is missing from an incident that this console opened. */
+  /** A notice, such as who is missing from an incident that this console opened. */
   groupNotice?: string;
   /** For each monitored group, the token up to which only openRanges has not been accounted for. */
   lastTokens?: [group: string, token: string][];
@@ -57,7 +61,7 @@ export interface Account {
 /** Why the talk button left previousGroup without the user's action. */
 export interface TalkGroupChange {
   previousGroup: string;
-  cause: "incident_opened" | "incident_ended" | "removed";
+  cause: "incident_opened" | "incident_ended" | "removed" | "receive_only";
 }
 
 /** Why a recording cannot be played, however often that is tried. */
@@ -109,6 +113,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
     receivedAt: isNumber,
   }),
   recentGroups: checkList(isString),
+  formerGroups: checkList(isString),
   talkGroupChange: checkObject({ previousGroup: isString, cause: isString }),
   groupNotice: isString,
   lastTokens: checkList(checkTuple(isString, isToken)),

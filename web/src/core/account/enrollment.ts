@@ -41,6 +41,16 @@ export function extractCode(text: string): string | undefined {
   return match?.[0].replace(/[^0-9A-Z]/g, "");
 }
 
+/** Returns whether text has the code with which account was enrolled. */
+export function isOwnCode(account: Account | undefined, text: string): boolean {
+  return account?.enrollmentCode !== undefined && account.enrollmentCode === extractCode(text);
+}
+
+/** Returns whether error, from enrollAccount, says that the code has been used. */
+export function isSpentCodeError(error: unknown): boolean {
+  return error instanceof Error && error.cause === "code_used";
+}
+
 /** Exchanges a single-use enrollment code for an account, and stores it. Errors are texts for the user. */
 export async function enrollAccount(text: string): Promise<Account> {
   const code = extractCode(text);
@@ -48,7 +58,7 @@ export async function enrollAccount(text: string): Promise<Account> {
   const id = crypto.randomUUID();
   const { certificate } = await createIdentity(id, code, (publicKey) => postEnrollment(code, publicKey));
   const { name, role } = parseCertificate(certificate);
-  const account = { id, name, role, servers: loadKnownServers() };
+  const account = { id, name, role, enrollmentCode: code, servers: loadKnownServers() };
   await saveSignIn(account);
   return account;
 }
@@ -70,7 +80,7 @@ async function postEnrollment(code: string, publicKey: string): Promise<Certific
     if (response.ok) return content as CertificateResponse;
     const { reason = "" } = content as { reason?: string };
     const refusalText = TEXTS_BY_REASON[reason] ?? TEXTS_BY_STATUS[response.status];
-    if (refusalText) throw new Error(refusalText);
+    if (refusalText) throw new Error(refusalText, { cause: reason });
     const issuesCertificates = response.status !== 501 || failureText === UNAVAILABLE_TEXT;
     failureText = issuesCertificates ? UNAVAILABLE_TEXT : WRONG_SERVER_TEXT;
   }

@@ -29,6 +29,11 @@ const isAlarm = checkObject({
   location: allowAbsence(checkObject({ latitude: isNumber, longitude: isNumber })),
 });
 
+export interface OwnAlarm extends Alarm {
+  /** Whether the user has dismissed the notice of the stored withdrawal. */
+  isWithdrawalDismissed?: boolean;
+}
+
 /** Sends message through every gateway. */
 export type Broadcast = (message: PageMessage) => void;
 
@@ -76,7 +81,7 @@ function compareCopies(a: Alarm, b: Alarm): number {
 /** The alarms that this handset has raised. They are stored, and repeated to each gateway until acknowledged. */
 export class OwnAlarms {
   /** Oldest first. An acknowledged alarm stays until the user dismisses it or raises another. */
-  alarms: Alarm[] = [];
+  alarms: OwnAlarm[] = [];
   /** False if the storage has refused the alarms, so that a reload would lose them. */
   isSaved = true;
   private readonly storageKey: string;
@@ -146,6 +151,7 @@ export class OwnAlarms {
       isWithdrawn: false,
       isWithdrawalStored: false,
       withdrawalStoredAt: undefined,
+      isWithdrawalDismissed: undefined,
     });
   }
 
@@ -159,7 +165,9 @@ export class OwnAlarms {
     for (const alarm of this.activeAlarms) this.sendChange(alarm, { location });
   }
 
-  dismissAlarm(alarm: Alarm): void {
+  /** A withdrawn alarm that is still open stays stored, because a server may lose its withdrawal. */
+  dismissAlarm(alarm: OwnAlarm): void {
+    if (isOpen(alarm) && alarm.isWithdrawalStored) alarm.isWithdrawalDismissed = true;
     this.removeIfAcknowledged(alarm);
     this.saveAlarms();
   }
@@ -193,7 +201,7 @@ export class OwnAlarms {
     this.tombstones.addAlarm(alarm);
   }
 
-  private sendChange(alarm: Alarm, change: Partial<Alarm>): void {
+  private sendChange(alarm: Alarm, change: Partial<OwnAlarm>): void {
     Object.assign(alarm, change);
     this.saveAlarms();
     this.broadcast({ type: "alarm", alarm });

@@ -1,6 +1,6 @@
 import type { BurstOutcome } from "../account/account_format";
 import { encodeBase64 } from "../base/bytes";
-import { readUptime } from "../base/clock";
+import { convertToDate, readClock, readUptime } from "../base/clock";
 import type { HandsetEvent } from "../protocol/protocol";
 import type { BurstChunk, BurstStore } from "./burst_store";
 import type { Press, PressConnection } from "./press";
@@ -57,7 +57,8 @@ export class OwnBursts {
   addFrame(press: Press, payload: Uint8Array): void {
     if (this.latest?.press !== press) {
       const { group, token, ticket } = press;
-      const name = { group, token: String(token), ticket, startedAt: new Date().toISOString() };
+      const startedAt = convertToDate(press.frames[0]?.capturedAt ?? readClock()).toISOString();
+      const name = { group, token: String(token), ticket, startedAt };
       this.latest = this.trackBurst({ ...name, wasDelayed: false, isTruncated: false, payloads: [] }, press);
     }
     const burst = this.latest;

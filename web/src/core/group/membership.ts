@@ -6,6 +6,7 @@ import type { Priority, Profile, Selection } from "../protocol/protocol";
 /** Equals client.MaxScannedGroups. */
 export const MAX_SCANNED_GROUPS = 200;
 const MAX_RECENT_GROUPS = 8;
+const MAX_FORMER_GROUPS = 32;
 /** Once the handset's record changes again, it has this long to catch up with the groups' records. */
 const PROFILE_CATCH_UP_MS = 30_000;
 
@@ -47,6 +48,10 @@ export class Membership {
     return this.account.knownGroups ?? [];
   }
 
+  get formerGroups(): string[] {
+    return this.account.formerGroups?.filter((group) => !this.groups.includes(group)) ?? [];
+  }
+
   get isDispatcher(): boolean {
     return this.account.role !== "crew";
   }
@@ -57,6 +62,10 @@ export class Membership {
 
   isIncident(group: string): boolean {
     return this.isFollowedIncident(group) || this.pendingChanges.get(group)?.change === "added_to_incident";
+  }
+
+  isReceiveOnly(group: string): boolean {
+    return this.account.receiveOnlyGroups?.includes(group) ?? false;
   }
 
   isScanned(group: string): boolean {
@@ -79,6 +88,21 @@ export class Membership {
     this.setSelection({ ...this.selection, selected: group }, true);
   }
 
+  /** Moves Talk from a receive-only group to one in which the handset may talk, if any. The former stays audible. */
+  leaveReceiveOnlyGroup(): void {
+    const { selected: previousGroup, scanned = [] } = this.selection;
+    if (previousGroup === undefined || !this.isReceiveOnly(previousGroup)) return;
+    const selected = this.findTalkGroup(this.selection, this.groups);
+    if (selected === undefined) return;
+    const needsScan =
+      !this.isIncident(previousGroup) && !this.isScanned(previousGroup) && !this.isScanListFull;
+    this.account.talkGroupChange = { previousGroup, cause: "receive_only" };
+    this.setSelection(
+      { ...this.selection, selected, scanned: needsScan ? [...scanned, previousGroup] : scanned },
+      true,
+    );
+  }
+
   toggleScan(group: string): void {
     const others = this.selection.scanned?.filter((name) => name !== group) ?? [];
     const scanned = this.isScanned(group) ? others : [...others, group];
@@ -96,7 +120,8 @@ export class Membership {
     this.listener.handleSelectionChange(false);
   }
 
-  applyProfile({ role, groups, receiveOnly, priorityLimits, selection, version }: Profile): void {
+  applyProfile(profile: Profile): void {
+    const { role, groups, receiveOnly, priorityLimits, selection, version, endedGroups = [] } = profile;
     if (version < this.profileVersion) return; // A new primary gateway can be behind the previous one.
     const hasRecordChanged = this.isConfirmed && version > this.profileVersion;
     for (const [group, pending] of this.pendingChanges) {
@@ -109,8 +134,13 @@ export class Membership {
     this.isConfirmed = true;
     this.priorityLimits = new Map(priorityLimits);
     if (role) this.account.role = role;
+    const formerGroups = new Set([...endedGroups.map(([group]) => group), ...this.formerGroups]);
+    this.account.formerGroups = [...formerGroups].slice(0, MAX_FORMER_GROUPS);
+    // A roster adds a handset to its groups in any order, so its first group may be a receive-only one.
+    const hadNoTalkGroup = this.groups.length > 0 && this.groups.every((group) => this.isReceiveOnly(group));
     this.account.receiveOnlyGroups = receiveOnly;
     this.updateGroups(selection);
+    if (hadNoTalkGroup) this.leaveReceiveOnlyGroup();
   }
 
   /** Applies a change that the admin API has confirmed, without waiting for the profile. */
@@ -141,14 +171,22 @@ export class Membership {
     return [...listChanged("added_to_incident"), ...unchanged, ...listChanged("added")];
   }
 
+  /** Returns one of groups in which the handset may talk. It prefers those that the user has worked in. */
+  private findTalkGroup({ incidents = [], scanned = [] }: Selection, groups: string[]): string | undefined {
+    const displacedGroups = incidents.flatMap(({ previous }) => previous ?? []).reverse();
+    const preferred = [...displacedGroups, ...(this.account.recentGroups ?? []), ...scanned, ...groups];
+    return preferred.find((group) => groups.includes(group) && !this.isReceiveOnly(group));
+  }
+
   /** Adopts selection, and corrects it to match the groups. A console monitors each new group. */
   private updateGroups(selection: Selection): void {
     const groups = this.listGroups();
     const newGroups = this.isDispatcher ? groups.filter((group) => !this.groups.includes(group)) : [];
     const retainedGroups = selection.scanned?.filter((group) => groups.includes(group)) ?? [];
     const scanned = [...new Set([...retainedGroups, ...newGroups])].slice(0, MAX_SCANNED_GROUPS);
-    const candidates = [selection.selected ?? "", ...(this.account.recentGroups ?? [])];
-    const selected = candidates.find((group) => groups.includes(group)) ?? groups[0];
+    const selected = groups.includes(selection.selected ?? "")
+      ? selection.selected
+      : (this.findTalkGroup(selection, groups) ?? groups[0]);
     const isCorrect =
       selected === selection.selected &&
       scanned.join() === (selection.scanned ?? []).join() &&

@@ -4,7 +4,7 @@ import { FRAME_DURATION_MS, Priority, type Frame, type HandsetEvent } from "../p
 /** A burst of which nothing has been played for this long is not shown as audible. */
 const AUDIBLE_TIMEOUT_MS = 700;
 /** Equals subscription.PlayoutDeadline. */
-const FRAME_LIFETIME_MS = 400;
+const FRAME_LIFETIME_MS = 385;
 
 export class Burst {
   talker = "";
@@ -37,7 +37,7 @@ export class GroupReceiver {
   burst: Burst | undefined;
   /** Why the servers refuse to let this handset join, if they do. */
   refusalReason: string | undefined;
-  private highestToken = 0n;
+  highestToken = 0n;
   private nextSequence = 0;
 
   /** onBurstEnd is called when an announced burst ends or is superseded. */

@@ -16,8 +16,8 @@ const UNSELECTED_GAIN = 0.4;
 /** Decides which received frames reach the speaker, and accounts for those that do not. */
 export class Reception {
   readonly catchUp: CatchUp;
-  /** The group of the latest frame that was played. */
-  lastHeardGroup: string | undefined;
+  /** The burst of the latest frame that was played, until the selected group changes. */
+  lastHeard: { group: string; burst: Burst; selected: string | undefined } | undefined;
   readonly monitoredTokens: MonitoredTokens;
   readonly reports: PlayoutReports;
   readonly suspensions = new SuspensionLog();
@@ -46,6 +46,7 @@ export class Reception {
   /** Ends the bursts that none of connections delivers any more, and sends the reports that are due. */
   handleTick(connections: Connection[], primary: Connection | undefined, hasOtherTabs: boolean): void {
     this.suspensions.recordTick();
+    if (this.lastHeard?.selected !== this.membership.selection.selected) this.lastHeard = undefined;
     for (const [group, receiver] of this.receivers) {
       if (receiver.activeBurst && !connections.some(({ activeGroups }) => activeGroups.has(group)))
         receiver.endBurst();
@@ -66,7 +67,7 @@ export class Reception {
     const gain = this.selectGain(frame.group, burst, isTalking);
     burst.wasMuted ||= gain === 0;
     if (gain === 0 || this.speaker.isBlocked) return;
-    this.lastHeardGroup = frame.group;
+    this.lastHeard = { group: frame.group, burst, selected: this.membership.selection.selected };
     burst.lastPlayedAt = readClock();
     this.speaker.playFrame(frame, expiry, gain);
   }
