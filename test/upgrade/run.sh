@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Upgrades six servers on loopback, one at a time, while the audit runs handsets of both releases in every group.
 # Usage, from the repository root: [BASE_PORT=9400] test/upgrade/run.sh OLD_CHECKOUT NEW_DIRECTORY
-# OLD_CHECKOUT has the previous release, f440436. The exit status is 0 if every promise held and no data was lost.
+# OLD_CHECKOUT has the previous release, dcdc0b6. The exit status is 0 if every promise held and no data was lost.
 set -euo pipefail
 repository=$PWD old_checkout=$(realpath "$1")
 mkdir "$2" && output_directory=$(realpath "$2") && cd "$output_directory"
