@@ -15,6 +15,8 @@ Problem: let existing SIP equipment talk in groups without putting SIP parsing o
 
 ## Findings in the libraries
 
+The gateway now uses only the parser of sipgo; see [SIP signaling](sip-signaling.md).
+
 - sipgo 1.7.4 keeps a pool entry for every UDP source address until shutdown, and creates a transaction for every request, which
   retransmits its 401. A read filter now answers unauthenticated requests once and without state, at the cost of parsing admitted
   requests twice. The entries of addresses that did authenticate still last until the gateway restarts.

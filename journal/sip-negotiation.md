@@ -16,6 +16,3 @@ an offer with a T.38 stream, lost DTMF keys, and accounts that expired.
 
 The earlier test that a second port is ignored used the first port's SSRC, which is exactly what a NAT rebinding looks like. It
 is replaced by a test with another SSRC and another host.
-
-Not done: the gateway's BYE and OPTIONS still go to the source of the first INVITE. If that NAT binding is lost, the call
-continues while RTP arrives, but the caller does not get the BYE.

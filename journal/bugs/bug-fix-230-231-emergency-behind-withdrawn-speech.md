@@ -7,5 +7,4 @@
 - **Fix.** Every request above the speech's priority overtakes it. An ended call sends overtaken speech itself.
 - **Tests.** `TestEmergencyRequestOvertakesWithdrawnSpeech` and `TestEndedCallSendsOvertakenSpeechAtNormalPriority`.
   `TestNewEmergencyOvertakesThePressOfWithdrawnSpeech` required the bug; it now requires the same 20 frames in the following hold.
-- **Open.** After a redial or a restart, overtaken speech has emergency priority while a later alarm is open. `TestOvertakenSpeechKeepsNormalPriorityInTheNextCall` is expected to fail.
-  A fix needs the priority in the `.speech` file, and was not tried.
+- **Later.** After a redial or a restart, overtaken speech still had emergency priority. [One queue of bursts](../floor-proxy.md) fixed that.

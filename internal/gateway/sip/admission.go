@@ -2,97 +2,97 @@ package sip
 
 import (
 	"errors"
-	"maps"
-	"time"
+	"slices"
+	"strconv"
 
 	"github.com/emiago/sipgo/sip"
+
+	"ringtalk/internal/gateway/sip/signaling"
 )
 
-// sourceLifetime is how long after an authenticated request its source may send ACK and CANCEL. It exceeds
-// joinTimeout and the retransmissions of a rejection.
-const sourceLifetime = time.Minute
+// defaultRegistrationSeconds applies to a REGISTER that requests no duration.
+const defaultRegistrationSeconds = 3600
 
-// filterDatagram returns datagram if it may reach the transaction layer, and otherwise nil.
-//
-// That layer keeps state for every request and source address, and retransmits its responses. So
-// everything from a caller that has not authenticated is answered here, once and without state
-// (RFC 3261, section 26.3.2.4).
-func (g *Gateway) filterDatagram(properties sip.TransportReadProps, datagram []byte) ([]byte, error) {
-	source := properties.RemoteAddr.String()
-	message, err := sip.ParseMessage(datagram)
-	if err != nil || message.Via() == nil || message.From() == nil || message.To() == nil ||
-		message.CallID() == nil || message.CSeq() == nil {
-		return nil, nil //nolint:nilerr // An error would stop the listener.
+// handleRequest answers everything from a caller that has not authenticated once and without state. The secret tag
+// that the gateway gave to a dialog authenticates the requests within it.
+func (g *Gateway) handleRequest(request *signaling.Request) {
+	switch method := request.Method; {
+	case !slices.Contains(allowedMethods, method.String()):
+		request.Respond(request.BuildResponse(sip.StatusMethodNotAllowed, newAllowHeader()))
+	case method == sip.REGISTER, method == sip.INVITE && !request.IsInDialog():
+		g.authenticateRequest(request)
+	case method == sip.OPTIONS && !request.IsInDialog():
+		g.serverProbe.check(func(err error) { request.Respond(buildOptionsResponse(request, err)) })
+	case !request.IsInDialog() || !g.queueRequest(request):
+		request.Respond(request.BuildResponse(sip.StatusCallTransactionDoesNotExists))
 	}
-	message.SetSource(source)
-	if !g.admitMessage(message) {
-		return nil, nil
-	}
-	_, isRequest := message.(*sip.Request)
-	g.recordReaderUsage(source, isRequest)
-	return datagram, nil
 }
 
-func (g *Gateway) admitMessage(message sip.Message) bool {
-	request, isRequest := message.(*sip.Request)
-	if !isRequest {
-		return g.findCall(message) != nil
-	}
-	startsTransaction := !request.IsAck() && !request.IsCancel()
-	if startsTransaction {
-		if response := g.buildStatelessResponse(request); response != nil {
-			sendStatelessResponse(g.socket, request, response)
-			return false
-		}
-	}
+// queueRequest passes request to its call in order of arrival, so that no key is overtaken by the next one or by a
+// BYE. It reports whether there is such a call.
+func (g *Gateway) queueRequest(request *signaling.Request) (hasCall bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.sourceExpiry.Do(func() {
-		maps.DeleteFunc(g.admittedSources, func(_ string, at time.Time) bool { return time.Since(at) > sourceLifetime })
-	})
-	if startsTransaction {
-		g.admittedSources[request.Source()] = time.Now()
-	}
-	if existing := g.calls[getDialogID(request)]; existing != nil {
-		return existing.admitRequest(request)
-	}
-	_, isAdmitted := g.admittedSources[request.Source()]
-	return isAdmitted
-}
-
-// buildStatelessResponse returns nil for an authenticated INVITE and for a request within a call.
-// The random tag that the gateway gave to the dialog authenticates the latter.
-func (g *Gateway) buildStatelessResponse(request *sip.Request) *sip.Response {
-	isInDialog := request.To().Params.Has("tag")
+	existing := g.calls[request.GetDialogID()]
 	switch {
-	case request.Method == sip.REGISTER, request.Method == sip.INVITE && !isInDialog:
-		return g.buildAuthenticationResponse(request)
-	case (isInDialog || request.Method == sip.BYE || request.Method == sip.INFO) && g.findCall(request) == nil:
-		return buildResponse(request, sip.StatusCallTransactionDoesNotExists)
-	case request.Method == sip.INVITE, request.Method == sip.BYE, request.Method == sip.INFO:
-		return nil
-	case request.Method == sip.OPTIONS:
-		return buildResponse(request, sip.StatusOK, newAllowHeader())
-	default:
-		return buildResponse(request, sip.StatusMethodNotAllowed, newAllowHeader())
+	case existing == nil:
+		return false
+	case len(existing.requests) == cap(existing.requests): // The caller retransmits, or times out.
+	case request.IsAck() || request.Retain():
+		existing.requests <- request
 	}
+	return true
 }
 
-func (g *Gateway) buildAuthenticationResponse(request *sip.Request) *sip.Response {
-	_, err := g.authenticator.verifyRequest(request)
+func (g *Gateway) authenticateRequest(request *signaling.Request) {
+	username, nonce, err := g.authenticator.verifyRequest(request.Request, request.Source.Addr())
 	switch {
 	case errors.Is(err, errWrongPassword):
-		g.failureLog.Do(func() { g.logger.Warn("SIP authentication failed", "source", request.Source(), "error", err) })
-		return buildResponse(request, sip.StatusForbidden)
-	case err != nil:
-		return g.authenticator.buildChallenge(request, errors.Is(err, errStaleNonce))
-	case request.Method == sip.REGISTER:
-		// Many phones call only once registered. The gateway places no calls, so it stores no binding.
-		response := buildResponse(request, sip.StatusOK)
-		sip.CopyHeaders("Contact", request, response)
-		sip.CopyHeaders("Expires", request, response)
-		return response
+		g.failureLog.Do(func() { g.logger.Warn("SIP authentication failed", "source", request.Source, "error", err) })
+		request.Respond(request.BuildResponse(sip.StatusForbidden))
+	case err == nil && request.Method == sip.REGISTER:
+		request.Respond(buildRegistrationResponse(request))
+	case err == nil && g.authenticator.consumeNonce(nonce):
+		if request.Retain() {
+			go g.handleInvite(request, username)
+		}
+	case err == nil && g.isMergedInvite(request):
+		request.Respond(request.BuildResponse(sip.StatusLoopDetected))
 	default:
-		return nil
+		challenge := g.authenticator.buildChallenge(request.Source.Addr(), !errors.Is(err, errNoCredentials))
+		request.Respond(request.BuildResponse(sip.StatusUnauthorized, challenge))
 	}
+}
+
+// isMergedInvite reports whether a call's INVITE has arrived again on another path (RFC 3261, section 8.2.2.2).
+func (g *Gateway) isMergedInvite(invite *signaling.Request) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	merged := invite.GetDialogID()
+	for id, existing := range g.calls {
+		if id.CallID == merged.CallID && id.RemoteTag == merged.RemoteTag &&
+			existing.invite.CSeq().SeqNo == invite.CSeq().SeqNo {
+			return true
+		}
+	}
+	return false
+}
+
+// buildRegistrationResponse confirms each contact (RFC 3261, section 10.3), because many phones call only once
+// registered. The gateway places no calls, so it stores no binding.
+func buildRegistrationResponse(request *signaling.Request) *sip.Response {
+	response, defaultSeconds := request.BuildResponse(sip.StatusOK), strconv.Itoa(defaultRegistrationSeconds)
+	if expires := request.GetHeader("Expires"); expires != nil {
+		defaultSeconds = expires.Value()
+		response.AppendHeader(expires)
+	}
+	for _, header := range request.GetHeaders("Contact") {
+		if contact, isParsed := header.(*sip.ContactHeader); isParsed && !contact.Address.Wildcard {
+			if seconds := contact.Params.GetOr("expires", defaultSeconds); seconds != "0" {
+				contact.Params.Add("expires", seconds)
+				response.AppendHeader(contact)
+			}
+		}
+	}
+	return response
 }

@@ -3,7 +3,7 @@ package sip
 import (
 	"bytes"
 	"crypto/rand"
-	"log/slog"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,7 +38,7 @@ func TestRequestsOutsideCalls(t *testing.T) {
 	phone := newCaller(t, startIsolatedGateway(t), testGroup)
 	phone.signalling.sendDatagram(t, phone.gateway, []byte("INVITE sip:north@127.0.0.1 SIP/2.0\r\n\r\n"))
 	for method, expected := range map[sip.RequestMethod]int{
-		sip.OPTIONS: sip.StatusOK, sip.INVITE: sip.StatusUnauthorized, sip.REGISTER: sip.StatusUnauthorized,
+		sip.OPTIONS: sip.StatusServiceUnavailable, sip.INVITE: sip.StatusUnauthorized, sip.REGISTER: sip.StatusUnauthorized,
 		sip.BYE: sip.StatusCallTransactionDoesNotExists, sip.INFO: sip.StatusCallTransactionDoesNotExists,
 		sip.SUBSCRIBE: sip.StatusMethodNotAllowed,
 	} {
@@ -81,17 +81,14 @@ func TestCancelEndsPendingInvite(t *testing.T) {
 func TestNonceIsBoundToAddressAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		verifier := newAuthenticator(map[string]string{testUser: testPassword})
-		request := sip.NewRequest(sip.INVITE, sip.Uri{})
-		request.SetSource("127.0.0.2:5060")
-		challenge, err := digest.ParseChallenge(verifier.buildChallenge(request, false).GetHeader("WWW-Authenticate").Value())
+		challenge, err := digest.ParseChallenge(verifier.buildChallenge(netip.MustParseAddr("127.0.0.2"), false).Value())
 		require.NoError(t, err)
 		verifyAnswer := func(source, username, password string) error {
 			credentials, err := digest.Digest(challenge, digest.Options{Method: "INVITE", Username: username, Password: password})
 			require.NoError(t, err)
-			answer := request.Clone()
-			answer.SetSource(source)
+			answer := sip.NewRequest(sip.INVITE, sip.Uri{})
 			answer.AppendHeader(sip.NewHeader("Authorization", credentials.String()))
-			_, err = verifier.verifyRequest(answer)
+			_, _, err = verifier.verifyRequest(answer, netip.MustParseAddrPort(source).Addr())
 			return err
 		}
 		require.NoError(t, verifyAnswer("127.0.0.2:5062", testUser, testPassword))
@@ -99,22 +96,5 @@ func TestNonceIsBoundToAddressAndExpires(t *testing.T) {
 		require.ErrorIs(t, verifyAnswer("127.0.0.3:5060", testUser, testPassword), errStaleNonce)
 		time.Sleep(nonceLifetime + time.Second)
 		require.ErrorIs(t, verifyAnswer("127.0.0.2:5060", testUser, testPassword), errStaleNonce)
-	})
-}
-
-func FuzzUnauthenticatedDatagram(f *testing.F) {
-	source := openTestSocket(f).LocalAddr()
-	gateway := createGateway(f, issueCredentials(f), []string{source.String()}, slog.New(slog.DiscardHandler))
-	f.Cleanup(func() { gateway.socket.Close() })
-	for _, method := range []string{"INVITE", "ACK", "BYE", "REGISTER"} {
-		f.Add([]byte(method + " sip:north@127.0.0.1 SIP/2.0\r\nVia: SIP/2.0/UDP 127.0.0.1;rport;branch=z9hG4bK1\r\n" +
-			"From: <sip:console@127.0.0.1>;tag=1\r\nTo: <sip:north@127.0.0.1>\r\nCall-ID: 1\r\nCSeq: 1 " + method + "\r\n" +
-			`Authorization: Digest username="console", realm="ringtalk", nonce="1.00", response="00", nc=00000001` + "\r\n\r\n"))
-	}
-	f.Fuzz(func(t *testing.T, datagram []byte) {
-		admitted, err := gateway.filterDatagram(sip.TransportReadProps{RemoteAddr: source}, datagram)
-		require.NoError(t, err)
-		require.Empty(t, admitted)
-		require.Empty(t, gateway.admittedSources)
 	})
 }

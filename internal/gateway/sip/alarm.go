@@ -133,15 +133,15 @@ type callHandset struct {
 func (h callHandset) WithdrawAlarms() error { return h.account.withdrawAlarms(h.alarmGroup) }
 
 func (h callHandset) RaiseAlarm(group string) (client.Alarm, error) {
+	if raised, err := h.Handset.RaiseAlarm(group); err == nil {
+		return raised, nil
+	}
 	return h.account.raiseAlarm(group)
 }
 
-func (h callHandset) Press(group string, priority client.Priority) (client.RequestID, error) {
-	request, err := h.Handset.Press(group, priority)
-	if priority == client.PriorityEmergency && errors.Is(err, client.ErrClosed) {
-		_, _ = h.RaiseAlarm(group) // It logs its error.
-	}
-	return request, err
+func (h callHandset) Release(group string) {
+	h.Handset.Release(group)
+	h.account.requestSpeechSave()
 }
 
 func needsRepetition(alarm client.Alarm) bool {

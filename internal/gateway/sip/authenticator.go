@@ -1,11 +1,13 @@
 package sip
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/netip"
 	"strconv"
@@ -51,57 +53,71 @@ func newAuthenticator(passwords map[string]string) *authenticator {
 	}
 }
 
-// buildChallenge returns the 401 response to request. With isStale, the phone retries without
+// buildChallenge returns the header of a 401 response to source. With isStale, the phone retries without
 // asking its user for the password.
-func (a *authenticator) buildChallenge(request *sip.Request, isStale bool) *sip.Response {
+func (a *authenticator) buildChallenge(source netip.Addr, isStale bool) sip.Header {
 	expiry := time.Since(a.startTime) + nonceLifetime
 	challenge := digest.Challenge{
 		Realm:     digestRealm,
-		Nonce:     a.signNonce(strconv.FormatInt(int64(expiry), 10), request),
+		Nonce:     a.signNonce(strconv.FormatInt(int64(expiry), 10), source),
 		Stale:     isStale,
 		Algorithm: "MD5",
 		QOP:       []string{"auth"},
 	}
-	return buildResponse(request, sip.StatusUnauthorized, sip.NewHeader("WWW-Authenticate", challenge.String()))
+	return sip.NewHeader("WWW-Authenticate", challenge.String())
 }
 
-func (a *authenticator) signNonce(expiry string, request *sip.Request) string {
+func (a *authenticator) signNonce(expiry string, source netip.Addr) string {
 	mac := hmac.New(sha256.New, a.nonceKey)
-	fmt.Fprintln(mac, expiry, getSourceAddress(request))
+	fmt.Fprintln(mac, expiry, source)
 	return fmt.Sprintf("%s.%x", expiry, mac.Sum(nil)[:16])
 }
 
-// verifyRequest returns the credentials of request if they answer a current challenge.
-func (a *authenticator) verifyRequest(request *sip.Request) (*digest.Credentials, error) {
-	header := request.GetHeader("Authorization")
-	if header == nil {
-		return nil, errNoCredentials
-	}
-	credentials, err := digest.ParseCredentials(header.Value())
-	if err != nil || credentials.Realm != digestRealm {
-		return nil, errNoCredentials
+// verifyRequest returns the account's name and the nonce if request answers a current challenge. It accepts a digest
+// without qop (RFC 3261, section 22.4), and a user name with a domain.
+func (a *authenticator) verifyRequest(request *sip.Request, source netip.Addr) (account, nonce string, err error) {
+	credentials := findCredentials(request)
+	if credentials == nil {
+		return "", "", errNoCredentials
 	}
 	expiryText, _, _ := strings.Cut(credentials.Nonce, ".")
 	expiry, err := strconv.ParseInt(expiryText, 10, 64)
 	if err != nil || time.Since(a.startTime) > time.Duration(expiry) ||
-		!hmac.Equal([]byte(credentials.Nonce), []byte(a.signNonce(expiryText, request))) {
-		return nil, errStaleNonce
+		!hmac.Equal([]byte(credentials.Nonce), []byte(a.signNonce(expiryText, source))) {
+		return "", "", errStaleNonce
 	}
-	password, isKnown := a.passwords[credentials.Username]
+	account = credentials.Username
+	if _, isKnown := a.passwords[account]; !isKnown {
+		account, _, _ = strings.Cut(account, "@")
+	}
+	password, isKnown := a.passwords[account]
 	expected, err := digest.Digest(&digest.Challenge{
-		Realm: digestRealm, Nonce: credentials.Nonce, QOP: []string{"auth"},
+		Realm: digestRealm, Nonce: credentials.Nonce, Algorithm: credentials.Algorithm,
+		QOP: strings.Fields(credentials.QOP),
 	}, digest.Options{
 		Method:   request.Method.String(),
 		URI:      credentials.URI,
+		GetBody:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(request.Body())), nil },
 		Count:    credentials.Nc,
 		Cnonce:   credentials.Cnonce,
 		Username: credentials.Username,
 		Password: password,
 	})
-	if err != nil || !hmac.Equal([]byte(credentials.Response), []byte(expected.Response)) || !isKnown {
-		return nil, fmt.Errorf("user %q: %w", credentials.Username, errWrongPassword)
+	if err != nil || !hmac.Equal([]byte(strings.ToLower(credentials.Response)), []byte(expected.Response)) || !isKnown {
+		return "", "", fmt.Errorf("user %q: %w", credentials.Username, errWrongPassword)
 	}
-	return credentials, nil
+	return account, credentials.Nonce, nil
+}
+
+// findCredentials returns the last ones for digestRealm, or nil. A request may also have those of other realms, and a
+// phone may append its answer to a stale challenge to the earlier one.
+func findCredentials(request *sip.Request) (found *digest.Credentials) {
+	for _, header := range request.GetHeaders("Authorization") {
+		if credentials, err := digest.ParseCredentials(header.Value()); err == nil && credentials.Realm == digestRealm {
+			found = credentials
+		}
+	}
+	return found
 }
 
 // consumeNonce reports whether a verified nonce may start a call. Each may do so once, because the
@@ -116,10 +132,4 @@ func (a *authenticator) consumeNonce(nonce string) bool {
 	}
 	a.usedNonces[nonce] = now.Add(nonceLifetime)
 	return true
-}
-
-// getSourceAddress returns the IP address from which request arrived.
-func getSourceAddress(request *sip.Request) netip.Addr {
-	source, _ := netip.ParseAddrPort(request.Source()) // The transport sets a numeric address.
-	return source.Addr()
 }

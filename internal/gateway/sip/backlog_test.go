@@ -2,6 +2,7 @@ package sip
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -21,21 +22,18 @@ func deliverBacklog(gateway *Gateway, frames [][]byte) {
 	gateway.mutex.Lock()
 	defer gateway.mutex.Unlock()
 	for _, open := range gateway.calls {
-		open.mutex.Lock()
 		open.bridge.updateState(func() {
 			for index, frame := range frames {
 				header := rtp.Header{PayloadType: opusPayloadType, SequenceNumber: uint16(index)}
 				open.bridge.proxy.HandleAudio(&rtp.Packet{Header: header, Payload: frame})
 			}
 		})
-		open.mutex.Unlock()
 	}
 }
 
 func TestBacklogIsRecordedIfTheHoldEndsFirst(t *testing.T) {
 	for name, endHold := range map[string]func(*testing.T, *network, *caller){
 		"hang-up":     func(_ *testing.T, _ *network, console *caller) { console.sendRequest(sip.BYE, "") },
-		"replacement": func(t *testing.T, n *network, _ *caller) { connectCaller(t, n.gateway, testGroup) },
 		"pre-emption": func(t *testing.T, n *network, _ *caller) { n.native.acquireFloor(t, client.PriorityEmergency) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,10 +56,7 @@ func stallCall(gateway *Gateway, duringStall func(*call)) {
 	gateway.mutex.Lock()
 	stalled := slices.Collect(maps.Values(gateway.calls))[0]
 	gateway.mutex.Unlock()
-	stalled.mutex.Lock()
-	bridge := stalled.bridge
-	stalled.mutex.Unlock()
-	bridge.updateState(func() { duringStall(stalled) })
+	stalled.bridge.updateState(func() { duringStall(stalled) })
 }
 
 func TestSpeechIsRecordedIfTheHoldEndsDuringAStall(t *testing.T) {
@@ -153,17 +148,23 @@ func TestBacklogIsSentLiveAfterTheEndOfItsCall(t *testing.T) {
 	})
 }
 
-func TestEmergencyBacklogIsSentLiveAfterARedial(t *testing.T) {
-	network := startNetwork(t)
-	console := connectCaller(t, network.gateway, testGroup)
-	console.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, mcptt.IndicatorEmergency))
-	console.waitForFloorMessage(mcptt.FloorGranted)
-	frames := createFrames("console", 200)
-	deliverBacklog(network.gateway, frames)
-	connectCaller(t, network.gateway, testGroup)
-	lastFrames := frames[len(frames)/2:]
-	receiveMatch(t, network.native.frames, func(frame []byte) bool {
-		return slices.ContainsFunc(lastFrames, func(expected []byte) bool { return bytes.Equal(frame, expected) })
-	})
-	requireStored(t, network, frames)
+func TestBacklogIsSentLiveWithItsPriorityAfterARedial(t *testing.T) {
+	for priority, indicator := range map[client.Priority]uint16{
+		client.PriorityNormal: mcptt.IndicatorNormal, client.PriorityEmergency: mcptt.IndicatorEmergency,
+	} {
+		t.Run(fmt.Sprint(priority), func(t *testing.T) {
+			network := startNetwork(t)
+			console := connectCaller(t, network.gateway, testGroup)
+			console.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, indicator))
+			console.waitForFloorMessage(mcptt.FloorGranted)
+			frames := createFrames("console", 400)
+			deliverBacklog(network.gateway, frames)
+			first := network.native.waitForEvent(t, client.EventBurstStarted)
+			connectCaller(t, network.gateway, testGroup)
+			second := network.native.waitForEvent(t, client.EventBurstStarted)
+			require.Equal(t, priority, second.Priority)
+			stored := fetchCompleteRecording(t, network, first.Token)
+			require.Equal(t, frames, append(stored, fetchCompleteRecording(t, network, second.Token)...))
+		})
+	}
 }

@@ -2,7 +2,7 @@ package sip
 
 import (
 	"context"
-	"errors"
+	"log/slog"
 	"net/netip"
 	"sync"
 	"time"
@@ -10,15 +10,14 @@ import (
 	"github.com/pion/rtp"
 
 	"ringtalk/client"
-	"ringtalk/internal/gateway/sip/floorproxy"
+	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/sip/floorcontrol"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/gateway/sip/media"
 )
 
 // minStallDuration is the interval between ticks from which packets may have accumulated in the sockets.
 const minStallDuration = 100 * time.Millisecond
-
-const speechDiscardedMessage = "speech after an emergency request is not stored"
 
 // bridge connects the media sockets of one call to one group of a handset. It is safe for
 // concurrent use.
@@ -34,35 +33,42 @@ type bridge struct {
 	hasEnded bool
 	downlink *media.Downlink
 	keys     media.KeyDetector
-	proxy    *floorproxy.Proxy
+	proxy    *floorcontrol.Caller
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
-	audio, control, err := bindMediaSockets(config.Listen.Addr(), config.MediaPorts)
+	audio, control, err := bindMediaSockets(config)
 	if err != nil {
 		return nil, err
 	}
 	downlink := media.NewDownlink(time.Now())
-	proxy := &floorproxy.Proxy{Group: group, PlayTone: downlink.PlayTone, SendMessage: func(message mcptt.Message) {
+	proxy := newProxy(group, account, downlink.PlayTone, func(message mcptt.Message) {
 		message.SSRC = downlink.SSRC()
 		control.sendPacket(message)
-	}}
-	proxy.AlarmGroup, proxy.OnSpeechDiscarded = getAlarmGroup(group), newDiscardLogger(account, group)
+	})
 	return &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy}, nil
 }
 
 // newEndedBridge returns a bridge without a caller or sockets, which can only send queued speech.
 func newEndedBridge(group string, account *sharedHandset) *bridge {
-	proxy := &floorproxy.Proxy{Group: group, PlayTone: func(media.Tone) {}, OnSpeechDiscarded: newDiscardLogger(account, group)}
-	proxy.SetSession(media.Session{Codec: media.Opus, CallerSends: true})
+	proxy := newProxy(group, account, func(floorproxy.Tone) {}, func(mcptt.Message) {})
+	proxy.SetSession(media.Session{})
 	return &bridge{account: account, proxy: proxy, hasEnded: true}
 }
 
-// newDiscardLogger returns a function that logs the loss of speech that was queued for group.
-func newDiscardLogger(account *sharedHandset, group string) func(frameCount int, reason client.Reason) {
-	return func(frameCount int, reason client.Reason) {
-		account.logger.Warn(speechDiscardedMessage, "group", group, "frame_count", frameCount, "reason", reason)
-	}
+func newProxy(
+	group string, account *sharedHandset, playTone func(floorproxy.Tone), sendMessage func(mcptt.Message),
+) *floorcontrol.Caller {
+	return floorcontrol.NewCaller(&floorproxy.Proxy{
+		Group: group, AlarmGroup: getAlarmGroup(group), PlayTone: playTone,
+		OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
+			logDiscardedSpeech(account.logger.With("group", group), frameCount, string(reason))
+		},
+	}, sendMessage)
+}
+
+func logDiscardedSpeech(logger *slog.Logger, frameCount int, reason string) {
+	logger.Warn("speech is neither sent nor stored", "frame_count", frameCount, "reason", reason)
 }
 
 // run exchanges media until ctx ends.
@@ -91,41 +97,23 @@ func (b *bridge) run(ctx context.Context) {
 	time.Sleep(time.Until(backlogDeadline)) // After a stall, a BYE can be handled before the audio that preceded it.
 }
 
-// stop waits until the caller's queued speech is sent. When ctx ends, it returns the speech that has no hold yet.
-func (b *bridge) stop(ctx context.Context) (queuedSpeech [][]byte) {
+// sendQueuedSpeech returns when the caller's queued speech is sent, or ctx ends.
+func (b *bridge) sendQueuedSpeech(ctx context.Context) {
 	for ticks := time.Tick(media.FrameDuration); b.prepareEnd() && ctx.Err() == nil; {
 		<-ticks
 		b.updateState(b.proxy.Tick)
 	}
-	b.updateState(func() {
-		if errors.Is(context.Cause(ctx), errReplaced) {
-			b.proxy.RequeueEmergencyBacklog()
-		}
-		queuedSpeech, b.isRunning = b.proxy.FlushAudio(), false
-	})
-	return queuedSpeech
+}
+
+// stop returns the speech that is neither sent nor recorded. A further call returns nothing.
+func (b *bridge) stop() (bursts []floorproxy.Burst) {
+	b.updateState(func() { bursts, b.isRunning = b.proxy.Close(), false })
+	return bursts
 }
 
 func (b *bridge) prepareEnd() (needsTick bool) {
 	b.updateState(func() { needsTick, b.hasEnded = b.proxy.PrepareEnd(), true })
 	return needsTick
-}
-
-func (b *bridge) listQueuedSpeech() (frames [][]byte) {
-	b.updateState(func() { frames = b.proxy.ListQueuedSpeech() })
-	return frames
-}
-
-// resumeQueuedSpeech takes over the speech that waits for listener, if the bridge can request a hold for it now.
-func (b *bridge) resumeQueuedSpeech(listener *groupListener) {
-	b.updateState(func() {
-		if !b.proxy.IsIdle() {
-			return
-		}
-		if frames := b.account.takeQueuedSpeech(listener); !b.proxy.ResumeQueuedSpeech(frames) {
-			b.account.returnQueuedSpeech(listener, frames)
-		}
-	})
 }
 
 func (b *bridge) closeSockets() {
@@ -172,7 +160,7 @@ func (b *bridge) handleInput(isEmergency bool, update func()) {
 }
 
 func (b *bridge) handleKey(key byte) {
-	b.handleInput(key == floorproxy.EmergencyKey, func() { b.proxy.HandleKey(key) })
+	b.handleInput(key == floorcontrol.EmergencyKey, func() { b.proxy.HandleKey(key) })
 }
 
 func (b *bridge) handleEvent(event client.Event) {
@@ -196,23 +184,23 @@ func (b *bridge) handleFrame(frame client.Frame) client.Reason {
 
 func (b *bridge) handleAudioPacket(packet *rtp.Packet) {
 	b.updateState(func() { b.proxy.HandleAudio(packet) })
-	if key, isNew := b.detectKey(packet); isNew {
+	for _, key := range b.detectKeys(packet) {
 		b.handleKey(key)
 	}
 }
 
-func (b *bridge) detectKey(packet *rtp.Packet) (key byte, isNew bool) {
+func (b *bridge) detectKeys(packet *rtp.Packet) []byte {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if eventType := b.downlink.Session.EventPayloadType; eventType == 0 || packet.PayloadType != eventType {
-		return 0, false
+	if !b.downlink.Session.IsTelephoneEvent(packet.PayloadType) {
+		return nil
 	}
-	return b.keys.DetectKey(packet)
+	return b.keys.DetectKeys(packet)
 }
 
 func (b *bridge) handleFloorMessages(messages []mcptt.Message) {
 	for _, message := range messages {
-		b.handleInput(floorproxy.IsEmergencyRequest(message), func() { b.proxy.HandleMessage(message) })
+		b.handleInput(floorcontrol.IsEmergencyRequest(message), func() { b.proxy.HandleMessage(message) })
 	}
 }
 

@@ -6,16 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/emiago/sipgo"
 	"github.com/emiago/sipgo/sip"
 
 	"ringtalk/client"
 	"ringtalk/internal/gateway/sip/media"
+	"ringtalk/internal/gateway/sip/signaling"
 	"ringtalk/internal/handset"
 )
 
@@ -23,88 +21,99 @@ const joinTimeout = 10 * time.Second
 
 var (
 	errEndedByCaller = errors.New("the caller ended the call")
-	errJoinTimeout   = fmt.Errorf("no Ringtalk server admitted the call within %s; dial *9 for an emergency", joinTimeout)
+	errCallEnded     = errors.New("the call has ended")
+	errJoinTimeout   = fmt.Errorf(
+		"no Ringtalk server admitted the call within %s; dial *9 for an emergency", joinTimeout)
 )
 
 // call is the signalling of one SIP dialog. Its bridge carries the audio and the floor control.
 type call struct {
-	config  *Config
-	contact *sip.ContactHeader
+	gateway *Gateway
 	logger  *slog.Logger
 	group   string
-	dialog  *sipgo.DialogServerSession
-	socket  *net.UDPConn
 	account *sharedHandset
-	// source is the address from which the caller's latest request arrived.
-	source atomic.Pointer[string]
-	// requests has the INFO requests and re-INVITEs in order of arrival.
-	requests chan *sip.Request
 	// isEmergency means that the call raises an alarm, and does not depend on its group.
 	isEmergency bool
-	// isRestored means that the call has no dialog, and only sends the queued speech of an earlier run.
-	isRestored bool
+	bridge      *bridge
+	// invite and dialog are nil in a call that only sends the queued speech of an earlier one.
+	invite *signaling.Request
+	dialog *signaling.Dialog
+	// requests has the caller's requests within the dialog, in order of arrival.
+	requests chan *signaling.Request
 	// end cancels ctx with the reason for ending the call.
 	ctx context.Context
 	end context.CancelCauseFunc
-	// endListener cancels listenerContext, until whose end queued speech is sent on a goroutine of background.
+	// endListener cancels listenerContext, until whose end queued speech is sent in the background.
 	listenerContext context.Context
 	endListener     context.CancelCauseFunc
-	background      *sync.WaitGroup
-	// acknowledgedSequence is the CSeq of the latest ACK.
-	acknowledgedSequence atomic.Uint32
 
-	// mutex serializes the caller's requests.
-	mutex  sync.Mutex
-	bridge *bridge
+	// The remaining fields belong to processRequests once that runs.
 	origin media.Origin
-	// negotiated is the latest accepted offer or answer, or nil.
+	// description is the gateway's latest SDP.
+	description []byte
+	// negotiated is the latest offer or answer in effect, or nil.
 	negotiated *media.Offer
 	// pendingOffer is the gateway's offer that awaits the ACK with the CSeq pendingSequence, or nil.
 	pendingOffer    *media.Offer
 	pendingSequence uint32
-	// nextSequence and nextKeySequence are the lowest CSeq that the caller's next INVITE and INFO may have.
+	// nextSequence is the lowest CSeq that the next INVITE or UPDATE may have, and nextKeySequence that of INFO.
 	nextSequence, nextKeySequence uint32
-	// results has the latest results of applyOnce, oldest first.
-	results []requestResult
+	// unacknowledged has the accepted re-INVITEs that await their ACK.
+	unacknowledged []*signaling.Request
 }
 
-// run returns why the INVITE must be rejected, or else nil once the answered call has ended.
-func (c *call) run(invite sip.ServerTransaction) error {
+func (g *Gateway) newCall(account *sharedHandset, group string, isEmergency bool) *call {
+	c := &call{gateway: g, logger: account.logger.With("group", group), group: group, account: account}
+	c.ctx, c.end = context.WithCancelCause(g.callContext)
+	c.isEmergency = isEmergency
+	return c
+}
+
+// run returns why invite must be rejected, or else nil once the answered call has ended.
+func (c *call) run(invite *signaling.Request) (err error) {
 	defer c.end(nil)
-	defer context.AfterFunc(c.dialog.Context(), func() { c.end(errEndedByCaller) })()
+	defer context.AfterFunc(invite.Cancelled, func() { c.end(errEndedByCaller) })()
+	c.invite, c.nextKeySequence = invite, invite.CSeq().SeqNo+1
+	c.requests = make(chan *signaling.Request, maxQueuedRequests)
+	if c.dialog, err = signaling.NewDialog(invite); err != nil {
+		return statusError{sip.StatusBadRequest, err}
+	}
 	if err := c.createBridge(); err != nil {
 		return err
 	}
 	defer c.bridge.closeSockets()
-	response, err := c.negotiateSession(c.dialog.InviteRequest)
+	response, err := c.negotiateSession(invite)
 	if err != nil {
 		return err
 	}
+	if err := c.gateway.addCall(c); err != nil {
+		return err
+	}
+	defer c.gateway.removeCall(c)
 	listener, err := c.joinGroup()
 	if err != nil {
 		return err
 	}
-	c.logger.Info("SIP call started", "source", c.dialog.InviteRequest.Source())
+	c.logger.Info("SIP call started", "source", invite.Source)
 	var signalling sync.WaitGroup
-	signalling.Go(func() { c.runDialog(invite, response) })
+	signalling.Go(func() { c.runDialog(response) })
 	c.bridge.run(c.ctx)
 	c.leaveGroup(listener)
-	signalling.Wait()
 	c.logger.Info("SIP call ended", "reason", context.Cause(c.ctx))
+	defer time.AfterFunc(shutdownByeTimeout, c.bridge.closeSockets).Stop() // An unanswered BYE keeps no media ports.
+	signalling.Wait()
 	return nil
 }
 
 func (c *call) createBridge() (err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.bridge, err = newBridge(c.config, c.group, c.account); err != nil {
+	if c.bridge, err = newBridge(&c.gateway.config, c.group, c.account); err != nil {
 		return err
 	}
 	c.origin = media.Origin{
 		SessionID: rand.Uint32(),
-		Address:   c.config.Advertise,
-		AudioPort: getLocalPort(c.bridge.audio.socket),
-		FloorPort: getLocalPort(c.bridge.control.socket),
+		Address:   c.gateway.config.Advertise,
+		AudioPort: c.bridge.audio.socket.GetPort(),
+		FloorPort: c.bridge.control.socket.GetPort(),
 	}
 	return nil
 }
@@ -113,12 +122,11 @@ func (c *call) createBridge() (err error) {
 func (c *call) joinGroup() (*groupListener, error) {
 	joined := make(chan struct{})
 	signalJoined := sync.OnceFunc(func() { close(joined) })
-	c.listenerContext, c.endListener = context.WithCancelCause(c.listenerContext)
+	c.listenerContext, c.endListener = context.WithCancelCause(c.gateway.listenerContext)
 	listener := &groupListener{
-		group: c.group, onFrame: c.bridge.handleFrame, listQueuedSpeech: c.bridge.listQueuedSpeech,
-		isEmergency: c.isEmergency, isRestored: c.isRestored,
+		group: c.group, onFrame: c.bridge.handleFrame, bridge: c.bridge,
+		isEmergency: c.isEmergency, isRestored: c.dialog == nil,
 	}
-	listener.resumeQueuedSpeech = func() { c.bridge.resumeQueuedSpeech(listener) }
 	listener.cancel = func(cause error) {
 		c.end(cause)
 		c.endListener(cause)
@@ -139,7 +147,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 	c.bridge.setHandset(callHandset{handset, c.account, getAlarmGroup(c.group)})
 	c.announceAlarm(handset)
 	err = handset.Join(c.group)
-	listener.resumeQueuedSpeech()
+	c.account.resumeQueuedSpeech(listener)
 	if c.isEmergency {
 		// The call is answered without waiting for a server, and hears the group once it is admitted.
 		return listener, nil // The group may be empty or invalid.
@@ -162,16 +170,18 @@ func (c *call) joinGroup() (*groupListener, error) {
 func (c *call) leaveGroup(listener *groupListener) {
 	detach := func() {
 		defer c.endListener(nil)
-		frames := c.bridge.stop(c.listenerContext)
-		if cause := context.Cause(c.listenerContext); cause == nil || errors.Is(cause, errReplaced) || errors.Is(cause, errShutdown) {
-			c.account.returnQueuedSpeech(listener, frames)
-		} else if len(frames) > 0 {
-			c.logger.Warn(speechDiscardedMessage, "frame_count", len(frames), "reason", cause)
+		c.bridge.sendQueuedSpeech(c.listenerContext)
+		refusal, isRefused := errors.AsType[statusError](context.Cause(c.listenerContext))
+		if !isRefused {
+			c.account.returnQueuedSpeech(listener)
+		}
+		for _, discarded := range c.bridge.stop() {
+			logDiscardedSpeech(c.logger, len(discarded.Frames), refusal.Error())
 		}
 		c.account.detachListener(listener)
 	}
 	if c.bridge.prepareEnd() {
-		c.background.Go(detach)
+		c.gateway.activeCalls.Go(detach)
 	} else {
 		detach()
 	}

@@ -2,6 +2,8 @@ package sip
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -10,85 +12,114 @@ import (
 	"github.com/emiago/sipgo/sip"
 
 	"ringtalk/internal/gateway/sip/media"
+	"ringtalk/internal/gateway/sip/signaling"
 )
 
-// negotiateSession returns the 200 response to invite, with an answer or, if invite has no SDP, with an
-// offer. After an error the session is unchanged.
-func (c *call) negotiateSession(invite *sip.Request) (*sip.Response, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err := advanceSequence(&c.nextSequence, invite); err != nil {
+var errOfferPending = errors.New("the gateway's offer has no answer yet")
+
+// negotiateSession returns the 200 response to an INVITE or UPDATE. That has an answer or, for an INVITE without SDP,
+// an offer. After an error the session is unchanged.
+func (c *call) negotiateSession(request *signaling.Request) (*sip.Response, error) {
+	if err := errors.Join(checkExtensions(request), advanceSequence(&c.nextSequence, request)); err != nil {
 		return nil, err
 	}
-	var description []byte
-	origin := c.origin
-	origin.Version++
-	if body := extractSDP(invite); len(body) == 0 {
-		c.createOffer(invite)
-		description = c.pendingOffer.BuildOffer(origin)
-	} else {
+	body, err := extractSDP(request.Request)
+	if err != nil {
+		return nil, statusError{sip.StatusUnsupportedMediaType, err}
+	}
+	response := request.BuildResponse(sip.StatusOK, c.dialog.BuildContact(), newAllowHeader())
+	switch {
+	case len(body) == 0 && !request.IsInvite():
+		return response, nil
+	case c.pendingOffer != nil: // RFC 3311, section 5.2, and RFC 6337, section 4.3.
+		return nil, statusError{sip.StatusRequestPending, errOfferPending}
+	case len(body) == 0:
+		c.createOffer(request)
+		c.updateDescription(c.pendingOffer.BuildOffer)
+	default:
 		offer, err := media.ParseOffer(body)
 		if err != nil {
 			return nil, statusError{sip.StatusNotAcceptableHere, err}
 		}
-		c.applySession(offer, invite)
-		description = offer.BuildAnswer(origin)
+		c.applySession(offer, request)
+		c.updateDescription(offer.BuildAnswer)
 	}
-	c.origin = origin
-	response := sip.NewSDPResponseFromRequest(invite, description)
-	response.AppendHeader(c.contact.Clone())
-	response.AppendHeader(newAllowHeader())
+	response.AppendHeader(sip.NewHeader("Content-Type", sdpContentType))
+	response.SetBody(c.description)
 	return response, nil
 }
 
-// createOffer requires c.mutex.
-func (c *call) createOffer(invite *sip.Request) {
+// updateDescription increases the version only with a change, so that a session refresh restarts no phone's audio
+// (RFC 3264, section 8).
+func (c *call) updateDescription(build func(media.Origin) []byte) {
+	if !bytes.Equal(build(c.origin), c.description) {
+		c.origin.Version++
+		c.description = build(c.origin)
+	}
+}
+
+func (c *call) createOffer(invite *signaling.Request) {
 	if c.negotiated == nil {
 		c.applySession(media.NewFirstOffer(), invite)
 	}
 	c.pendingOffer, c.pendingSequence = c.negotiated.NewNextOffer(), invite.CSeq().SeqNo
+	c.pendingOffer.AcceptOfferedEncodings()
+	c.applySession(c.pendingOffer, invite)
 }
 
-// applySession requires c.mutex.
-func (c *call) applySession(negotiated *media.Offer, request *sip.Request) {
-	c.negotiated, c.pendingOffer = negotiated, nil
-	c.bridge.setSession(negotiated.Session, getSourceAddress(request))
+func (c *call) applySession(negotiated *media.Offer, request *signaling.Request) {
+	if c.negotiated != nil {
+		negotiated.KeepEncodings(c.negotiated.Session)
+	}
+	c.negotiated = negotiated
+	c.bridge.setSession(negotiated.Session, request.Source.Addr())
 }
 
 // acceptAnswer applies the answer to the gateway's offer. An ACK cannot be rejected, so an unusable
 // answer ends the call. Some phones send none when they only refresh a session, which then continues.
-func (c *call) acceptAnswer(ack *sip.Request) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	body := extractSDP(ack)
-	isAwaited := c.pendingOffer != nil && ack.CSeq().SeqNo == c.pendingSequence
-	if !isAwaited || len(body) == 0 && c.negotiated.AudioAddress.IsValid() {
+func (c *call) acceptAnswer(ack *signaling.Request) {
+	offer := c.pendingOffer
+	if offer == nil || ack.CSeq().SeqNo != c.pendingSequence {
 		return
 	}
-	if answer, err := c.pendingOffer.ParseAnswer(body); err != nil {
-		// Ending the call before the dialog has read the ACK would prevent the BYE.
-		_ = c.dialog.ReadAck(ack, nil)
+	c.pendingOffer = nil
+	body, _ := extractSDP(ack.Request)
+	if len(body) == 0 && c.negotiated.AudioAddress.IsValid() {
+		return
+	}
+	if answer, err := offer.ParseAnswer(body); err != nil {
 		c.end(err)
 	} else {
 		c.applySession(answer, ack)
 	}
 }
 
-// extractSDP returns the body of request, or the SDP part of a multipart body (RFC 5621).
-func extractSDP(request *sip.Request) []byte {
-	var contentType string
-	if header := request.ContentType(); header != nil {
-		contentType = header.Value()
+// extractSDP returns the body of request, or the SDP part of a multipart body (RFC 5621). A body of another type is
+// an error unless it is optional (RFC 3261, section 20.11).
+func extractSDP(request *sip.Request) ([]byte, error) {
+	body, contentType := bytes.TrimSpace(request.Body()), request.ContentType()
+	if len(body) == 0 || contentType == nil {
+		return body, nil
 	}
-	mediaType, parameters, _ := mime.ParseMediaType(contentType)
-	if !strings.HasPrefix(mediaType, "multipart/") {
-		return bytes.TrimSpace(request.Body())
+	mediaType, parameters, _ := mime.ParseMediaType(contentType.Value())
+	switch disposition := request.GetHeader("Content-Disposition"); {
+	case mediaType == sdpContentType:
+		return body, nil
+	case strings.HasPrefix(mediaType, "multipart/"):
+		return findSDPPart(request.Body(), parameters["boundary"]), nil
+	case disposition != nil && strings.Contains(strings.ToLower(disposition.Value()), "handling=optional"):
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("the body has the type %q, expected %s", contentType.Value(), sdpContentType)
 	}
-	parts := multipart.NewReader(bytes.NewReader(request.Body()), parameters["boundary"])
+}
+
+func findSDPPart(body []byte, boundary string) []byte {
+	parts := multipart.NewReader(bytes.NewReader(body), boundary)
 	for part, err := parts.NextPart(); err == nil; part, err = parts.NextPart() {
-		if partType, _, _ := mime.ParseMediaType(part.Header.Get("Content-Type")); partType == "application/sdp" {
-			body, _ := io.ReadAll(part) // A missing final boundary does not invalidate the part.
-			return body
+		if partType, _, _ := mime.ParseMediaType(part.Header.Get("Content-Type")); partType == sdpContentType {
+			content, _ := io.ReadAll(part) // A missing final boundary does not invalidate the part.
+			return content
 		}
 	}
 	return nil

@@ -46,7 +46,7 @@ func TestOtherStreamReplacesOnlySilentSourceOfCallerHost(t *testing.T) {
 		var socket mediaSocket
 		socket.setRemoteAddress(netip.MustParseAddrPort("127.0.0.2:4000"), netip.MustParseAddr("127.0.0.3"))
 		latch := func(source string, ssrc uint32) bool {
-			return socket.latchSource(netip.MustParseAddrPort(source), ssrc)
+			return socket.latchSource(netip.MustParseAddrPort(source), netip.Addr{}, ssrc)
 		}
 		require.True(t, latch("127.0.0.3:5000", 1))
 		require.False(t, latch("127.0.0.3:5002", 2))

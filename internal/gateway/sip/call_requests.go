@@ -6,74 +6,68 @@ import (
 
 	"github.com/emiago/sipgo/sip"
 
-	"ringtalk/internal/gateway/sip/floorproxy"
+	"ringtalk/internal/gateway/sip/floorcontrol"
 	"ringtalk/internal/gateway/sip/media"
+	"ringtalk/internal/gateway/sip/signaling"
 )
 
-// maxQueuedRequests bounds the requests of a call that await processing, and those whose results are kept.
+// maxQueuedRequests bounds the requests of a call that await processing.
 const maxQueuedRequests = 256
 
-// requestID is equal for a request and its retransmissions.
-type requestID struct {
-	sequence uint32
-	branch   string
-}
-
-type requestResult struct {
-	id  requestID
-	err error
-}
-
-// admitRequest receives the requests of the dialog in order of arrival, and reports whether one continues to
-// the transaction layer. That layer runs requests concurrently, so a key or an emergency could be overtaken
-// there by the next key or by a BYE. It requires the gateway's mutex.
-func (c *call) admitRequest(request *sip.Request) bool {
-	c.source.Store(new(request.Source()))
-	if request.Method != sip.INFO && !request.IsInvite() {
-		return true
-	}
-	select {
-	case c.requests <- request:
-		return request.IsInvite()
-	default:
-		return false // The caller retransmits.
-	}
-}
-
-// processRequests returns when the call has been removed and its last admitted request has taken effect.
+// processRequests returns when the call has been removed and its last queued request has taken effect.
 func (c *call) processRequests() {
 	for request := range c.requests {
+		c.dialog.ObserveRequest(request)
+		if request.IsAck() {
+			c.acceptAnswer(request)
+			c.invite.Acknowledge()
+			c.acknowledgeInvites(request.CSeq().SeqNo)
+		} else if response, err := c.applyRequest(request); err != nil {
+			request.Respond(buildRejection(request, err))
+		} else {
+			request.Respond(response)
+		}
+	}
+	c.acknowledgeInvites(c.nextSequence)
+}
+
+func (c *call) applyRequest(request *signaling.Request) (*sip.Response, error) {
+	if request.IsInvite() && hasEmergencyPriority(request.Request) {
+		_ = c.raiseAlarm() // It logs its error. No response may precede the alarm.
+	}
+	switch request.Method {
+	case sip.INFO:
+		return request.BuildResponse(sip.StatusOK), c.applyInfo(request)
+	case sip.OPTIONS:
+		return buildOptionsResponse(request, nil), nil
+	case sip.BYE:
+		c.end(errEndedByCaller)
+		c.invite.Acknowledge()
+		return request.BuildResponse(sip.StatusOK), nil
+	}
+	if c.ctx.Err() != nil {
+		return nil, statusError{sip.StatusCallTransactionDoesNotExists, errCallEnded}
+	}
+	response, err := c.negotiateSession(request)
+	if err == nil {
+		c.dialog.RefreshTarget(request)
 		if request.IsInvite() {
-			c.raiseAlarmOfReinvite(request)
-			continue
+			c.unacknowledged = append(c.unacknowledged, request)
+			go c.waitForAck(request)
 		}
-		response := buildResponse(request, sip.StatusOK)
-		if err := c.applyOnce(request, func() error { return c.applyInfo(request) }); err != nil {
-			response = buildRejection(request, err)
-		}
-		sendStatelessResponse(c.socket, request, response)
 	}
+	return response, err
 }
 
-// applyOnce runs apply under c.mutex. For a retransmission of request, it returns the earlier result.
-func (c *call) applyOnce(request *sip.Request, apply func() error) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	id := requestID{sequence: request.CSeq().SeqNo}
-	id.branch, _ = request.Via().Params.Get("branch")
-	if index := slices.IndexFunc(c.results, func(result requestResult) bool { return result.id == id }); index >= 0 {
-		return c.results[index].err
-	}
-	err := apply()
-	c.results = append(c.results[max(0, len(c.results)+1-maxQueuedRequests):], requestResult{id, err})
-	return err
-}
-
-// raiseAlarmOfReinvite is idempotent.
-func (c *call) raiseAlarmOfReinvite(request *sip.Request) {
-	if hasEmergencyPriority(request) {
-		_ = c.applyOnce(request, c.raiseAlarm) // It logs its error.
-	}
+// acknowledgeInvites also covers the re-INVITEs before sequence, whose responses the caller must have had.
+func (c *call) acknowledgeInvites(sequence uint32) {
+	c.unacknowledged = slices.DeleteFunc(c.unacknowledged, func(invite *signaling.Request) bool {
+		isAcknowledged := invite.CSeq().SeqNo <= sequence
+		if isAcknowledged {
+			invite.Acknowledge()
+		}
+		return isAcknowledged
+	})
 }
 
 func (c *call) raiseAlarm() error {
@@ -84,10 +78,10 @@ func (c *call) raiseAlarm() error {
 
 // applyInfo rejects a key that arrives after a later one. The emergency key then still raises its alarm, but
 // requests no floor, because the later key may have been the release.
-func (c *call) applyInfo(request *sip.Request) error {
+func (c *call) applyInfo(request *signaling.Request) error {
 	key, isKey := media.ParseDTMFRelay(request.Body())
 	if err := advanceSequence(&c.nextKeySequence, request); err != nil {
-		if key == floorproxy.EmergencyKey {
+		if key == floorcontrol.EmergencyKey {
 			return c.raiseAlarm()
 		}
 		return err
@@ -95,14 +89,14 @@ func (c *call) applyInfo(request *sip.Request) error {
 	if isKey {
 		c.bridge.handleKey(key)
 	}
-	if key == floorproxy.EmergencyKey {
+	if key == floorcontrol.EmergencyKey {
 		c.account.waitForAlarmWrite()
 	}
 	return nil
 }
 
 // advanceSequence rejects a request whose CSeq is below *nextSequence, and otherwise advances that.
-func advanceSequence(nextSequence *uint32, request *sip.Request) error {
+func advanceSequence(nextSequence *uint32, request *signaling.Request) error {
 	sequence := request.CSeq().SeqNo
 	if sequence < *nextSequence {
 		return statusError{sip.StatusInternalServerError, fmt.Errorf("CSeq %d is below %d", sequence, *nextSequence)}

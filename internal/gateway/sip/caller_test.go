@@ -29,18 +29,30 @@ type testSocket struct {
 	datagrams chan []byte
 }
 
-func openTestSocket(t testing.TB) testSocket {
+func openTestSocket(t testing.TB) testSocket { return openFilteringSocket(t, netip.Addr{}) }
+
+// openFilteringSocket drops the datagrams from any address but peer, if that is valid, as a NAT does.
+func openFilteringSocket(t testing.TB, peer netip.Addr) testSocket {
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(clustertest.ReserveAddress(t))))
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	datagrams := make(chan []byte, 10000)
 	go func() {
 		buffer := make([]byte, 2000)
-		for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
-			datagrams <- bytes.Clone(buffer[:size])
+		for {
+			size, source, err := socket.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			} else if !peer.IsValid() || source.Addr() == peer {
+				datagrams <- bytes.Clone(buffer[:size])
+			}
 		}
 	}()
 	return testSocket{socket, datagrams}
+}
+
+func getLocalPort(socket *net.UDPConn) uint16 {
+	return socket.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 }
 
 func (s testSocket) sendDatagram(t *testing.T, destination netip.AddrPort, datagram []byte) {
@@ -50,12 +62,12 @@ func (s testSocket) sendDatagram(t *testing.T, destination netip.AddrPort, datag
 
 // caller is a minimal MCPTT console with one dialog.
 type caller struct {
-	t                          *testing.T
-	gateway                    netip.AddrPort
-	signalling, audio, control testSocket
-	group, password            string
-	callID, branch, toTag      string
-	sequence                   int
+	t                            *testing.T
+	gateway                      netip.AddrPort
+	signalling, audio, control   testSocket
+	group, password, contactUser string
+	callID, branch, toTag        string
+	sequence                     int
 	// answer holds the gateway's media addresses.
 	answer        media.Session
 	audioSequence uint16
@@ -66,7 +78,7 @@ type caller struct {
 
 func newCaller(t *testing.T, gateway *Gateway, group string) *caller {
 	c := &caller{
-		t: t, gateway: gateway.Address(), group: group, password: testPassword, callID: rand.Text(),
+		t: t, gateway: gateway.Address(), group: group, password: testPassword, callID: rand.Text(), contactUser: testUser,
 		signalling: openTestSocket(t), audio: openTestSocket(t), control: openTestSocket(t),
 	}
 	// The call must end before its ports are released, or its RTP and BYE could reach another test.
@@ -81,7 +93,7 @@ func endCalls(gateway *Gateway, callID string) (hasCall bool) {
 	gateway.mutex.Lock()
 	defer gateway.mutex.Unlock()
 	for _, open := range gateway.calls {
-		if open.dialog.InviteRequest.CallID().Value() == callID {
+		if open.invite.CallID().Value() == callID {
 			open.end(errShutdown)
 			hasCall = true
 		}
@@ -117,7 +129,7 @@ func (c *caller) writeRequest(method sip.RequestMethod, body string, headers ...
 		fmt.Sprintf("To: <sip:%s@%s>%s", c.group, c.gateway, c.toTag),
 		"Call-ID: " + c.callID,
 		fmt.Sprintf("CSeq: %d %s", c.sequence, method),
-		fmt.Sprintf("Contact: <sip:%s@%s>", testUser, c.signalling.LocalAddr()),
+		fmt.Sprintf("Contact: <sip:%s@%s>", c.contactUser, c.signalling.LocalAddr()),
 		fmt.Sprintf("Content-Length: %d", len(body)),
 	}, headers...)
 	c.signalling.sendDatagram(c.t, c.gateway, []byte(strings.Join(append(lines, "", body), "\r\n")))
@@ -166,10 +178,7 @@ func (c *caller) sendAuthenticated(method sip.RequestMethod, body string, header
 // answerBye waits for a BYE from the gateway and accepts it.
 func (c *caller) answerBye() {
 	c.t.Helper()
-	datagram := receiveMatch(c.t, c.signalling.datagrams, func(datagram []byte) bool { return bytes.HasPrefix(datagram, []byte(sip.BYE)) })
-	request, err := sip.ParseMessage(datagram)
-	require.NoError(c.t, err)
-	c.signalling.sendDatagram(c.t, c.gateway, []byte(buildResponse(request.(*sip.Request), sip.StatusOK).String()))
+	c.answerRequest(sip.BYE, sip.StatusOK)
 }
 
 func (c *caller) sendFloorMessage(messageType mcptt.MessageType, fields ...mcptt.Field) {
@@ -197,9 +206,12 @@ func (c *caller) acquireFloor() {
 
 func (c *caller) sendFrames(frames [][]byte) { sendInRealTime(frames, c.sendFrame) }
 
-func (c *caller) sendFrame(frame []byte) {
+func (c *caller) sendFrame(frame []byte) { c.sendPacket(opusPayloadType, frame) }
+
+func (c *caller) sendPacket(payloadType uint8, payload []byte) {
 	c.audioSequence++
-	datagram, err := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: opusPayloadType, SequenceNumber: c.audioSequence, SSRC: c.ssrc}, Payload: frame}.Marshal()
+	header := rtp.Header{Version: 2, PayloadType: payloadType, SequenceNumber: c.audioSequence, SSRC: c.ssrc}
+	datagram, err := rtp.Packet{Header: header, Payload: payload}.Marshal()
 	require.NoError(c.t, err)
 	c.audio.sendDatagram(c.t, c.answer.AudioAddress, datagram)
 }

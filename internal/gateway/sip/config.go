@@ -22,7 +22,7 @@ const (
 
 // Config is the gateway's configuration file. Servers and Accounts are required.
 type Config struct {
-	// Listen is the UDP address for SIP. The default is 127.0.0.1:5060.
+	// Listen is the UDP and TCP address for SIP. The default is 127.0.0.1:5060.
 	Listen netip.AddrPort `yaml:"listen"`
 	// Advertise is the IP address at which callers reach the gateway. The default is that of Listen.
 	Advertise netip.Addr `yaml:"advertise"`
@@ -83,10 +83,12 @@ func (c *Config) applyDefaults() {
 func (c *Config) validate() error {
 	var problems []error
 	if c.Advertise.IsUnspecified() {
-		problems = append(problems, fmt.Errorf("advertise must be set to a specific IP address when listen is %s", c.Listen))
+		problems = append(problems,
+			fmt.Errorf("advertise must be set to a specific IP address when listen is %s", c.Listen))
 	}
 	if ports := c.MediaPorts; ports.First == 0 || ports.First%2 != 0 || ports.Last <= ports.First {
-		problems = append(problems, fmt.Errorf("media_ports %d to %d: first must be even, positive and below last", ports.First, ports.Last))
+		problems = append(problems,
+			fmt.Errorf("media_ports %d to %d: first must be even, positive and below last", ports.First, ports.Last))
 	}
 	if len(c.Servers) == 0 {
 		problems = append(problems, errors.New("servers is empty"))

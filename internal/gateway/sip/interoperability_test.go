@@ -2,20 +2,25 @@ package sip
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
 	"math/cmplx"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/emiago/sipgo/sip"
 	"github.com/pion/opus"
 	"github.com/stretchr/testify/require"
 	"github.com/zaf/g711"
@@ -27,7 +32,7 @@ import (
 const (
 	phoneFrequency  = 500
 	nativeFrequency = 700
-	// grantedFrequency is that of the last segment of media.ToneGranted.
+	// grantedFrequency is that of the last segment of floorproxy.ToneGranted.
 	grantedFrequency = 1200
 )
 
@@ -127,11 +132,12 @@ type baresipProcess struct {
 	lines     chan string
 }
 
-func startBaresip(t *testing.T, gateway *Gateway, codec string) *baresipProcess {
+// startBaresip takes the host and parameters of the account's URI as server.
+func startBaresip(t *testing.T, server, codec string) *baresipProcess {
 	phone := &baresipProcess{directory: t.TempDir(), lines: make(chan string, 10000)}
 	for name, content := range map[string]string{
 		"config":   fmt.Sprintf(baresipConfig, phoneFrequency),
-		"accounts": fmt.Sprintf("<sip:%s@%s>;auth_pass=%s;audio_codecs=%s\n", testUser, gateway.Address(), testPassword, codec),
+		"accounts": fmt.Sprintf("<sip:%s@%s>;auth_pass=%s;audio_codecs=%s\n", testUser, server, testPassword, codec),
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(phone.directory, name), []byte(content), 0o600))
 	}
@@ -181,28 +187,74 @@ func (p *baresipProcess) readRecording(t *testing.T) (samples []int16, sampleRat
 func TestBaresipTalksWithDTMFAndListens(t *testing.T) {
 	requireProgram(t, "baresip", "baresip")
 	t.Parallel()
-	for name, codec := range map[string]string{"Opus": "opus/48000/2", "PCMU": "PCMU", "PCMA": "PCMA"} {
+	for name, test := range map[string]struct{ codec, parameters string }{
+		"Opus": {"opus/48000/2", ""}, "PCMU": {"PCMU", ""}, "PCMA over TCP": {"PCMA", ";transport=tcp"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			network := startNetwork(t)
-			phone := startBaresip(t, network.gateway, codec)
-			phone.waitForOutput(t, "200 OK")
-			phone.typeKeys(t, "/dial "+testGroup+"\n")
-			phone.waitForOutput(t, "Call established")
-
-			phone.typeKeys(t, "*")
-			network.native.requirePhoneTone(t)
-			phone.typeKeys(t, "#")
-			network.native.waitForEvent(t, client.EventBurstEnded)
-			network.native.sendTone(t)
-
-			network.stopGateway()
-			phone.waitForOutput(t, "terminated")
-			samples, sampleRate := phone.readRecording(t)
-			require.Positive(t, countToneFrames(samples, sampleRate, grantedFrequency))
-			require.GreaterOrEqual(t, countToneFrames(samples, sampleRate, nativeFrequency), 50)
-			require.Zero(t, countToneFrames(samples, sampleRate, phoneFrequency))
+			network.requireBaresipCall(t, startBaresip(t, network.gateway.Address().String()+test.parameters, test.codec))
 		})
 	}
+}
+
+func (n *network) requireBaresipCall(t *testing.T, phone *baresipProcess) {
+	phone.waitForOutput(t, "200 OK")
+	phone.typeKeys(t, "/dial "+testGroup+"\n")
+	phone.waitForOutput(t, "Call established")
+
+	phone.typeKeys(t, "*")
+	n.native.requirePhoneTone(t)
+	phone.typeKeys(t, "#")
+	n.native.waitForEvent(t, client.EventBurstEnded)
+	n.native.sendTone(t)
+
+	n.stopGateway()
+	phone.waitForOutput(t, "terminated")
+	samples, sampleRate := phone.readRecording(t)
+	require.Positive(t, countToneFrames(samples, sampleRate, grantedFrequency))
+	require.GreaterOrEqual(t, countToneFrames(samples, sampleRate, nativeFrequency), 50)
+	require.Zero(t, countToneFrames(samples, sampleRate, phoneFrequency))
+}
+
+// startKamailio returns the address of a proxy for destinations, once it has a gateway that answers its probes.
+func startKamailio(t *testing.T, destinations ...string) string {
+	const inactiveAndProbingFlags = 9
+	directory, address, list := t.TempDir(), clustertest.ReserveAddress(t), ""
+	for _, destination := range destinations {
+		list += fmt.Sprintf("1 sip:%s %d\n", destination, inactiveAndProbingFlags)
+	}
+	config, err := os.ReadFile("testdata/kamailio.cfg")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "kamailio.cfg"), config, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "dispatcher.list"), []byte(list), 0o600))
+	command := exec.CommandContext(t.Context(), "kamailio", "-DD", "-E", "-f", filepath.Join(directory, "kamailio.cfg"),
+		"-w", directory, "-Y", directory, "-l", "udp:"+address, "-l", "tcp:"+address)
+	command.Stderr, command.WaitDelay = t.Output(), testTimeout
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // It then ends its children.
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	probe := openTestSocket(t)
+	require.Eventually(t, func() bool {
+		request := fmt.Sprintf("OPTIONS sip:%[1]s SIP/2.0\r\nv: SIP/2.0/UDP %[2]s;branch=z9hG4bK%[3]s\r\nf: <sip:a@%[1]s>;tag=1\r\n"+
+			"t: <sip:%[1]s>\r\ni: %[3]s\r\nCSeq: 1 OPTIONS\r\nl: 0\r\n\r\n", address, probe.LocalAddr(), rand.Text())
+		probe.sendDatagram(t, netip.MustParseAddrPort(address), []byte(request))
+		return len(probe.datagrams) > 0 && bytes.HasPrefix(<-probe.datagrams, []byte("SIP/2.0 200"))
+	}, testTimeout, 200*time.Millisecond)
+	return address
+}
+
+func TestKamailioRoutesCallsOnlyToAGatewayThatReachesAServer(t *testing.T) {
+	requireProgram(t, "baresip", "baresip")
+	requireProgram(t, "kamailio", "kamailio")
+	network := startNetwork(t)
+	isolated, _ := startGateway(t, issueCredentials(t), []string{clustertest.ReserveAddress(t)})
+	proxy := startKamailio(t, isolated.Address().String(), network.gateway.Address().String()+";transport=tcp")
+	for range 10 {
+		phone := newCaller(t, network.gateway, testGroup)
+		phone.gateway = netip.MustParseAddrPort(proxy)
+		require.Equal(t, sip.StatusOK, phone.sendRequest(sip.OPTIONS, "").StatusCode)
+	}
+	network.requireBaresipCall(t, startBaresip(t, proxy, "PCMU"))
 }
 
 func TestSIPpTalksWithInfoRequests(t *testing.T) {

@@ -4,21 +4,23 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"sync"
 	"time"
+
+	"ringtalk/internal/gateway/sip/signaling"
 )
 
 const (
-	maxMediaDatagramSize = 1500
+	// maxMediaDatagramSize holds the longest Opus packet, which has 120 ms at 510 kbit/s.
+	maxMediaDatagramSize = 8192
 	// sourceTimeout is how long the latched source must be silent before another stream may replace it.
 	sourceTimeout = 500 * time.Millisecond
 )
 
 // mediaSocket exchanges the datagrams of one stream with one caller. It is safe for concurrent use.
 type mediaSocket struct {
-	socket *net.UDPConn
+	socket *signaling.UDPSocket
 
 	mutex sync.Mutex
 	// offered is the caller's address in the SDP offer.
@@ -29,13 +31,16 @@ type mediaSocket struct {
 	latched     netip.AddrPort
 	latchedSSRC uint32
 	receivedAt  time.Time
+	// local is the address at which that packet arrived, and before it the advertised one.
+	local netip.Addr
 }
 
 // bindMediaSockets binds an even port for RTP and the next one for RTCP, which includes floor control.
-func bindMediaSockets(address netip.Addr, ports PortRange) (audio, control *mediaSocket, err error) {
+func bindMediaSockets(config *Config) (audio, control *mediaSocket, err error) {
+	ports := config.MediaPorts
 	bindPort := func(port int) (*mediaSocket, error) {
-		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, uint16(port))))
-		return &mediaSocket{socket: socket}, err
+		socket, err := signaling.ListenUDP(netip.AddrPortFrom(config.Listen.Addr(), uint16(port)))
+		return &mediaSocket{socket: socket, local: config.Advertise}, err
 	}
 	pairCount := (int(ports.Last) - int(ports.First) + 1) / 2
 	firstPair := rand.IntN(pairCount)
@@ -50,10 +55,6 @@ func bindMediaSockets(address netip.Addr, ports PortRange) (audio, control *medi
 		audio.socket.Close()
 	}
 	return nil, nil, fmt.Errorf("no free pair in media_ports %d to %d: %w", ports.First, ports.Last, err)
-}
-
-func getLocalPort(socket *net.UDPConn) uint16 {
-	return socket.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 }
 
 // setRemoteAddress sets the caller's addresses. An invalid offered address disables the stream.
@@ -72,11 +73,11 @@ func receivePackets[Packet any](
 ) {
 	buffer := make([]byte, maxMediaDatagramSize)
 	for {
-		size, source, err := m.socket.ReadFromUDPAddrPort(buffer)
+		size, source, local, err := m.socket.ReadDatagram(buffer)
 		if err != nil {
 			return
 		}
-		if packet, ssrc, isValid := parse(buffer[:size]); isValid && m.latchSource(source, ssrc) {
+		if packet, ssrc, isValid := parse(buffer[:size]); isValid && m.latchSource(source, local, ssrc) {
 			handle(packet)
 		}
 	}
@@ -84,15 +85,14 @@ func receivePackets[Packet any](
 
 // latchSource accepts the offered address, and one other port of the caller's IP addresses at a time.
 // A stream that keeps its SSRC changes the port at once, as after a NAT's rebinding.
-func (m *mediaSocket) latchSource(source netip.AddrPort, ssrc uint32) (isAccepted bool) {
-	source = netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
+func (m *mediaSocket) latchSource(source netip.AddrPort, local netip.Addr, ssrc uint32) (isAccepted bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	isCallerHost := m.offered.IsValid() && (source.Addr() == m.offered.Addr() || source.Addr() == m.signalling)
 	isLatchFree := !m.latched.IsValid() || time.Since(m.receivedAt) >= sourceTimeout
 	isAccepted = source == m.offered || source == m.latched || isCallerHost && (isLatchFree || ssrc == m.latchedSSRC)
 	if isAccepted {
-		m.latched, m.latchedSSRC, m.receivedAt = source, ssrc, time.Now()
+		m.latched, m.local, m.latchedSSRC, m.receivedAt = source, local, ssrc, time.Now()
 	}
 	return isAccepted
 }
@@ -107,14 +107,14 @@ func (m *mediaSocket) getReceiveTime() time.Time {
 // sends to both: the caller may be behind a NAT whose address it knows, or may receive on a separate socket.
 func (m *mediaSocket) sendPacket(packet interface{ Marshal() ([]byte, error) }) {
 	m.mutex.Lock()
-	offered, destination := m.offered, cmp.Or(m.latched, m.offered)
+	offered, destination, local := m.offered, cmp.Or(m.latched, m.offered), m.local
 	m.mutex.Unlock()
 	datagram, err := packet.Marshal()
-	if err != nil {
+	if err != nil || destination.Addr().IsUnspecified() { // That address means call hold, but would reach this host.
 		return
 	}
-	_, _ = m.socket.WriteToUDPAddrPort(datagram, destination) // A failure is equivalent to packet loss.
+	m.socket.WriteDatagram(datagram, destination, local)
 	if destination != offered && destination.Addr() == offered.Addr() {
-		_, _ = m.socket.WriteToUDPAddrPort(datagram, offered)
+		m.socket.WriteDatagram(datagram, offered, local)
 	}
 }

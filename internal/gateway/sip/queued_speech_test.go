@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/clustertest"
@@ -64,10 +66,13 @@ func TestQueuedSpeechOutlastsARestartOfTheGatewayInAnOutage(t *testing.T) {
 	frames := createFrames("emergency", 100)
 	console := queueSpeechInOutage(t, network, frames)
 	file := network.gateway.handsets[testUser].getSpeechPath()
-	readSavedAudio := func() []byte {
+	readSavedAudio := func() (audio []byte) {
 		saved, _ := file.Load()
 		speech, _ := decodeSpeech(saved)
-		return bytes.Join(speech.Groups[testGroup], nil)
+		for _, burst := range speech[testGroup] {
+			audio = append(audio, bytes.Join(burst.Frames, nil)...)
+		}
+		return audio
 	}
 	require.Eventually(t, func() bool { return bytes.HasSuffix(readSavedAudio(), frames[len(frames)-1]) },
 		testTimeout, client.FrameDuration, "a crash would lose the speech")
@@ -166,7 +171,7 @@ func TestSpeechThatIsRestoredDuringACallIsSentInThatCall(t *testing.T) {
 	console.acquireFloor()
 	frames, account := createFrames("emergency", 20), network.gateway.handsets[testUser]
 	account.mutex.Lock()
-	account.connection.queuedSpeech[testGroup] = frames // As loadSpeech does.
+	account.queuedSpeech[testGroup] = []floorproxy.Burst{{Frames: frames, Priority: client.PriorityNormal}} // As loadSpeech.
 	account.mutex.Unlock()
 	console.sendFrames(createFrames("normal", 75))
 	console.sendFloorMessage(mcptt.FloorRelease)
@@ -193,7 +198,7 @@ func TestBusyAccountDelaysNoSavedStateOfAnother(t *testing.T) {
 	gateway, err := Listen(config, slog.Default())
 	require.NoError(t, err)
 	frames := createFrames("emergency", 20)
-	content, err := json.Marshal(savedSpeech{Version: speechFileVersion, Groups: map[string][][]byte{testGroup: frames}})
+	content, err := json.Marshal(map[string]any{"version": 1, "groups": map[string][][]byte{testGroup: frames}})
 	require.NoError(t, err)
 	require.NoError(t, gateway.handsets[testUser].getSpeechPath().Save(content))
 	for name, account := range gateway.handsets {
@@ -214,7 +219,7 @@ func createGatewayWithSpeech(t *testing.T, groups map[string][][]byte, isAcknowl
 	credentials, err := cluster.IssueHandset(testUser, identity.RoleCrew)
 	require.NoError(t, err)
 	gateway := createGateway(t, credentials, cluster.ListAddressStrings(), logger)
-	content, err := json.Marshal(map[string]any{"version": speechFileVersion, "groups": groups, "isAcknowledged": isAcknowledged})
+	content, err := json.Marshal(map[string]any{"version": 1, "groups": groups, "isAcknowledged": isAcknowledged})
 	require.NoError(t, err)
 	require.NoError(t, gateway.handsets[testUser].getSpeechPath().Save(content))
 	return &network{cluster: cluster, gateway: gateway, native: connectNativeHandset(t, cluster)}
@@ -277,4 +282,58 @@ func TestQueuedSpeechThatItsGroupRefusesIsLogged(t *testing.T) {
 	network := createGatewayWithSpeech(t, map[string][][]byte{"closed": createFrames("emergency", 20)}, false, logger)
 	runGateway(t, network.gateway)
 	receiveValue(t, logged.Done())
+}
+
+// The gateway of dcdc0b6 wrote the file, in queueSpeechInOutage.
+func TestSpeechFileOfVersion1IsSentWholeAsAnEmergency(t *testing.T) {
+	content, err := os.ReadFile("testdata/dcdc0b6.speech")
+	require.NoError(t, err)
+	var saved struct{ Groups map[string][][]byte }
+	require.NoError(t, json.Unmarshal(content, &saved))
+	require.Subset(t, saved.Groups[testGroup], createFrames("emergency", 100)[2:])
+	network := createGatewayWithSpeech(t, nil, false, slog.Default())
+	require.NoError(t, network.gateway.handsets[testUser].getSpeechPath().Save(content))
+	runGateway(t, network.gateway)
+	started := network.native.waitForEvent(t, client.EventBurstStarted)
+	require.Equal(t, client.PriorityEmergency, started.Priority)
+	require.Equal(t, saved.Groups[testGroup], fetchCompleteRecording(t, network, started.Token))
+}
+
+func TestRestoredBurstsKeepTheirOwnPriorities(t *testing.T) {
+	network := createGatewayWithSpeech(t, nil, false, slog.Default())
+	withdrawn := floorproxy.Burst{Frames: createFrames("withdrawn", 20), Priority: client.PriorityNormal}
+	emergency := floorproxy.Burst{Frames: createFrames("emergency", 20), Priority: client.PriorityEmergency, AlarmID: "lost"}
+	content := encodeSpeech(map[string][]floorproxy.Burst{testGroup: {withdrawn, emergency}}, nil)
+	require.NoError(t, network.gateway.handsets[testUser].getSpeechPath().Save(content))
+	runGateway(t, network.gateway)
+	for _, expected := range []floorproxy.Burst{emergency, withdrawn} {
+		started := network.native.waitForEvent(t, client.EventBurstStarted)
+		require.Equal(t, expected.Priority, started.Priority)
+		require.Equal(t, expected.Frames, fetchCompleteRecording(t, network, started.Token))
+	}
+	network.requireAlarm(t, testGroup, 1)
+}
+
+func TestRestOfAnInterruptedBurstIsSavedWithoutTheSaveInterval(t *testing.T) {
+	network := createGatewayWithSpeech(t, nil, false, slog.Default())
+	gateway, account := network.gateway, network.gateway.handsets[testUser]
+	go func() { _ = gateway.agent.Serve(gateway.handleRequest) }()
+	gateway.activeCalls.Go(func() { account.saveChangesFor(gateway.callContext, time.Hour) })
+	t.Cleanup(func() {
+		gateway.endCalls(errShutdown)
+		gateway.endListeners(errShutdown)
+		gateway.activeCalls.Wait()
+		require.NoError(t, gateway.agent.Close())
+		account.stop()
+	})
+	console := connectCaller(t, gateway, testGroup)
+	console.acquireFloor()
+	frames := createFrames("console", 400)
+	deliverBacklog(gateway, frames)
+	console.requestEmergency()
+	require.Eventually(t, func() bool {
+		content, _ := account.getSpeechPath().Load()
+		saved, _ := decodeSpeech(content)
+		return len(saved[testGroup]) > 0 && bytes.HasSuffix(bytes.Join(saved[testGroup][0].Frames, nil), frames[399])
+	}, testTimeout, client.FrameDuration)
 }

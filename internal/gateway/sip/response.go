@@ -1,33 +1,21 @@
 package sip
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"strconv"
+	"strings"
 
 	"github.com/emiago/sipgo/sip"
+
+	"ringtalk/internal/gateway/sip/signaling"
 )
 
-const allowedMethods = "INVITE, ACK, CANCEL, BYE, INFO, OPTIONS, REGISTER"
+const sdpContentType = "application/sdp"
 
-var reasonPhrases = map[int]string{
-	sip.StatusOK:                           "OK",
-	sip.StatusBadRequest:                   "Bad Request",
-	sip.StatusUnauthorized:                 "Unauthorized",
-	sip.StatusForbidden:                    "Forbidden",
-	sip.StatusNotFound:                     "Not Found",
-	sip.StatusMethodNotAllowed:             "Method Not Allowed",
-	sip.StatusBadExtension:                 "Bad Extension",
-	sip.StatusCallTransactionDoesNotExists: "Call/Transaction Does Not Exist",
-	sip.StatusNotAcceptableHere:            "Not Acceptable Here",
-	sip.StatusInternalServerError:          "Server Internal Error",
-	sip.StatusServiceUnavailable:           "Service Unavailable",
-}
+var allowedMethods = []string{"INVITE", "ACK", "CANCEL", "BYE", "INFO", "OPTIONS", "REGISTER", "UPDATE"}
 
-// statusError is a reason to reject an INVITE with a particular status code.
+// statusError is a reason to reject a request with a particular status code.
 type statusError struct {
 	status int
 	cause  error
@@ -35,39 +23,50 @@ type statusError struct {
 
 func (e statusError) Error() string { return e.cause.Error() }
 
-func buildResponse(request *sip.Request, status int, headers ...sip.Header) *sip.Response {
-	response := sip.NewResponseFromRequest(request, status, reasonPhrases[status], nil)
-	for _, header := range headers {
-		response.AppendHeader(header)
-	}
-	return response
-}
-
 // buildRejection returns a response that explains cause in a Warning header. Its status is that of
 // a statusError, and otherwise 503.
-func buildRejection(request *sip.Request, cause error) *sip.Response {
+func buildRejection(request *signaling.Request, cause error) *sip.Response {
 	const maxWarningLength = 200
 	status := sip.StatusServiceUnavailable
 	if specific, isSpecific := errors.AsType[statusError](cause); isSpecific {
 		status = specific.status
 	}
 	text := strconv.QuoteToASCII(fmt.Sprintf("%.*s", maxWarningLength, cause))
-	return buildResponse(request, status, sip.NewHeader("Warning", "399 ringtalk "+text))
-}
-
-func newAllowHeader() sip.Header { return sip.NewHeader("Allow", allowedMethods) }
-
-// sendResponse ignores errors: the transaction has been cancelled, or the caller will retransmit.
-func sendResponse(transaction sip.ServerTransaction, response *sip.Response) {
-	_ = transaction.Respond(response)
-}
-
-// sendStatelessResponse sends response once: to the source of request, at the port that its Via header
-// selects (RFC 3261, section 18.2.2, and RFC 3581).
-func sendStatelessResponse(socket *net.UDPConn, request *sip.Request, response *sip.Response) {
-	destination, _ := netip.ParseAddrPort(request.Source()) // The transport sets a numeric address.
-	if via := request.Via(); !via.Params.Has("rport") {
-		destination = netip.AddrPortFrom(destination.Addr(), uint16(cmp.Or(via.Port, sip.DefaultUdpPort)))
+	response := request.BuildResponse(status, sip.NewHeader("Warning", "399 ringtalk "+text))
+	switch status {
+	case sip.StatusBadExtension:
+		response.AppendHeader(sip.NewHeader("Unsupported", listRequiredExtensions(request)))
+	case sip.StatusUnsupportedMediaType:
+		response.AppendHeader(sip.NewHeader("Accept", sdpContentType))
+	case sip.StatusInternalServerError:
+		response.AppendHeader(sip.NewHeader("Retry-After", "1"))
 	}
-	_, _ = socket.WriteToUDPAddrPort([]byte(response.String()), destination) // The caller retransmits.
+	return response
+}
+
+// buildOptionsResponse has the status that an INVITE would get, which is 200 unless there is a cause to reject it
+// (RFC 3261, section 11.2).
+func buildOptionsResponse(request *signaling.Request, cause error) *sip.Response {
+	if cause != nil {
+		return buildRejection(request, cause)
+	}
+	return request.BuildResponse(sip.StatusOK, newAllowHeader(), sip.NewHeader("Accept", sdpContentType))
+}
+
+func newAllowHeader() sip.Header { return sip.NewHeader("Allow", strings.Join(allowedMethods, ", ")) }
+
+// checkExtensions rejects every Require header, because the gateway supports no extension that needs one.
+func checkExtensions(request *signaling.Request) error {
+	if required := listRequiredExtensions(request); required != "" {
+		return statusError{sip.StatusBadExtension, fmt.Errorf("unsupported extensions: %s", required)}
+	}
+	return nil
+}
+
+func listRequiredExtensions(request *signaling.Request) string {
+	var required []string
+	for _, header := range request.GetHeaders("Require") {
+		required = append(required, header.Value())
+	}
+	return strings.Join(required, ", ")
 }

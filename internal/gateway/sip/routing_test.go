@@ -26,7 +26,7 @@ func TestRequestsToProxyUseListeningSocketAndGetTheirResponses(t *testing.T) {
 	route := fmt.Sprintf("Record-Route: <sip:%s;lr>", proxy.LocalAddr())
 	require.Equal(t, sip.StatusOK, phone.sendAuthenticated(sip.INVITE, phone.buildOffer(), route).StatusCode)
 	phone.waitForFloorMessage(mcptt.FloorIdle)
-	gateway.endCalls(errShutdown)
+	connectCaller(t, gateway, "*9north") // It replaces the call.
 
 	buffer := make([]byte, 2000)
 	require.NoError(t, proxy.SetReadDeadline(time.Now().Add(testTimeout)))
@@ -35,10 +35,11 @@ func TestRequestsToProxyUseListeningSocketAndGetTheirResponses(t *testing.T) {
 	assert.Equal(t, gateway.Address(), source)
 	request, err := sip.ParseMessage(buffer[:size])
 	require.NoError(t, err)
-	response := []byte(buildResponse(request.(*sip.Request), sip.StatusOK).String())
-	admitted, err := gateway.filterDatagram(sip.TransportReadProps{RemoteAddr: proxy.LocalAddr()}, response)
+	response := sip.NewResponseFromRequest(request.(*sip.Request), sip.StatusOK, "OK", nil)
+	_, err = proxy.WriteToUDPAddrPort([]byte(response.String()), source)
 	require.NoError(t, err)
-	assert.NotEmpty(t, admitted, "the response of a proxy that has sent no request")
+	require.Eventually(t, func() bool { return !endCalls(gateway, phone.callID) }, testTimeout, time.Millisecond,
+		"the response of a proxy that has sent no request must end the transaction")
 }
 
 func TestChallengeGoesToPortOfVia(t *testing.T) {

@@ -3,32 +3,19 @@ package sip
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
 	"maps"
 	"net/url"
 	"slices"
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/base/clock"
+	"ringtalk/internal/gateway/floorproxy"
 )
 
-const (
-	speechFileVersion = 1
-	// speechSaveInterval bounds the queued speech that a crash loses.
-	speechSaveInterval = time.Second
-)
+// speechSaveInterval bounds the queued speech that a crash loses.
+const speechSaveInterval = time.Second
 
-// savedSpeech is the JSON content of a speech file, which is empty while nothing is queued.
-type savedSpeech struct {
-	Version int                 `json:"version"`
-	Groups  map[string][][]byte `json:"groups"`
-	// IsAcknowledged means that the account had no open alarm. It distinguishes an expired alarm from a lost one.
-	IsAcknowledged bool `json:"isAcknowledged,omitempty"`
-}
-
-// speechFile keeps an account's speech that waits for an emergency hold. Only maintainQueuedSpeech uses it, and then stop.
+// speechFile keeps an account's speech that waits for a hold. Only maintainQueuedSpeech uses it, and then stop.
 type speechFile struct {
 	// loadedPath is empty until a read has succeeded. The file is not overwritten before that.
 	loadedPath client.AlarmFile
@@ -36,28 +23,13 @@ type speechFile struct {
 	hasFailed  bool
 }
 
-func decodeSpeech(content []byte) (savedSpeech, error) {
-	saved := savedSpeech{Version: speechFileVersion}
-	if len(content) > 0 {
-		if err := json.Unmarshal(content, &saved); err != nil {
-			return savedSpeech{}, err
-		}
-	}
-	if saved.Version != speechFileVersion {
-		return savedSpeech{}, fmt.Errorf("version is %d, expected %d", saved.Version, speechFileVersion)
-	}
-	return saved, nil
-}
-
 // maintainQueuedSpeech saves the queued speech and sends that of an earlier run, until the shutdown starts.
 func (g *Gateway) maintainQueuedSpeech(account *sharedHandset) {
-	for isRunning := true; isRunning; isRunning = clock.Sleep(g.callContext, speechSaveInterval) {
+	for isRunning := true; isRunning; isRunning = account.saveChangesFor(g.callContext, speechSaveInterval) {
 		account.syncSpeechFile()
-		detached, listeners := account.listSpeechSources()
-		for group := range detached {
-			isCall := func(listener *groupListener) bool { return listener.group == group && group != renewalGroup }
-			if index := slices.IndexFunc(listeners, isCall); index >= 0 {
-				listeners[index].resumeQueuedSpeech()
+		for group, listener := range account.listWaitingGroups() {
+			if listener != nil {
+				account.resumeQueuedSpeech(listener)
 			} else {
 				g.sendRestoredSpeech(account, group)
 			}
@@ -65,32 +37,70 @@ func (g *Gateway) maintainQueuedSpeech(account *sharedHandset) {
 	}
 }
 
-// takeQueuedSpeech removes the speech that waits for a listener of that group.
-func (s *sharedHandset) takeQueuedSpeech(listener *groupListener) [][]byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	frames := listener.connection.queuedSpeech[listener.group]
-	delete(listener.connection.queuedSpeech, listener.group)
-	return frames
-}
-
-// returnQueuedSpeech leaves frames for a later takeQueuedSpeech.
-func (s *sharedHandset) returnQueuedSpeech(listener *groupListener, frames [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if queued := listener.connection.queuedSpeech; len(frames) > 0 {
-		queued[listener.group] = slices.Concat(queued[listener.group], frames)
+// saveChangesFor serves requestSpeechSave for duration. It returns false once ctx has ended.
+func (s *sharedHandset) saveChangesFor(ctx context.Context, duration time.Duration) bool {
+	for deadline := time.After(duration); ; s.syncSpeechFile() {
+		select {
+		case <-s.speechChanged:
+		case <-deadline:
+			return true
+		case <-ctx.Done():
+			return false
+		}
 	}
 }
 
-// sendRestoredSpeech waits for the emergency hold in the background, as a call that has ended.
+// requestSpeechSave follows each release. The handset saves the backlog of its hold, but not the rest of an
+// interrupted one.
+func (s *sharedHandset) requestSpeechSave() {
+	select {
+	case s.speechChanged <- struct{}{}:
+	default:
+	}
+}
+
+// listWaitingGroups returns the groups of s.queuedSpeech, each with its listener or nil.
+func (s *sharedHandset) listWaitingGroups() map[string]*groupListener {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	groups := map[string]*groupListener{}
+	for group := range s.queuedSpeech {
+		if groups[group] = nil; s.connection != nil && group != renewalGroup {
+			groups[group] = s.connection.listeners[group]
+		}
+	}
+	return groups
+}
+
+// resumeQueuedSpeech moves the speech of the listener's group to its bridge, if that runs.
+func (s *sharedHandset) resumeQueuedSpeech(listener *groupListener) {
+	s.transferMutex.Lock()
+	defer s.transferMutex.Unlock()
+	listener.bridge.updateState(func() {
+		s.mutex.Lock()
+		bursts := s.queuedSpeech[listener.group]
+		delete(s.queuedSpeech, listener.group)
+		s.mutex.Unlock()
+		listener.bridge.proxy.AddBursts(bursts)
+	})
+}
+
+// returnQueuedSpeech stops the listener's bridge, and keeps its speech for the next one.
+func (s *sharedHandset) returnQueuedSpeech(listener *groupListener) {
+	s.transferMutex.Lock()
+	defer s.transferMutex.Unlock()
+	if bursts := listener.bridge.stop(); len(bursts) > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.queuedSpeech[listener.group] = slices.Concat(s.queuedSpeech[listener.group], bursts)
+	}
+}
+
+// sendRestoredSpeech waits for the holds in the background, as a call that has ended.
 func (g *Gateway) sendRestoredSpeech(account *sharedHandset, group string) {
-	c := &call{
-		logger: account.logger.With("group", group), group: group, account: account, isEmergency: true, isRestored: true,
-		listenerContext: g.listenerContext, background: &g.activeCalls, bridge: newEndedBridge(group, account),
-	}
-	c.ctx, c.end = context.WithCancelCause(g.callContext)
+	c := g.newCall(account, group, true)
 	defer c.end(nil)
+	c.bridge = newEndedBridge(group, account)
 	if listener, err := c.joinGroup(); err == nil { // After an error the speech stays queued.
 		c.leaveGroup(listener)
 	}
@@ -103,14 +113,27 @@ func (s *sharedHandset) getSpeechPath() client.AlarmFile {
 	return client.GetStateFile(s.credentials, "-"+url.QueryEscape(s.config.Listen.String())+".speech")
 }
 
-// listSpeechSources returns the queued speech that no listener has, by group, and the listeners.
-func (s *sharedHandset) listSpeechSources() (detached map[string][][]byte, listeners []*groupListener) {
+// listQueuedSpeech returns all speech that waits for a hold, by group.
+func (s *sharedHandset) listQueuedSpeech() map[string][]floorproxy.Burst {
+	s.transferMutex.Lock()
+	defer s.transferMutex.Unlock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.connection == nil {
-		return nil, nil
+	groups, connection := maps.Clone(s.queuedSpeech), s.connection
+	s.mutex.Unlock()
+	if connection == nil {
+		return groups
 	}
-	return maps.Clone(s.connection.queuedSpeech), slices.Collect(maps.Values(s.connection.listeners))
+	for _, listener := range s.listListeners(connection, "") {
+		if listener.bridge == nil {
+			continue
+		}
+		listener.bridge.updateState(func() {
+			if bursts := listener.bridge.proxy.ListBursts(); len(bursts) > 0 {
+				groups[listener.group] = slices.Concat(groups[listener.group], bursts)
+			}
+		})
+	}
+	return groups
 }
 
 // syncSpeechFile holds no mutex while it waits for the disk. It logs the first of consecutive errors.
@@ -140,20 +163,8 @@ func (s *sharedHandset) loadSpeech() error {
 		s.logger.Error("the file of queued speech is invalid", "path", path, "error", decodeErr)
 		content = nil
 	}
-	if len(saved.Groups) > 0 {
-		err = s.useHandset(func(handset *client.Handset) error {
-			if !saved.IsAcknowledged && len(handset.OwnAlarms()) == 0 {
-				for group := range saved.Groups {
-					if _, err := handset.RaiseAlarm(group); err != nil {
-						return err
-					}
-				}
-			}
-			for group, frames := range saved.Groups {
-				s.connection.queuedSpeech[group] = slices.Concat(frames, s.connection.queuedSpeech[group])
-			}
-			return nil
-		})
+	if len(saved) > 0 {
+		err = s.useHandset(func(handset *client.Handset) error { return s.restoreSpeech(handset, saved) })
 	}
 	if err == nil {
 		s.speechFile.loadedPath, s.speechFile.content = path, content
@@ -161,27 +172,34 @@ func (s *sharedHandset) loadSpeech() error {
 	return err
 }
 
-// areAlarmsAcknowledged returns false if the account has no handset.
-func (s *sharedHandset) areAlarmsAcknowledged() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isOpen := func(own client.Alarm) bool { return own.State != client.AlarmAcknowledged }
-	return s.connection != nil && !slices.ContainsFunc(s.connection.handset.OwnAlarms(), isOpen)
+// restoreSpeech queues all of saved, or nothing after an error. It requires s.mutex.
+func (s *sharedHandset) restoreSpeech(handset *client.Handset, saved map[string][]savedBurst) error {
+	restored := map[string][]floorproxy.Burst{}
+	for group, bursts := range saved {
+		for _, stored := range bursts {
+			burst, err := restoreBurst(handset, group, stored)
+			if err != nil {
+				return err
+			}
+			restored[group] = append(restored[group], burst)
+		}
+	}
+	for group, bursts := range restored {
+		s.queuedSpeech[group] = append(bursts, s.queuedSpeech[group]...)
+	}
+	return nil
 }
 
 func (s *sharedHandset) saveSpeech() error {
-	groups, listeners := s.listSpeechSources()
-	for _, listener := range listeners {
-		if listener.listQueuedSpeech == nil {
-			continue
-		}
-		if frames := listener.listQueuedSpeech(); len(frames) > 0 {
-			groups[listener.group] = slices.Concat(groups[listener.group], frames)
-		}
-	}
 	var content []byte
-	if len(groups) > 0 {
-		content, _ = json.Marshal(savedSpeech{speechFileVersion, groups, s.areAlarmsAcknowledged()}) // No field can fail.
+	if groups := s.listQueuedSpeech(); len(groups) > 0 {
+		var alarms []client.Alarm
+		s.mutex.Lock()
+		if s.connection != nil {
+			alarms = s.connection.handset.OwnAlarms()
+		}
+		s.mutex.Unlock()
+		content = encodeSpeech(groups, alarms)
 	}
 	if bytes.Equal(content, s.speechFile.content) {
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -31,10 +32,8 @@ type groupListener struct {
 	cancel context.CancelCauseFunc
 	// isEmergency means that an earlier refusal of the certificate, which may be outdated, does not apply.
 	isEmergency bool
-	// listQueuedSpeech returns the listener's frames that wait for an emergency hold. resumeQueuedSpeech takes those
-	// of handsetConnection.queuedSpeech, unless a press is open. Both are nil for renewalGroup.
-	listQueuedSpeech   func() [][]byte
-	resumeQueuedSpeech func()
+	// bridge has the queued speech of group while the listener is attached. It is nil for renewalGroup.
+	bridge *bridge
 	// isRestored means that the listener must not replace another.
 	isRestored bool
 
@@ -46,8 +45,6 @@ type groupListener struct {
 type handsetConnection struct {
 	handset   *client.Handset
 	listeners map[string]*groupListener
-	// queuedSpeech has each group's frames that wait for an emergency hold, and that no listener has.
-	queuedSpeech map[string][][]byte
 	// refusal is why the servers refuse the handset's certificate, or nil.
 	refusal error
 }
@@ -62,10 +59,17 @@ type sharedHandset struct {
 	// alarmStore is set only by tests.
 	alarmStore client.AlarmStore
 	speechFile speechFile
+	// speechChanged has room for one request to save speechFile before speechSaveInterval has passed.
+	speechChanged chan struct{}
+	// transferMutex keeps speech from moving between queuedSpeech and a bridge while both are listed. It precedes the
+	// mutex of a bridge, which precedes mutex.
+	transferMutex sync.Mutex
 
 	// mutex also protects the listeners of every connection.
 	mutex      sync.Mutex
 	connection *handsetConnection
+	// queuedSpeech has each group's bursts that no listener has. It outlasts a connection that fails.
+	queuedSpeech map[string][]floorproxy.Burst
 	// credentials is the latest readable content of credentialsFile.
 	credentials *client.Credentials
 	// acknowledgedAlarms has each group's latest alarm of the closed handsets, which a later call may withdraw.
@@ -149,9 +153,12 @@ func (s *sharedHandset) resumeSavedState() {
 func (s *sharedHandset) reloadCredentials() error {
 	ctx, cancel := context.WithTimeout(context.Background(), credentialsReadTimeout)
 	defer cancel()
-	loaded, err := clock.RunUntilDone(ctx, func() (*client.Credentials, error) { return client.LoadCredentials(s.credentialsFile) })
+	loaded, err := clock.RunUntilDone(ctx, func() (*client.Credentials, error) {
+		return client.LoadCredentials(s.credentialsFile)
+	})
 	if errors.Is(err, context.DeadlineExceeded) {
-		s.logger.Warn("reading the credentials timed out, so the previous ones are used", "timeout", credentialsReadTimeout)
+		s.logger.Warn("reading the credentials timed out, so the previous ones are used",
+			"timeout", credentialsReadTimeout)
 		return nil
 	} else if err != nil {
 		return err
@@ -189,7 +196,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 	if s.connection != nil {
 		return nil
 	}
-	connection := &handsetConnection{listeners: make(map[string]*groupListener), queuedSpeech: map[string][][]byte{}}
+	connection := &handsetConnection{listeners: make(map[string]*groupListener)}
 	config := client.Config{
 		Credentials: s.credentials,
 		Servers:     s.config.Servers,
@@ -279,7 +286,7 @@ func (s *sharedHandset) closeIfUnused() {
 	}
 	handset := s.connection.handset
 	// Close waits for the stores, which must not delay the next alarm.
-	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() || len(s.connection.queuedSpeech) > 0 ||
+	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() || len(s.queuedSpeech) > 0 ||
 		slices.ContainsFunc(handset.OwnAlarms(), needsRepetition)
 	if s.isStopped || !isNeeded {
 		s.rememberAlarms(handset)

@@ -9,6 +9,8 @@ import (
 	"github.com/pion/opus"
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/gateway/floorproxy"
 )
 
 var opusSession = Session{Codec: Opus, PayloadType: 96}
@@ -17,11 +19,20 @@ func createPacket(payloadType uint8, sequence int, payload ...byte) *rtp.Packet 
 	return &rtp.Packet{Header: rtp.Header{PayloadType: payloadType, SequenceNumber: uint16(sequence)}, Payload: payload}
 }
 
-func drainUplink(uplink *Uplink) (frames [][]byte) {
-	for !uplink.IsEmpty() {
-		frames = append(frames, uplink.PopFrames()...)
-	}
-	return frames
+// frameLog is a FrameSink.
+type frameLog struct {
+	frames       [][]byte
+	invalidCount int
+}
+
+func (l *frameLog) HandleFrame(frame []byte)          { l.frames = append(l.frames, frame) }
+func (l *frameLog) HandleInvalidAudio(frameCount int) { l.invalidCount += frameCount }
+func (*frameLog) HandlePause(int)                     {}
+func (*frameLog) HandleKeepalive()                    {}
+
+func newLoggedUplink() (*Uplink, *frameLog) {
+	log := &frameLog{}
+	return NewUplink(log), log
 }
 
 // computeCorrelation returns the highest normalized correlation over codec delays of up to 10 ms.
@@ -38,20 +49,21 @@ func computeCorrelation(original, decoded []int16) (best float64) {
 }
 
 func TestG711SurvivesTranscodingInBothDirections(t *testing.T) {
-	original := Tone{300, 700, 1100, 500}.synthesizeSamples()
+	original := floorproxy.Tone{300, 700, 1100, 500}.SynthesizeSamples(narrowbandRate)
 	for _, codec := range []*Codec{PCMU, PCMA} {
 		for _, packetSamples := range []int{80, 160, 240, 480} {
-			uplink, downlink := NewUplink(Session{Codec: codec}), NewDownlink(time.Time{})
+			uplink, log := newLoggedUplink()
+			downlink := NewDownlink(time.Time{})
 			downlink.Session.Codec = codec
 			for sequence, samples := range slices.Collect(slices.Chunk(original, packetSamples)) {
 				packet := createPacket(0, sequence)
 				for _, sample := range samples {
 					packet.Payload = append(packet.Payload, codec.compressSample(sample))
 				}
-				uplink.PushPacket(packet)
+				uplink.PushPacket(packet, codec.Name)
 			}
 			var decoded []int16
-			for sequence, frame := range drainUplink(uplink) {
+			for sequence, frame := range log.frames {
 				require.True(t, isNativeFrame(frame))
 				for _, compressed := range downlink.ConvertFrame(time.Time{}, 1, uint32(sequence), frame).Payload {
 					decoded = append(decoded, codec.expandSample(compressed))
@@ -67,57 +79,26 @@ func TestUplinkSplitsLongOpusPacket(t *testing.T) {
 	encoder, err := opus.NewEncoder()
 	require.NoError(t, err)
 	payload := make([]byte, 1000)
-	size, err := encoder.EncodeSILK(Tone{500}.synthesizeSamples(), opus.BandwidthNarrowband, payload)
+	size, err := encoder.EncodeSILK(floorproxy.Tone{500}.SynthesizeSamples(narrowbandRate), opus.BandwidthNarrowband, payload)
 	require.NoError(t, err)
-	uplink := NewUplink(opusSession)
-	uplink.PushPacket(createPacket(96, 0, payload[:size]...))
-	require.Len(t, uplink.PopFrames(), 1)
-	require.Len(t, drainUplink(uplink), 2)
+	uplink, log := newLoggedUplink()
+	uplink.PushPacket(createPacket(96, 0, payload[:size]...), Opus.Name)
+	require.Len(t, log.frames, 3)
 }
 
 func TestUplinkOrdersPacketsAcrossSequenceWrap(t *testing.T) {
-	uplink := NewUplink(opusSession)
+	uplink, log := newLoggedUplink()
 	for _, sequence := range []int{65534, 0, 65535, 0, 65533, 3} {
-		uplink.PushPacket(createPacket(96, sequence, 0xf8, byte(sequence)))
+		uplink.PushPacket(createPacket(96, sequence, 0xf8, byte(sequence)), Opus.Name)
 	}
-	uplink.PushPacket(createPacket(101, 1, 0xf8, 1)) // A telephone event. Packet 2 is lost.
-	require.Equal(t, [][]byte{{0xf8, 254}, {0xf8, 255}, {0xf8, 0}, {0xf8, 3}}, drainUplink(uplink))
-	uplink.PushPacket(createPacket(96, 2, 0xf8, 2))
-	require.True(t, uplink.IsEmpty())
-}
-
-func TestUplinkRestoresSuppressedSilence(t *testing.T) {
-	for name, test := range map[string]struct{ pauseTicks, skippedFrames, expectedSilence int }{
-		"long pause":                {100, 100, 100},
-		"short pause":               {3, 3, 3},
-		"jitter":                    {3, 0, 0},
-		"timestamp jump in no time": {0, 1000, 0},
-	} {
-		for _, codec := range []*Codec{Opus, PCMU} {
-			uplink, frameCount := NewUplink(Session{Codec: codec}), 0
-			for sequence := range 20 {
-				packet, position := createPacket(0, sequence, slices.Repeat([]byte{0xf8}, narrowbandFrameSamples)...), sequence
-				if sequence >= 10 {
-					position += test.skippedFrames
-				}
-				for tick := 0; sequence == 10 && tick < test.pauseTicks; tick++ {
-					frameCount += len(uplink.PopFrames())
-				}
-				packet.Timestamp = uint32(position * codec.clockRate / framesPerSecond)
-				uplink.PushPacket(packet)
-				frameCount += len(uplink.PopFrames())
-			}
-			require.Equal(t, 20+test.expectedSilence, frameCount, "%s, %s", name, codec.Name)
-		}
+	uplink.PushPacket(createPacket(101, 1, 0xf8, 1), "telephone-event/8000") // Packet 2 is lost.
+	for range maxGapTicks + 1 {
+		uplink.Tick()
 	}
-}
-
-func TestUplinkQueueIsBounded(t *testing.T) {
-	uplink := NewUplink(opusSession)
-	for sequence := range 1000 {
-		uplink.PushPacket(createPacket(96, sequence, opusSilence...))
-	}
-	require.Len(t, drainUplink(uplink), maxQueuedPackets)
+	require.Equal(t, [][]byte{{0xf8, 254}, {0xf8, 255}, {0xf8, 0}, {0xf8, 3}}, log.frames)
+	uplink.PushPacket(createPacket(96, 2, 0xf8, 2), Opus.Name)
+	uplink.Flush()
+	require.Len(t, log.frames, 4)
 }
 
 func TestDownlinkIsOneContinuousStream(t *testing.T) {
@@ -131,11 +112,11 @@ func TestDownlinkIsOneContinuousStream(t *testing.T) {
 		require.EqualValues(t, 960*frameCount, packet.Timestamp-first.Timestamp)
 		require.Equal(t, marker, packet.Marker)
 	}
-	requireHeader(downlink.ConvertFrame(start.Add(time.Millisecond), 7, 0, opusSilence), 1, 1, true)
+	requireHeader(downlink.ConvertFrame(start.Add(time.Millisecond), 7, 0, floorproxy.SilenceFrame), 1, 1, true)
 	require.Nil(t, downlink.GeneratePacket(start.Add(2*FrameDuration)))
-	requireHeader(downlink.ConvertFrame(start.Add(2*FrameDuration), 7, 2, opusSilence), 3, 3, false)
+	requireHeader(downlink.ConvertFrame(start.Add(2*FrameDuration), 7, 2, floorproxy.SilenceFrame), 3, 3, false)
 	requireHeader(downlink.GeneratePacket(start.Add(7*FrameDuration)), 4, 8, false)
-	requireHeader(downlink.ConvertFrame(start.Add(8*FrameDuration), 8, 50, opusSilence), 5, 9, true)
+	requireHeader(downlink.ConvertFrame(start.Add(8*FrameDuration), 8, 50, floorproxy.SilenceFrame), 5, 9, true)
 }
 
 func TestEachKeyIsDetectedOnce(t *testing.T) {
@@ -147,9 +128,7 @@ func TestEachKeyIsDetectedOnce(t *testing.T) {
 	}{{0, 10}, {0, 10}, {800, 11}, {0, 10}, {800, 11}, {1600, 16}, {2400, 10}} {
 		packet := createPacket(101, 0, event.code, 0, 0, 160)
 		packet.Timestamp = event.timestamp
-		if key, isNew := detector.DetectKey(packet); isNew {
-			keys = append(keys, key)
-		}
+		keys = append(keys, detector.DetectKeys(packet)...)
 	}
 	require.Equal(t, "*#*", string(keys))
 }
@@ -164,22 +143,50 @@ func TestParseDTMFRelay(t *testing.T) {
 
 // FuzzPayloads passes two consecutive payloads to everything that reads one from a caller or a talker.
 func FuzzPayloads(f *testing.F) {
-	f.Add(opusSilence, []byte("Signal=10"))
-	speech := newTranscoder(opus.BandwidthNarrowband).encodeFrame(Opus, Tone{500}.synthesizeSamples()[:narrowbandFrameSamples])
+	f.Add(floorproxy.SilenceFrame, []byte("Signal=10"))
+	speech := newTranscoder(opus.BandwidthNarrowband).encodeFrame(Opus, floorproxy.Tone{500}.SynthesizeSamples(narrowbandRate)[:narrowbandFrameSamples])
 	f.Add(speech, slices.Repeat(speech, 4))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		for _, codec := range []*Codec{Opus, PCMU} {
-			uplink, downlink := NewUplink(Session{Codec: codec}), NewDownlink(time.Time{})
+			uplink, log := newLoggedUplink()
+			downlink := NewDownlink(time.Time{})
 			downlink.Session.Codec = codec
 			for sequence, payload := range [][]byte{first, second} {
 				ParseDTMFRelay(payload)
-				new(KeyDetector).DetectKey(createPacket(0, sequence, payload...))
-				uplink.PushPacket(createPacket(0, sequence, payload...))
+				new(KeyDetector).DetectKeys(createPacket(0, sequence, payload...))
+				uplink.PushPacket(createPacket(0, sequence, payload...), codec.Name)
 				downlink.ConvertFrame(time.Time{}, 1, uint32(sequence), payload)
 			}
-			for _, frame := range drainUplink(uplink) {
+			for _, frame := range log.frames {
 				require.True(t, isNativeFrame(frame))
 			}
 		}
 	})
+}
+
+func TestRestartedStreamKeepsTheQueuedAudio(t *testing.T) {
+	for _, restarted := range []rtp.Header{
+		{SSRC: 2, SequenceNumber: 9000}, {SSRC: 1, SequenceNumber: 5}, {SSRC: 1, SequenceNumber: 990, Timestamp: 8000},
+	} {
+		uplink, log := newLoggedUplink()
+		payload := slices.Repeat([]byte{0x10, 0x90}, 80)
+		for _, sequence := range []uint16{1000, 1001, 1002, 1004, 1006} {
+			uplink.PushPacket(&rtp.Packet{Header: rtp.Header{SSRC: 1, SequenceNumber: sequence}, Payload: payload}, PCMU.Name)
+		}
+		uplink.PushPacket(&rtp.Packet{Header: restarted, Payload: payload}, PCMU.Name)
+		require.Len(t, log.frames, 6)
+	}
+}
+
+func TestUplinkFollowsEachChangeOfCodecAndKeepsPartialFrames(t *testing.T) {
+	uplink, log := newLoggedUplink()
+	uplink.PushPacket(createPacket(0, 1, make([]byte, 240)...), PCMU.Name)
+	uplink.PushPacket(createPacket(96, 2, 0xf8, 1), Opus.Name)
+	uplink.PushPacket(createPacket(13, 3, make([]byte, 11)...), "cn/8000")
+	uplink.PushPacket(createPacket(20, 4), "")
+	uplink.PushPacket(createPacket(8, 5, make([]byte, 1200)...), PCMA.Name)
+	uplink.Flush()
+	require.Len(t, log.frames, 2+1+8)
+	require.Equal(t, []byte{0xf8, 1}, log.frames[2])
+	require.Zero(t, log.invalidCount)
 }

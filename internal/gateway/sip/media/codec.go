@@ -16,7 +16,7 @@ const (
 	framesPerSecond = int(time.Second / FrameDuration)
 	// maxFrameSize is the largest payload that a handset accepts, in bytes.
 	maxFrameSize = 400
-	// maxPacketFrames is the longest incoming RTP packet, in frames. It is the limit of Opus.
+	// maxPacketFrames is the longest Opus packet, in frames.
 	maxPacketFrames = 6
 
 	narrowbandRate         = 8000
@@ -42,6 +42,16 @@ var (
 	PCMA = &Codec{"PCMA/8000", narrowbandRate, opus.BandwidthNarrowband, g711.EncodeAlawFrame, g711.DecodeAlawFrame}
 )
 
+// findCodec returns the codec of a normalized encoding, or nil.
+func findCodec(encoding string) *Codec {
+	for _, codec := range codecs {
+		if codec.Name == encoding {
+			return codec
+		}
+	}
+	return nil
+}
+
 // transcoder holds the Opus state of one direction of a call.
 type transcoder struct {
 	encoder   *opus.Encoder
@@ -63,21 +73,19 @@ func (t *transcoder) countFrameSamples() int { return t.bandwidth.SampleRate() /
 
 // decodePayload returns mono samples at the transcoder's rate, or nil for an invalid payload.
 func (t *transcoder) decodePayload(codec *Codec, payload []byte) []int16 {
-	samples := make([]int16, maxPacketFrames*t.countFrameSamples())
 	if codec == Opus {
+		samples := make([]int16, maxPacketFrames*t.countFrameSamples())
 		sampleCount, err := t.decoder.DecodeToInt16(payload, samples)
 		if err != nil {
 			return nil
 		}
 		return samples[:sampleCount]
 	}
-	if len(payload) > len(samples) {
-		return nil
-	}
+	samples := make([]int16, len(payload))
 	for index, compressed := range payload {
 		samples[index] = codec.expandSample(compressed)
 	}
-	return samples[:len(payload)]
+	return samples
 }
 
 // encodeFrame encodes one frame. It returns nil if samples has any other length.

@@ -6,13 +6,12 @@ import (
 
 	"github.com/pion/opus"
 	"github.com/pion/rtp"
+
+	"ringtalk/internal/gateway/floorproxy"
 )
 
 // fillDelay is how long after the last frame the downlink starts to send silence.
 const fillDelay = 5 * FrameDuration
-
-// opusSilence is a 20 ms CELT frame with the silence flag set.
-var opusSilence = []byte{0xf8, 0xff, 0xfe}
 
 // Downlink produces the one RTP stream to a caller from the bursts of all talkers, tones and
 // silence. Silence keeps the stream continuous, because a phone's jitter buffer holds back the end
@@ -43,7 +42,7 @@ func NewDownlink(now time.Time) *Downlink {
 func (d *Downlink) SSRC() uint32 { return d.header.SSRC }
 
 // PlayTone replaces the following audio with tone, for the duration of tone.
-func (d *Downlink) PlayTone(tone Tone) { d.tone = tone.synthesizeSamples() }
+func (d *Downlink) PlayTone(tone floorproxy.Tone) { d.tone = tone.SynthesizeSamples(narrowbandRate) }
 
 // ConvertFrame returns the packet for a frame of the burst with token. It returns nil during a
 // tone, and for a frame that must be transcoded and is not 20 ms of Opus.
@@ -78,7 +77,7 @@ func (d *Downlink) GeneratePacket(now time.Time) *rtp.Packet {
 		d.token, frameCount = 0, d.countElapsedFrames(now)
 	}
 	if len(d.tone) == 0 && d.Session.Codec == Opus {
-		return d.buildPacket(now, frameCount, opusSilence)
+		return d.buildPacket(now, frameCount, floorproxy.SilenceFrame)
 	}
 	samples := make([]int16, narrowbandFrameSamples)
 	d.tone = d.tone[copy(samples, d.tone):]

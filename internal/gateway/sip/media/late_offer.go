@@ -3,13 +3,10 @@ package media
 import (
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // This file handles an INVITE without SDP. The gateway then makes the offer, and the caller's ACK
 // has the answer (RFC 3261, section 13.2.1).
-
-var g711Formats = []format{{0, PCMU.Name}, {8, PCMA.Name}}
 
 // NewFirstOffer returns the gateway's offer for a new call. Its session carries no audio.
 func NewFirstOffer() *Offer {
@@ -34,38 +31,33 @@ func (o *Offer) NewNextOffer() *Offer {
 	return &next
 }
 
-// ParseAnswer returns the result of the caller's answer to o. The caller sends the first codec of its
-// answer, with the payload types of the offer (RFC 3264, section 6.1).
+// AcceptOfferedEncodings makes the session of o take every format of the offer, which the caller may send before its
+// answer arrives (RFC 3264, section 5.1).
+func (o *Offer) AcceptOfferedEncodings() {
+	previous := o.Session
+	o.UplinkEncodings = mapEncodings(o.formats)
+	o.KeepEncodings(previous)
+}
+
+// ParseAnswer returns the result of the caller's answer to o. The gateway sends the first codec of the answer. The
+// caller may send any format of the offer (RFC 3264, section 6.1), and some phones use their own payload types.
 func (o *Offer) ParseAnswer(body []byte) (*Offer, error) {
-	answer, err := parseDescription(body, o.listCommonCodecs)
+	answer, err := parseDescription(body, o.formats, o.listCommonCodecs)
 	if err != nil {
 		return nil, fmt.Errorf("unusable SDP answer: %w", err)
 	}
 	answer.formats = o.formats
-	offered, _ := findFormat(o.formats, answer.Codec.Name)
-	events, _ := findEventFormat(answer.listAnsweredFormats(), answer.Codec)
-	answer.UplinkPayloadType, answer.EventPayloadType = offered.payloadType, events.payloadType
+	answer.AcceptOfferedEncodings()
 	return answer, nil
 }
 
 // listCommonCodecs returns the codecs of o in the order of answered.
 func (o *Offer) listCommonCodecs(answered []format) (common []*Codec) {
 	for _, candidate := range answered {
-		for _, codec := range codecs {
-			_, isOffered := findFormat(o.formats, codec.Name)
-			if isOffered && strings.EqualFold(candidate.encoding, codec.Name) {
-				common = append(common, codec)
-			}
+		_, isOffered := findFormat(o.formats, candidate.encoding)
+		if codec := findCodec(candidate.encoding); isOffered && codec != nil {
+			common = append(common, codec)
 		}
 	}
 	return common
-}
-
-// listAnsweredFormats returns the gateway's formats whose encoding the caller also lists.
-func (o *Offer) listAnsweredFormats() []format {
-	answered := listFormats(o.audio)
-	return slices.DeleteFunc(slices.Clone(o.formats), func(offered format) bool {
-		_, isAnswered := findFormat(answered, offered.encoding)
-		return !isAnswered
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -13,24 +14,28 @@ import (
 	"github.com/pion/sdp/v3"
 )
 
-const eventEncodingPrefix = "telephone-event/"
+const (
+	eventEncodingPrefix = "telephone-event/"
+	noiseEncodingPrefix = "cn/"
+)
 
 var (
 	// codecs is in the gateway's order of preference. Opus needs no transcoding.
 	codecs          = []*Codec{Opus, PCMU, PCMA}
-	staticEncodings = map[string]string{"0": PCMU.Name, "8": PCMA.Name}
+	g711Formats     = []format{{0, PCMU.Name}, {8, PCMA.Name}}
+	staticFormats   = append([]format{{13, noiseEncodingPrefix + "8000"}}, g711Formats...)
 	priorityPattern = regexp.MustCompile(`mc_priority\s*=\s*([0-9]+)`)
 )
 
 // Session is the outcome of SDP negotiation.
 type Session struct {
+	// Codec and PayloadType are those of the packets to the caller.
 	Codec       *Codec
 	PayloadType uint8
-	// UplinkPayloadType, if not zero, replaces PayloadType in the packets from the caller.
-	UplinkPayloadType uint8
-	// EventPayloadType is that of RFC 4733 telephone events, or zero if they were not offered.
-	EventPayloadType uint8
-	AudioAddress     netip.AddrPort
+	// UplinkEncodings maps each payload type that the caller may send to a codec's name, or to that of telephone
+	// events or comfort noise. It is not modified.
+	UplinkEncodings map[uint8]string
+	AudioAddress    netip.AddrPort
 	// CallerSends and CallerReceives give the direction of the audio. Hold clears one or both.
 	CallerSends, CallerReceives bool
 	// FloorAddress is valid if the caller offered MCPTT floor control.
@@ -39,6 +44,33 @@ type Session struct {
 	SupportsQueueing bool
 	// MaxFloorPriority is the mc_priority of an MCPTT caller, or zero if it offered none.
 	MaxFloorPriority uint8
+}
+
+// IsTelephoneEvent reports whether the caller's packets of payloadType are RFC 4733 events.
+func (s *Session) IsTelephoneEvent(payloadType uint8) bool {
+	return strings.HasPrefix(s.UplinkEncodings[payloadType], eventEncodingPrefix)
+}
+
+// KeepEncodings adds the payload types of previous that s does not define. The caller still sends them until it has
+// the new description (RFC 3264, section 8.3.2).
+func (s *Session) KeepEncodings(previous Session) {
+	merged := map[uint8]string{}
+	maps.Copy(merged, previous.UplinkEncodings)
+	maps.Copy(merged, s.UplinkEncodings)
+	s.UplinkEncodings = merged
+}
+
+// mapEncodings returns the decodable ones of formats, of which a later one overrides an earlier one.
+func mapEncodings(formats ...[]format) map[uint8]string {
+	encodings := map[uint8]string{}
+	for _, listed := range slices.Concat(formats...) {
+		isSignal := strings.HasPrefix(listed.encoding, eventEncodingPrefix) ||
+			strings.HasPrefix(listed.encoding, noiseEncodingPrefix)
+		if encodings[listed.payloadType] = listed.encoding; !isSignal && findCodec(listed.encoding) == nil {
+			encodings[listed.payloadType] = ""
+		}
+	}
+	return encodings
 }
 
 // format is an RTP payload type with its encoding, as in an rtpmap attribute.
@@ -59,11 +91,12 @@ type Offer struct {
 
 // ParseOffer selects the first usable audio stream and the first MCPTT stream of body.
 func ParseOffer(body []byte) (*Offer, error) {
-	return parseDescription(body, func([]format) []*Codec { return codecs })
+	return parseDescription(body, nil, func([]format) []*Codec { return codecs })
 }
 
-// parseDescription selects the first codec of rankCodecs that is among the audio stream's formats.
-func parseDescription(body []byte, rankCodecs func([]format) []*Codec) (*Offer, error) {
+// parseDescription selects the first codec of rankCodecs that is among the audio stream's formats. offered has the
+// formats that an answer may list without an rtpmap attribute.
+func parseDescription(body []byte, offered []format, rankCodecs func([]format) []*Codec) (*Offer, error) {
 	streams, err := parseStreams(body)
 	if err != nil {
 		return nil, err
@@ -76,7 +109,7 @@ func parseDescription(body []byte, rankCodecs func([]format) []*Codec) (*Offer, 
 		switch {
 		case !candidate.address.IsValid():
 		case isAudio && offer.audio == nil:
-			formats := listFormats(candidate)
+			formats := listFormats(candidate, offered)
 			offer.selectAudio(candidate, formats, rankCodecs(formats))
 		case isFloor && offer.floor == nil:
 			offer.selectFloor(candidate)
@@ -97,8 +130,9 @@ func (o *Offer) selectAudio(audio *stream, formats []format, rankedCodecs []*Cod
 		}
 		o.Codec, o.PayloadType, o.formats = codec, selected.payloadType, []format{selected}
 		if events, isOffered := findEventFormat(formats, codec); isOffered {
-			o.EventPayloadType, o.formats = events.payloadType, append(o.formats, events)
+			o.formats = append(o.formats, events)
 		}
+		o.UplinkEncodings = mapEncodings(staticFormats, formats)
 		direction := audio.getDirection()
 		o.audio, o.AudioAddress = audio, audio.address
 		o.CallerSends = direction == sdp.DirectionSendRecv || direction == sdp.DirectionSendOnly
@@ -117,20 +151,33 @@ func (o *Offer) selectFloor(floor *stream) {
 	}
 }
 
-func listFormats(audio *stream) (formats []format) {
+func listFormats(audio *stream, offered []format) (formats []format) {
+	defaults := mapEncodings(staticFormats, offered)
 	for _, text := range audio.formats {
 		if payloadType, err := strconv.ParseUint(text, 10, 7); err == nil {
-			encoding := cmp.Or(audio.findFormatAttribute("rtpmap", text), staticEncodings[text])
-			formats = append(formats, format{uint8(payloadType), strings.TrimSuffix(encoding, "/1")})
+			rtpmap := audio.findFormatAttribute("rtpmap", text)
+			encoding := cmp.Or(normalizeEncoding(rtpmap), defaults[uint8(payloadType)])
+			formats = append(formats, format{uint8(payloadType), encoding})
 		}
 	}
 	return formats
 }
 
+// normalizeEncoding returns a codec's name, or else rtpmap in lower case. Both ignore a channel count of one.
+func normalizeEncoding(rtpmap string) string {
+	encoding := strings.TrimSuffix(strings.ToLower(rtpmap), "/1")
+	for _, codec := range codecs {
+		if strings.EqualFold(encoding, codec.Name) || encoding+"/2" == codec.Name {
+			return codec.Name
+		}
+	}
+	return encoding
+}
+
 func findFormat(formats []format, encoding string) (found format, isFound bool) {
 	for _, candidate := range formats {
-		if strings.EqualFold(candidate.encoding, encoding) {
-			return format{candidate.payloadType, encoding}, true
+		if candidate.encoding == encoding {
+			return candidate, true
 		}
 	}
 	return format{}, false

@@ -25,9 +25,12 @@ func TestAnswerPrefersOpusAndKeepsStreamOrder(t *testing.T) {
 	offer, err := ParseOffer(consoleOffer)
 	require.NoError(t, err)
 	require.Equal(t, Session{
-		Codec: Opus, PayloadType: 96, EventPayloadType: 102, CallerSends: true, CallerReceives: true, SupportsQueueing: true,
+		Codec: Opus, PayloadType: 96, CallerSends: true, CallerReceives: true, SupportsQueueing: true,
 		MaxFloorPriority: 5,
-		AudioAddress:     netip.MustParseAddrPort("127.0.0.2:4000"), FloorAddress: netip.MustParseAddrPort("127.0.0.3:4002"),
+		UplinkEncodings: map[uint8]string{
+			0: PCMU.Name, 8: PCMA.Name, 13: "cn/8000", 96: Opus.Name, 101: "telephone-event/8000", 102: "telephone-event/48000",
+		},
+		AudioAddress: netip.MustParseAddrPort("127.0.0.2:4000"), FloorAddress: netip.MustParseAddrPort("127.0.0.3:4002"),
 	}, offer.Session)
 	require.Regexp(t, `(?s)m=video 0 RTP/AVP 31\r\nm=audio 20000 RTP/AVP 96 102\r\n.*a=sendrecv\r\n`+
 		`m=application 20001 udp MCPTT\r\na=fmtp:MCPTT mc_queueing;mc_priority=5\r\n$`, string(offer.BuildAnswer(testOrigin)))
@@ -82,10 +85,16 @@ func TestAnswerSelectsItsFirstCodecAndOfferedPayloadTypes(t *testing.T) {
 	answer, err := NewFirstOffer().ParseAnswer(buildOffer("m=audio 4000 RTP/AVP 8 0"))
 	require.NoError(t, err)
 	require.Equal(t, PCMA, answer.Codec)
-	require.Zero(t, answer.EventPayloadType)
+	require.Equal(t, []string{PCMU.Name, PCMA.Name}, []string{answer.UplinkEncodings[0], answer.UplinkEncodings[8]})
 
 	answer, err = NewFirstOffer().ParseAnswer(
-		buildOffer("m=audio 4000 RTP/AVP 107 97", "a=rtpmap:107 opus/48000/2", "a=rtpmap:97 telephone-event/8000"))
+		buildOffer("m=audio 4000 RTP/AVP 107 97", "a=rtpmap:107 opus/48000", "a=rtpmap:97 telephone-event/8000"))
 	require.NoError(t, err)
-	require.Equal(t, []uint8{107, 96, 101}, []uint8{answer.PayloadType, answer.UplinkPayloadType, answer.EventPayloadType})
+	require.EqualValues(t, 107, answer.PayloadType)
+	require.Equal(t, []string{Opus.Name, Opus.Name}, []string{answer.UplinkEncodings[96], answer.UplinkEncodings[107]})
+	require.True(t, answer.IsTelephoneEvent(97) && answer.IsTelephoneEvent(101) && answer.IsTelephoneEvent(102))
+
+	answer, err = NewFirstOffer().ParseAnswer(buildOffer("m=audio 4000 RTP/AVP 96"))
+	require.NoError(t, err)
+	require.Equal(t, Opus, answer.Codec)
 }

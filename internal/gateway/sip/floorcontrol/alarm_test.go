@@ -1,4 +1,4 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"testing"
@@ -7,17 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/gateway/sip/media"
 )
 
 func (f *fixture) RaiseAlarm(string) (client.Alarm, error) {
 	f.alarmCount++
-	return client.Alarm{}, nil
+	f.alarms = []client.Alarm{{Sequence: uint64(f.alarmCount), ID: "a"}} // A press reopens a withdrawn alarm.
+	return f.alarms[0], nil
 }
 
 func (f *fixture) WithdrawAlarms() error {
 	f.withdrawalCount++
+	for index := range f.alarms {
+		f.alarms[index].IsWithdrawn = true
+	}
 	return nil
 }
 
@@ -40,7 +45,7 @@ func TestRetransmittedEmergencyRequestIsOnePress(t *testing.T) {
 		f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
 	}
 	require.Equal(t, []client.Priority{client.PriorityEmergency}, f.presses)
-	require.Zero(t, f.alarmCount)
+	require.Equal(t, 1, f.alarmCount)
 }
 
 func TestCallerHearsStateOfAlarm(t *testing.T) {
@@ -55,7 +60,7 @@ func TestCallerHearsStateOfAlarm(t *testing.T) {
 			f.Tick()
 		}
 		require.Len(t, f.tones, step.toneCount, step.state)
-		require.Equal(t, alarmTones[step.state], f.tones[0])
+		require.Equal(t, floorproxy.AlarmTones[step.state], f.tones[0])
 	}
 }
 
@@ -65,7 +70,7 @@ func TestCallerHearsNoStateOfAnotherGroupsAlarm(t *testing.T) {
 	other := client.Alarm{ID: "b", Group: "south", Sequence: 2, State: client.AlarmAcknowledged}
 	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &other})
 	f.advanceTime(10 * time.Second)
-	require.Equal(t, []media.Tone{alarmTones[client.AlarmStored], alarmTones[client.AlarmStored]}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.AlarmTones[client.AlarmStored], floorproxy.AlarmTones[client.AlarmStored]}, f.tones)
 }
 
 func TestAcknowledgementDuringCallHoldIsAnnouncedAfterIt(t *testing.T) {
@@ -75,5 +80,5 @@ func TestAcknowledgementDuringCallHoldIsAnnouncedAfterIt(t *testing.T) {
 	f.tones = nil
 	f.SetSession(media.Session{Codec: media.Opus, CallerReceives: true})
 	f.advanceTime(10 * time.Second)
-	require.Equal(t, []media.Tone{alarmTones[client.AlarmAcknowledged]}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.AlarmTones[client.AlarmAcknowledged]}, f.tones)
 }

@@ -1,4 +1,4 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"testing"

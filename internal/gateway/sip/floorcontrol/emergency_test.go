@@ -1,4 +1,4 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 
@@ -14,16 +15,16 @@ func TestFurtherEmergencyDuringPressRaisesAlarm(t *testing.T) {
 	for name, event := range map[string]client.Event{
 		"granted":      {Type: client.EventGranted, Request: 1},
 		"queued":       {Type: client.EventQueued, Request: 1, Position: 1},
-		"acknowledged": {Type: client.EventAlarmChanged, Alarm: &client.Alarm{State: client.AlarmAcknowledged}},
-		"withdrawn":    {Type: client.EventAlarmChanged, Alarm: &client.Alarm{IsWithdrawn: true}},
+		"acknowledged": {Type: client.EventAlarmChanged, Alarm: &client.Alarm{ID: "a", State: client.AlarmAcknowledged}},
+		"withdrawn":    {Type: client.EventAlarmChanged, Alarm: &client.Alarm{ID: "a", IsWithdrawn: true}},
 	} {
 		f := newFixture(consoleSession)
 		f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
 		f.HandleKey('9')
-		require.Equal(t, 1, f.alarmCount, "a key is never a retransmission")
+		require.Equal(t, 2, f.alarmCount, "a key is never a retransmission")
 		f.HandleEvent(event)
 		f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
-		require.Equal(t, 2, f.alarmCount, name)
+		require.Equal(t, 3, f.alarmCount, name)
 	}
 }
 
@@ -49,9 +50,9 @@ func TestEmergencyReplacesOwnHoldAndKeepsItsAudio(t *testing.T) {
 		f.advanceTime(2 * time.Second)
 		if outcome == client.EventGranted {
 			require.Equal(t, 33, f.frameCount)
-			require.NotContains(t, f.tones, notStoredTone)
+			require.NotContains(t, f.tones, floorproxy.ToneNotStored)
 		} else {
-			require.Contains(t, f.tones, notStoredTone)
+			require.Contains(t, f.tones, floorproxy.ToneNotStored)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"slices"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/gateway/sip/media"
 )
@@ -40,17 +41,17 @@ func TestSpeechAfterAHoldersEmergencyOutlastsALateGrant(t *testing.T) {
 
 func TestLateEmergencyHoldContinuesAfterAFullQueue(t *testing.T) {
 	f := queueSpeech(phoneSession, 600)
-	f.advanceTime(maxQueueingTime)
+	f.advanceTime(floorproxy.MaxBufferingTime)
 	f.reportPress(client.EventGranted, "")
 	f.receiveAudio(10)
 	f.HandleKey('#')
-	f.advanceTime(maxQueueingTime)
+	f.advanceTime(floorproxy.MaxBufferingTime)
 	require.Equal(t, 500+10, f.frameCount)
 }
 
 func TestCallerLearnsOfAnOutageAndOfTheStorageOfItsQueuedSpeech(t *testing.T) {
 	f := queueSpeech(phoneSession, 20)
-	f.advanceTime(maxQueueingTime + 2*time.Second)
+	f.advanceTime(floorproxy.MaxBufferingTime + 2*time.Second)
 	f.reportPress(client.EventRefused, client.ReasonNoQuorum)
 	f.receiveAudio(5)
 	f.reportPress(client.EventQueued, "")
@@ -60,8 +61,8 @@ func TestCallerLearnsOfAnOutageAndOfTheStorageOfItsQueuedSpeech(t *testing.T) {
 	require.Equal(t, 20, f.frameCount)
 	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 4, Token: 7, Reason: client.ReasonReleased, FrameCount: 20})
 	f.HandleEvent(client.Event{Type: client.EventBurstStored, Token: 7})
-	f.advanceTime(2 * confirmationTimeout)
-	require.Equal(t, []media.Tone{notStoredTone, media.ToneRefused, storedTone}, f.tones)
+	f.advanceTime(2 * floorproxy.ConfirmationTimeout)
+	require.Equal(t, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.ToneRefused, floorproxy.ToneStored}, f.tones)
 }
 
 func TestQueuedSpeechOfAConsoleWithoutQueueingWaitsForAnotherEmergency(t *testing.T) {
@@ -83,8 +84,7 @@ func TestEmergencyRaisesAnAlarmWhileEarlierSpeechIsQueued(t *testing.T) {
 	f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
 	require.Equal(t, 2, f.alarmCount)
 
-	next := newFixture(consoleSession)
-	next.ResumeQueuedSpeech(f.FlushAudio())
+	next := f.startNextCall(consoleSession)
 	next.receiveMessage(mcptt.FloorRequest)
 	next.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
 	require.Equal(t, 1, next.alarmCount)
@@ -102,8 +102,7 @@ func TestNormalRequestDoesNotInheritThePriorityOfQueuedSpeech(t *testing.T) {
 			func(f *fixture) { f.reportPress(client.EventRefused, client.ReasonNoQuorum) }, []client.Priority{emergency, emergency},
 		},
 	} {
-		f := newFixture(phoneSession)
-		f.ResumeQueuedSpeech(queueSpeech(phoneSession, 20).FlushAudio())
+		f := queueSpeech(phoneSession, 20).startNextCall(phoneSession)
 		f.HandleKey('*')
 		f.advanceTime(time.Second)
 		test.beforeGrant(f)
@@ -112,7 +111,7 @@ func TestNormalRequestDoesNotInheritThePriorityOfQueuedSpeech(t *testing.T) {
 		f.advanceTime(time.Second)
 		require.Equal(t, 20, f.frameCount, name)
 		require.Equal(t, 1, f.releaseCount, name)
-		require.NotContains(t, f.tones, media.ToneGranted, name)
+		require.NotContains(t, f.tones, floorproxy.ToneGranted, name)
 		f.reportPress(client.EventFloorEnded, client.ReasonReleased)
 		require.Equal(t, test.expectedPresses, f.presses, name)
 	}
@@ -129,7 +128,7 @@ func TestRequestBehindQueuedSpeechGetsItsOwnHold(t *testing.T) {
 	f.reportPress(client.EventGranted, "")
 	f.receiveAudio(3)
 	f.advanceTime(5 * media.FrameDuration)
-	require.Equal(t, []media.Tone{media.ToneGranted}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.ToneGranted}, f.tones)
 	require.Equal(t, 3, f.frameCount)
 	require.Zero(t, f.releaseCount)
 }
@@ -138,7 +137,7 @@ func TestRequestBehindQueuedSpeechGetsItsOwnHold(t *testing.T) {
 func queueWithdrawnSpeech(packetCount int) *fixture {
 	f := queueSpeech(phoneSession, packetCount)
 	f.HandleKey('#')
-	f.alarms = []client.Alarm{{Sequence: 1, IsWithdrawn: true}}
+	f.HandleKey('0')
 	f.advanceTime(time.Second)
 	f.reportPress(client.EventRefused, client.ReasonNoQuorum)
 	return f
@@ -150,7 +149,7 @@ func TestSpeechOfAWithdrawnAlarmWaitsAsAnOrdinaryRequest(t *testing.T) {
 		pressCount := len(f.presses)
 		f.reportPress(client.EventRefused, reason)
 		require.Len(t, f.presses, pressCount)
-		f.advanceTime(retryDelay)
+		f.advanceTime(floorproxy.RetryDelay)
 	}
 	require.Equal(t, slices.Repeat([]client.Priority{client.PriorityNormal}, 3), f.presses[2:])
 	f.reportPress(client.EventGranted, "")
@@ -165,7 +164,6 @@ func TestNewEmergencyOvertakesThePressOfWithdrawnSpeech(t *testing.T) {
 			f.reportPress(client.EventRefused, client.ReasonOverloaded)
 		}
 		f.HandleKey('9')
-		f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
 		require.Equal(t, 2, f.alarmCount)
 		if f.Tick(); !isRetrying {
 			f.reportPress(client.EventRefused, client.ReasonCancelled)
@@ -173,7 +171,7 @@ func TestNewEmergencyOvertakesThePressOfWithdrawnSpeech(t *testing.T) {
 		require.Equal(t, []client.Priority{client.PriorityNormal, client.PriorityEmergency}, f.presses[2:])
 		f.reportPress(client.EventGranted, "")
 		require.Zero(t, f.backlogLength, "withdrawn speech would delay the emergency")
-		require.Contains(t, f.tones, media.ToneGranted)
+		require.Contains(t, f.tones, floorproxy.ToneGranted)
 
 		f.HandleKey('#')
 		f.advanceTime(time.Second)
@@ -195,9 +193,9 @@ func TestWithdrawnSpeechBeyondTheMaximumBurstTakesSeveralHolds(t *testing.T) {
 		require.Equal(t, frameCount, f.frameCount)
 		f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: request, Reason: client.ReasonReleased, FrameCount: frameCount})
 	}
-	require.NotContains(t, f.tones, media.ToneGranted)
+	require.NotContains(t, f.tones, floorproxy.ToneGranted)
 	f.reportPress(client.EventGranted, "")
-	require.Contains(t, f.tones, media.ToneGranted, "the caller's own request follows")
+	require.Contains(t, f.tones, floorproxy.ToneGranted, "the caller's own request follows")
 }
 
 func TestHighPriorityRequestOvertakesWithdrawnSpeech(t *testing.T) {
@@ -223,7 +221,7 @@ func TestHighPriorityRequestOvertakesWithdrawnSpeech(t *testing.T) {
 			f.advanceTime(releaseDelay)
 			f.receiveAudio(20)
 			f.HandleKey('#')
-			f.alarms = []client.Alarm{{Sequence: 1, IsWithdrawn: true}}
+			f.HandleKey('0')
 			f.receiveMessage(mcptt.FloorRequest, highPriority)
 			f.reportPress(client.EventFloorEnded, client.ReasonReleased)
 			return f
@@ -234,19 +232,19 @@ func TestHighPriorityRequestOvertakesWithdrawnSpeech(t *testing.T) {
 			require.Equal(t, client.PriorityHigh, f.presses[len(f.presses)-1])
 			f.tones = nil
 			f.reportPress(client.EventGranted, "")
-			require.Equal(t, []media.Tone{media.ToneGranted}, f.tones)
+			require.Equal(t, []floorproxy.Tone{floorproxy.ToneGranted}, f.tones)
 			f.receiveAudio(3)
 			f.HandleKey('#')
 			f.advanceTime(time.Second)
 			require.Equal(t, 3, f.frameCount)
-			require.Len(t, f.ListQueuedSpeech(), 20, "a crash would lose the speech")
+			require.Len(t, joinFrames(f.ListBursts()), 20, "a crash would lose the speech")
 
 			f.reportPress(client.EventFloorEnded, client.ReasonReleased)
 			require.Equal(t, client.PriorityNormal, f.presses[len(f.presses)-1])
 			f.reportPress(client.EventGranted, "")
 			f.advanceTime(time.Second)
 			require.Equal(t, 3+20, f.frameCount)
-			require.Empty(t, f.FlushAudio())
+			require.Empty(t, f.Close())
 		})
 	}
 }
@@ -254,7 +252,7 @@ func TestHighPriorityRequestOvertakesWithdrawnSpeech(t *testing.T) {
 func TestOvertakenSpeechOutlastsItsCall(t *testing.T) {
 	f := queueWithdrawnSpeech(20)
 	f.receiveMessage(mcptt.FloorRequest, mcptt.NewField(mcptt.FieldPriority, highFloorPriority, 0))
-	require.Len(t, f.FlushAudio(), 20)
+	require.Len(t, joinFrames(f.Close()), 20)
 }
 
 // overtakeWithdrawnSpeech returns a proxy with 20 frames of withdrawn speech, whose caller has then spoken emergencyFrame
@@ -264,7 +262,6 @@ func overtakeWithdrawnSpeech(emergencyFrame []byte) *fixture {
 	f.receiveMessage(mcptt.FloorRequest, mcptt.NewField(mcptt.FieldPriority, highFloorPriority, 0))
 	f.reportPress(client.EventRefused, client.ReasonCancelled)
 	f.reportPress(client.EventGranted, "")
-	f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
 	f.HandleKey('9')
 	f.advanceTime(releaseDelay)
 	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
@@ -277,12 +274,87 @@ func overtakeWithdrawnSpeech(emergencyFrame []byte) *fixture {
 	return f
 }
 
+// startNextCall ends the call of f, and returns the next one of its handset.
+func (f *fixture) startNextCall(session media.Session) *fixture {
+	next := newFixture(session)
+	next.alarms = f.alarms
+	next.AddBursts(f.Close())
+	return next
+}
+
 func TestEmergencySpeechPrecedesWithdrawnSpeechInTheNextCall(t *testing.T) {
-	emergencyFrame := []byte{0xf8, 1, 2}
-	f := overtakeWithdrawnSpeech(emergencyFrame)
-	for _, frames := range [][][]byte{f.ListQueuedSpeech(), f.FlushAudio()} {
-		require.Len(t, frames, 3+20)
-		require.Equal(t, emergencyFrame, frames[0])
+	next := overtakeWithdrawnSpeech([]byte{0xf8, 1, 2}).startNextCall(phoneSession)
+	for _, frameCount := range []int{3, 20} {
+		next.reportPress(client.EventGranted, "")
+		require.Equal(t, frameCount, next.backlogLength)
+		next.advanceTime(time.Second)
+		next.reportPress(client.EventFloorEnded, client.ReasonReleased)
+	}
+	require.Equal(t, []client.Priority{client.PriorityEmergency, client.PriorityNormal}, next.presses)
+}
+
+func TestOvertakenSpeechKeepsNormalPriorityInTheNextCall(t *testing.T) {
+	f := overtakeWithdrawnSpeech([]byte{0xf8, 1, 2})
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	next := f.startNextCall(phoneSession)
+	require.Len(t, joinFrames(next.ListBursts()), 20)
+	require.Equal(t, []client.Priority{client.PriorityNormal}, next.presses)
+}
+
+func TestEmergencyRequestEndsTheHoldOfWithdrawnSpeech(t *testing.T) {
+	const frameCount = 400
+	f := queueWithdrawnSpeech(frameCount)
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	releaseCount := f.releaseCount
+	f.HandleKey('9')
+	require.Equal(t, releaseCount+1, f.releaseCount)
+	require.Zero(t, f.backlogLength, "the rest would be recorded, and sent again")
+	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+	require.Equal(t, client.PriorityEmergency, f.presses[len(f.presses)-1])
+	require.Len(t, joinFrames(f.ListBursts()), frameCount-f.frameCount)
+}
+
+func TestRedialKeepsTheRestOfWithdrawnSpeech(t *testing.T) {
+	const frameCount = 400
+	f := queueWithdrawnSpeech(frameCount)
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	require.Len(t, joinFrames(f.Close()), frameCount-f.frameCount)
+}
+
+func TestUnsentSpeechOfAGroupWithoutRecordingIsReported(t *testing.T) {
+	f := queueSpeech(phoneSession, 400)
+	f.HandleKey('#')
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(time.Second)
+	f.HandleEvent(client.Event{
+		Type: client.EventFloorEnded, Request: 2, Token: ownToken, Reason: client.ReasonRevoked, FrameCount: 400,
+	})
+	require.True(t, f.PrepareEnd())
+	f.HandleEvent(client.Event{Type: client.EventBurstNotStored, Token: ownToken, Reason: client.ReasonRecordingOff})
+	f.advanceTime(time.Second)
+	require.Equal(t, 400-f.frameCount, f.discardedCount)
+	require.Contains(t, f.tones, floorproxy.ToneNotStored)
+}
+
+func TestHolderIsToldOfAudioThatCannotBeDecoded(t *testing.T) {
+	for name, packet := range map[string]rtp.Packet{
+		"unknown payload type": {Header: rtp.Header{PayloadType: 18}, Payload: make([]byte, 20)},
+		"invalid payload":      {Payload: []byte{0xfb, 0}},
+	} {
+		f := newFixture(phoneSession)
+		f.SetEndpoint(floorproxy.Endpoint{CanSend: true, CanHear: true})
+		f.acquireFloor()
+		const packetCount = 250
+		for range packetCount {
+			packet.SequenceNumber++
+			f.HandleAudio(&packet)
+			f.Tick()
+		}
+		require.Equal(t, []floorproxy.Tone{floorproxy.ToneGranted, floorproxy.ToneNotStored, floorproxy.ToneRevoked}, f.tones, name)
+		require.EqualValues(t, floorproxy.MediaTimeout/client.FrameDuration, f.discardedCount, name)
 	}
 }
 
@@ -296,23 +368,22 @@ func TestWithdrawnSpeechKeepsNormalPriorityAfterAnotherEmergency(t *testing.T) {
 }
 
 func TestResumedEmergencySpeechBeyondTheUploadLimitTakesAnotherHold(t *testing.T) {
-	frameLimit := int((time.Minute + maxQueueingTime) / media.FrameDuration)
+	frameLimit := int((time.Minute + floorproxy.MaxBufferingTime) / media.FrameDuration)
 	f := newFixture(phoneSession)
-	require.True(t, f.ResumeQueuedSpeech(slices.Repeat([][]byte{{0xf8, 1, 2}}, frameLimit+5)))
+	f.AddBursts([]floorproxy.Burst{{Frames: slices.Repeat([][]byte{{0xf8, 1, 2}}, frameLimit+5), Priority: client.PriorityEmergency}})
 	f.reportPress(client.EventGranted, "")
 	require.Equal(t, frameLimit, f.backlogLength)
-	require.Len(t, f.ListQueuedSpeech(), 5)
+	require.Len(t, joinFrames(f.ListBursts()), 5)
 }
 
 func TestEmergencyRequestOvertakesWithdrawnSpeech(t *testing.T) {
 	f := queueWithdrawnSpeech(20)
-	f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
 	f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
 	f.reportPress(client.EventRefused, client.ReasonCancelled)
 	require.Equal(t, client.PriorityEmergency, f.presses[len(f.presses)-1])
 	f.reportPress(client.EventGranted, "")
 	require.Zero(t, f.backlogLength)
-	require.Len(t, f.ListQueuedSpeech(), 20)
+	require.Len(t, joinFrames(f.ListBursts()), 20)
 }
 
 func TestEndedCallSendsOvertakenSpeechAtNormalPriority(t *testing.T) {
@@ -330,7 +401,6 @@ func TestEndedCallSendsOvertakenSpeechAtNormalPriority(t *testing.T) {
 
 func TestRepeatedEmergencyInAnOutageQueuesItsOwnSpeech(t *testing.T) {
 	f := queueWithdrawnSpeech(20)
-	f.alarms = append(f.alarms, client.Alarm{Sequence: 2})
 	f.HandleKey('9')
 	f.reportPress(client.EventRefused, client.ReasonCancelled)
 	f.receiveAudio(3)
@@ -338,5 +408,5 @@ func TestRepeatedEmergencyInAnOutageQueuesItsOwnSpeech(t *testing.T) {
 	require.Equal(t, client.PriorityEmergency, f.presses[len(f.presses)-1])
 	f.reportPress(client.EventGranted, "")
 	require.Equal(t, 3, f.backlogLength)
-	require.Len(t, f.ListQueuedSpeech(), 20)
+	require.Len(t, joinFrames(f.ListBursts()), 20)
 }

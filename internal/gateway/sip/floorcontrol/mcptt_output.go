@@ -1,12 +1,12 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"cmp"
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
-	"ringtalk/internal/gateway/sip/media"
 )
 
 const (
@@ -19,17 +19,19 @@ var (
 	floorPriorities = map[client.Priority]byte{client.PriorityHigh: highFloorPriority, client.PriorityEmergency: 255}
 
 	denyCauses = map[client.Reason]uint16{
-		reasonFloorTaken:         mcptt.DenyFloorTaken,
-		client.ReasonReceiveOnly: mcptt.DenyReceiveOnly,
-		client.ReasonQueueFull:   mcptt.DenyQueueFull,
-		client.ReasonNoQuorum:    mcptt.CauseNoResources,
-		client.ReasonOverloaded:  mcptt.CauseNoResources,
+		floorproxy.ReasonFloorTaken: mcptt.DenyFloorTaken,
+		client.ReasonReceiveOnly:    mcptt.DenyReceiveOnly,
+		client.ReasonQueueFull:      mcptt.DenyQueueFull,
+		client.ReasonNoQuorum:       mcptt.CauseNoResources,
+		client.ReasonOverloaded:     mcptt.CauseNoResources,
+		client.ReasonRestored:       mcptt.CauseNoResources,
 	}
 	revokeCauses = map[client.Reason]uint16{
 		client.ReasonMaxBurst:     mcptt.RevokeBurstTooLong,
 		client.ReasonRevoked:      mcptt.RevokeNoPermission,
 		client.ReasonPreempted:    mcptt.RevokePreempted,
 		client.ReasonLeaseExpired: mcptt.CauseNoResources,
+		client.ReasonRestored:     mcptt.CauseNoResources,
 	}
 )
 
@@ -43,30 +45,30 @@ type messageNotifier struct {
 	remaining time.Duration
 }
 
-// notifyQueued reports a position of zero as "not queued".
-func (n *messageNotifier) notifyQueued(position int, priority client.Priority) {
+// NotifyQueued reports a position of zero as "not queued".
+func (n *messageNotifier) NotifyQueued(position int, priority client.Priority) {
 	position = cmp.Or(min(position, mcptt.MaxQueuePosition), mcptt.PositionNotQueued)
 	n.sendOnce(mcptt.FloorQueuePositionInfo,
 		mcptt.NewField(mcptt.FieldQueueInfo, byte(position), floorPriorities[priority]))
 }
 
-func (n *messageNotifier) notifyGranted(priority client.Priority, remaining time.Duration) {
+func (n *messageNotifier) NotifyGranted(priority client.Priority, remaining time.Duration) {
 	n.sendWithRetransmission(mcptt.FloorGranted,
 		mcptt.NewUint16Field(mcptt.FieldDuration, uint16(max(remaining/time.Second, 1))),
 		mcptt.NewField(mcptt.FieldPriority, floorPriorities[priority], 0),
 		newIndicator(priority))
 }
 
-func (n *messageNotifier) notifyRefused(reason client.Reason) {
+func (n *messageNotifier) NotifyRefused(reason client.Reason) {
 	n.sendOnce(mcptt.FloorDeny, mcptt.NewRejectCause(cmp.Or(denyCauses[reason], mcptt.CauseOther), string(reason)))
 }
 
-func (n *messageNotifier) notifyRevoked(reason client.Reason) {
+func (n *messageNotifier) NotifyRevoked(reason client.Reason) {
 	n.sendWithRetransmission(mcptt.FloorRevoke,
 		mcptt.NewRejectCause(cmp.Or(revokeCauses[reason], mcptt.CauseOther), string(reason)))
 }
 
-func (n *messageNotifier) notifyFloor(burst client.Event) {
+func (n *messageNotifier) NotifyFloor(burst client.Event) {
 	send := n.sendWithRetransmission
 	if n.remaining > 0 && n.pending.Type == mcptt.FloorRevoke {
 		// The caller may still be talking, so the revocation keeps its retransmissions.
@@ -108,7 +110,7 @@ func (n *messageNotifier) tick() {
 	if n.remaining == 0 {
 		return
 	}
-	if n.remaining -= media.FrameDuration; n.remaining%retransmissionInterval == 0 {
+	if n.remaining -= client.FrameDuration; n.remaining%retransmissionInterval == 0 {
 		n.sendMessage(n.pending)
 	}
 }

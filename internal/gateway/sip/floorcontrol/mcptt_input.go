@@ -1,4 +1,4 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"cmp"
@@ -17,31 +17,30 @@ func IsEmergencyRequest(message mcptt.Message) bool {
 }
 
 // HandleMessage processes a floor control message from the caller.
-func (p *Proxy) HandleMessage(message mcptt.Message) {
+func (c *Caller) HandleMessage(message mcptt.Message) {
 	switch message.Type {
 	case mcptt.FloorRequest:
-		if IsEmergencyRequest(message) && !p.isEmergencyUnanswered() {
-			p.raiseAlarmUnlessPressed()
+		if !IsEmergencyRequest(message) || !c.IsEmergencyUnanswered() {
+			c.requestFloor(c.getRequestedPriority(message))
 		}
-		p.requestFloor(p.getRequestedPriority(message))
 	case mcptt.FloorRelease:
 		if message.RequiresAcknowledgement {
-			p.messages.sendOnce(mcptt.FloorAck,
+			c.messages.sendOnce(mcptt.FloorAck,
 				mcptt.NewUint16Field(mcptt.FieldSource, mcptt.SourceControllingFunction),
 				mcptt.NewField(mcptt.FieldMessageType, byte(message.Type), 0))
 		}
-		p.messages.stopRetransmission()
-		p.releaseFloor()
-		p.AnnounceFloor()
+		c.messages.stopRetransmission()
+		c.ReleaseFloor()
+		c.AnnounceFloor()
 	case mcptt.FloorQueuePositionRequest:
-		p.messages.notifyQueued(p.queuePosition, p.permittedPriority)
+		c.messages.NotifyQueued(c.GetQueuePosition())
 	}
 }
 
 // getRequestedPriority limits the Floor Priority to the negotiated mc_priority, but never an emergency.
-func (p *Proxy) getRequestedPriority(request mcptt.Message) client.Priority {
+func (c *Caller) getRequestedPriority(request mcptt.Message) client.Priority {
 	floorPriority := min(uint8(request.GetUint16(mcptt.FieldPriority)>>8),
-		cmp.Or(p.session.MaxFloorPriority, math.MaxUint8))
+		cmp.Or(c.session.MaxFloorPriority, math.MaxUint8))
 	indicator := request.GetUint16(mcptt.FieldIndicator)
 	switch {
 	case IsEmergencyRequest(request):

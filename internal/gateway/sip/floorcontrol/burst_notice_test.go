@@ -1,4 +1,4 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"testing"
@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
-	"ringtalk/internal/gateway/sip/media"
 )
 
 const ownToken = 3
@@ -35,16 +35,16 @@ func TestCallerHearsTheOutcomeOfItsBurst(t *testing.T) {
 	for name, test := range map[string]struct {
 		packetCount int
 		events      []client.Event
-		expected    []media.Tone
+		expected    []floorproxy.Tone
 	}{
 		"stored":        {5, []client.Event{stored}, nil},
 		"empty":         {0, nil, nil},
 		"recording off": {5, []client.Event{newFailure(client.ReasonRecordingOff)}, nil},
-		"late":          {5, []client.Event{{Type: client.EventLiveLost, Token: ownToken}, stored}, []media.Tone{notLiveTone}},
-		"unconfirmed":   {5, nil, []media.Tone{notStoredTone}},
-		"refused":       {5, []client.Event{newFailure(client.ReasonUploadRefused)}, []media.Tone{notStoredTone}},
-		"stored later":  {5, []client.Event{diskFull, diskFull, stored}, []media.Tone{notStoredTone, storedTone}},
-		"backlog lost":  {200, []client.Event{stored}, []media.Tone{notStoredTone}},
+		"late":          {5, []client.Event{{Type: client.EventLiveLost, Token: ownToken}, stored}, []floorproxy.Tone{floorproxy.ToneNotLive}},
+		"unconfirmed":   {5, nil, []floorproxy.Tone{floorproxy.ToneNotStored}},
+		"refused":       {5, []client.Event{newFailure(client.ReasonUploadRefused)}, []floorproxy.Tone{floorproxy.ToneNotStored}},
+		"stored later":  {5, []client.Event{diskFull, diskFull, stored}, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.ToneStored}},
+		"backlog lost":  {200, []client.Event{stored}, []floorproxy.Tone{floorproxy.ToneNotStored}},
 	} {
 		f := newReleasedFixture(test.packetCount)
 		for _, event := range test.events {
@@ -59,11 +59,11 @@ func TestCallerHearsTheOutcomeOfItsBurst(t *testing.T) {
 func TestNoticeWaitsForATalkerAndIsRepeatedIfInterrupted(t *testing.T) {
 	f := newReleasedFixture(5)
 	f.HandleEvent(otherBurst)
-	f.advanceTime(2 * confirmationTimeout)
+	f.advanceTime(2 * floorproxy.ConfirmationTimeout)
 	require.Empty(t, f.tones)
 	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &client.Alarm{Sequence: 1, State: client.AlarmShown}})
-	f.advanceTime(alarmToneDelay - notStoredTone.Duration()/2)
+	f.advanceTime(alarmToneDelay - floorproxy.ToneNotStored.Duration()/2)
 	f.HandleEvent(client.Event{Type: client.EventBurstEnded, Token: otherBurst.Token})
 	f.advanceTime(time.Minute)
-	require.Equal(t, []media.Tone{notStoredTone, alarmTones[client.AlarmShown], notStoredTone}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.AlarmTones[client.AlarmShown], floorproxy.ToneNotStored}, f.tones)
 }

@@ -1,4 +1,4 @@
-package floorproxy
+package floorcontrol
 
 import (
 	"fmt"
@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 
@@ -45,7 +46,7 @@ func TestTsharkDecodesEveryMessageWithoutWarnings(t *testing.T) {
 	f.reportPress(client.EventGranted, "")
 	f.HandleMessage(mcptt.Message{Type: mcptt.FloorRelease, RequiresAcknowledgement: true})
 	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
-	f.messages.notifyGranted(client.PriorityEmergency, 30*time.Second)
+	f.messages.NotifyGranted(client.PriorityEmergency, 30*time.Second)
 	expected := []string{
 		"Floor Taken.*Identity: crew-7.*Sequence Number: 1.*Normal call",
 		"Floor Queue Position Info.*Queue Position Info: 2",
@@ -55,17 +56,17 @@ func TestTsharkDecodesEveryMessageWithoutWarnings(t *testing.T) {
 		"Floor Granted.*Duration: 30.*Priority: 255.*Emergency call",
 	}
 	for reason, cause := range map[client.Reason]string{
-		reasonFloorTaken: "Another MCPTT client", client.ReasonReceiveOnly: "Receive only", client.ReasonQueueFull: "Queue full",
+		floorproxy.ReasonFloorTaken: "Another MCPTT client", client.ReasonReceiveOnly: "Receive only", client.ReasonQueueFull: "Queue full",
 		client.ReasonNoQuorum: "No resources", client.ReasonNotMember: "Other reason",
 	} {
-		f.messages.notifyRefused(reason)
+		f.messages.NotifyRefused(reason)
 		expected = append(expected, fmt.Sprintf("Floor Deny.*%s.*Phrase: %s", cause, reason))
 	}
 	for reason, cause := range map[client.Reason]string{
 		client.ReasonMaxBurst: "too long", client.ReasonRevoked: "No permission", client.ReasonPreempted: "pre-empted",
-		client.ReasonLeaseExpired: "No resources", reasonMediaTimeout: "Other reason",
+		client.ReasonLeaseExpired: "No resources", floorproxy.ReasonMediaTimeout: "Other reason",
 	} {
-		f.messages.notifyRevoked(reason)
+		f.messages.NotifyRevoked(reason)
 		expected = append(expected, fmt.Sprintf("Floor Revoke.*%s.*Phrase: %s", cause, reason))
 	}
 	dissections := decodeWithTshark(t, f.sent)

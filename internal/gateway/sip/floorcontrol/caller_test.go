@@ -1,6 +1,7 @@
-package floorproxy
+package floorcontrol
 
 import (
+	"bytes"
 	"net/netip"
 	"testing"
 	"time"
@@ -9,9 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/gateway/sip/media"
 )
+
+// The documented delays of the proxy.
+const releaseDelay, alarmToneDelay = 60 * time.Millisecond, time.Second
 
 var (
 	phoneSession   = media.Session{Codec: media.Opus, CallerSends: true}
@@ -24,14 +29,14 @@ var (
 
 // fixture is a proxy with a record of everything that it does to its handset and its caller.
 type fixture struct {
-	*Proxy
+	*Caller
 	presses                            []client.Priority
 	releaseCount                       int
 	alarmCount, withdrawalCount        int
-	frameCount                         int
-	emptyBacklogCount                  int
+	frameCount, discardedCount         int
+	emptyBacklogCount, silenceCount    int
 	sent                               []mcptt.Message
-	tones                              []media.Tone
+	tones                              []floorproxy.Tone
 	sequence                           uint16
 	backlogLength, backlogAtFirstFrame int
 	priorityLimit, pressForAlarmCount  int
@@ -39,16 +44,22 @@ type fixture struct {
 }
 
 func newFixture(session media.Session) *fixture {
-	f := &fixture{alarms: []client.Alarm{{}}}
-	f.Proxy = &Proxy{
-		Handset:     f,
-		SendMessage: func(message mcptt.Message) { f.sent = append(f.sent, message) },
-		PlayTone:    func(tone media.Tone) { f.tones = append(f.tones, tone) },
-
-		OnSpeechDiscarded: func(int, client.Reason) {},
-	}
+	f := &fixture{}
+	f.Caller = NewCaller(&floorproxy.Proxy{
+		Handset:           f,
+		PlayTone:          func(tone floorproxy.Tone) { f.tones = append(f.tones, tone) },
+		OnSpeechDiscarded: func(frameCount int, _ client.Reason) { f.discardedCount += frameCount },
+	}, func(message mcptt.Message) { f.sent = append(f.sent, message) })
+	session.UplinkEncodings = map[uint8]string{0: media.Opus.Name}
 	f.SetSession(session)
 	return f
+}
+
+func joinFrames(bursts []floorproxy.Burst) (frames [][]byte) {
+	for _, burst := range bursts {
+		frames = append(frames, burst.Frames...)
+	}
+	return frames
 }
 
 func (f *fixture) Press(_ string, priority client.Priority) (client.RequestID, error) {
@@ -69,7 +80,11 @@ func (f *fixture) OwnAlarms() []client.Alarm { return f.alarms }
 
 func (f *fixture) Release(string) { f.releaseCount++ }
 
-func (f *fixture) SendFrame(string, []byte) error {
+func (f *fixture) SendFrame(_ string, frame []byte) error {
+	if bytes.Equal(frame, floorproxy.SilenceFrame) {
+		f.silenceCount++
+		return nil
+	}
 	if f.frameCount++; f.frameCount == 1 {
 		f.backlogAtFirstFrame = f.backlogLength
 	}
@@ -103,7 +118,7 @@ func (f *fixture) acquireFloor() {
 func (f *fixture) receiveAudio(packetCount int) {
 	for range packetCount {
 		f.sequence++
-		f.HandleAudio(&rtp.Packet{Header: rtp.Header{SequenceNumber: f.sequence}, Payload: []byte{0xf8, 0xff, 0xfe}})
+		f.HandleAudio(&rtp.Packet{Header: rtp.Header{SequenceNumber: f.sequence}, Payload: []byte{0xf8, 1}})
 	}
 }
 
@@ -140,7 +155,7 @@ func TestOnlyHolderAudioIsForwardedAndReleaseKeepsItsEnd(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.Equal(t, 11, f.frameCount)
 	require.Equal(t, 1, f.releaseCount)
-	require.Equal(t, []media.Tone{media.ToneQueued, media.ToneGranted}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.ToneQueued, floorproxy.ToneGranted}, f.tones)
 }
 
 func TestGrantAfterCancelDoesNotOpenAudio(t *testing.T) {
@@ -179,7 +194,7 @@ func TestSilentHolderIsRevokedUntilItReleases(t *testing.T) {
 	f := newFixture(consoleSession)
 	f.acquireFloor()
 	f.receiveAudio(1)
-	f.advanceTime(mediaTimeout)
+	f.advanceTime(floorproxy.MediaTimeout)
 	require.Equal(t, 1, f.releaseCount)
 	f.reportPress(client.EventFloorEnded, client.ReasonReleased)
 	f.advanceTime(retransmissionInterval)

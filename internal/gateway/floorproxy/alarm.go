@@ -1,0 +1,84 @@
+package floorproxy
+
+import (
+	"time"
+
+	"ringtalk/client"
+)
+
+const (
+	// alarmToneDelay lets the floor's tone finish, and spares the endpoint the states that pass at once.
+	alarmToneDelay = time.Second
+	// alarmToneInterval is how often the state of an alarm is repeated until a console shows it.
+	alarmToneInterval = 5 * time.Second
+)
+
+// alarmAnnouncer plays the state of the latest alarm of Proxy.AlarmGroup.
+type alarmAnnouncer struct {
+	latest client.Alarm
+	// tone is due at dueAt, or nil.
+	tone       Tone
+	dueAt      time.Duration
+	isRepeated bool
+}
+
+// IsEmergencyUnanswered reports whether the open request is an emergency that has had no answer, and whose alarm is
+// still in effect. A protocol that retransmits requests then ignores a further emergency request.
+func (p *Proxy) IsEmergencyUnanswered() bool {
+	open, latest := p.request, p.alarm.latest
+	if open == nil || open.Priority != client.PriorityEmergency || open.isAnswered {
+		return false
+	}
+	return latest.ID != open.AlarmID || latest.State != client.AlarmAcknowledged && !latest.IsWithdrawn
+}
+
+// WithdrawAlarms withdraws the endpoint's alarms. Their released speech then has normal priority.
+func (p *Proxy) WithdrawAlarms() {
+	if p.Handset.WithdrawAlarms() != nil {
+		p.playTone(ToneRefused)
+	}
+	p.updatePriorities()
+	p.updatePress()
+}
+
+func (p *Proxy) raiseAlarm() (alarmID string) {
+	p.updatePriorities() // The press reopens a withdrawn alarm.
+	raised, err := p.Handset.RaiseAlarm(p.Group)
+	if err != nil {
+		p.playTone(AlarmTones[client.AlarmNotSent])
+	}
+	return raised.ID
+}
+
+func (p *Proxy) handleAlarm(changed client.Alarm) {
+	a, previous := &p.alarm, p.alarm.latest
+	// At the limit of open alarms, a press in another group joins this endpoint's alarm.
+	isOwn := changed.Group == p.AlarmGroup || changed.ID == previous.ID
+	if !isOwn || changed.Sequence < previous.Sequence {
+		return
+	}
+	a.latest = changed
+	switch {
+	case changed.IsWithdrawn && !changed.IsWithdrawalStored:
+		a.tone, a.isRepeated = AlarmTones[client.AlarmNotSent], true
+	case changed.IsWithdrawalStored && !previous.IsWithdrawalStored:
+		a.tone, a.isRepeated = ToneAlarmWithdrawn, false
+	case changed.State != previous.State || changed.Sequence != previous.Sequence:
+		a.tone = AlarmTones[changed.State]
+		a.isRepeated = changed.State == client.AlarmNotSent || changed.State == client.AlarmStored
+	default:
+		return
+	}
+	a.dueAt = p.now + alarmToneDelay
+}
+
+func (p *Proxy) announceAlarm() {
+	a := &p.alarm
+	if a.tone == nil || p.now < a.dueAt || !p.endpoint.CanHear {
+		return
+	}
+	p.playTone(a.tone)
+	if a.dueAt = p.now + alarmToneInterval; !a.isRepeated {
+		a.tone = nil
+	}
+}

@@ -1,0 +1,133 @@
+package floorproxy
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/client"
+)
+
+const (
+	// ConfirmationTimeout is how long after a hold the endpoint is told that its burst is not confirmed as stored.
+	ConfirmationTimeout = 10 * time.Second
+	// maxNoticeDelay is how long a notice waits for the end of another talker's burst, whose audio it would replace.
+	maxNoticeDelay = 30 * time.Second
+)
+
+// ownBurst is a burst of the endpoint that is not confirmed as stored.
+type ownBurst struct {
+	token uint64
+	// unsentCount is the number of its frames that only the recording has.
+	unsentCount int
+	deadline    time.Duration
+	// isReported is true after its ToneNotStored, and awaitsStoredTone until a final failure of any burst.
+	isReported, awaitsStoredTone bool
+}
+
+// burstAnnouncer tells the endpoint of speech that is not live or not stored. An ordinary burst causes no tone.
+type burstAnnouncer struct {
+	unconfirmed []ownBurst
+	// notices has the tones that the endpoint has not heard to their end, each at most once.
+	notices []Tone
+	// queuedAt is when notices last ceased to be empty.
+	queuedAt time.Duration
+	// isPlaying says that the proxy's latest tone is notices[0].
+	isPlaying bool
+}
+
+// playTone replaces the tone that is playing. An interrupted notice is repeated later.
+func (p *Proxy) playTone(tone Tone) {
+	p.toneEnd, p.bursts.isPlaying = p.now+tone.Duration(), false
+	p.PlayTone(tone)
+}
+
+func (p *Proxy) queueNotice(tone Tone) {
+	a := &p.bursts
+	if len(a.notices) == 0 {
+		a.queuedAt = p.now
+	}
+	if index := slices.IndexFunc(a.notices, func(queued Tone) bool { return slices.Equal(queued, tone) }); index >= 0 {
+		if index == len(a.notices)-1 {
+			return
+		}
+		a.notices, a.isPlaying = slices.Delete(a.notices, index, index+1), a.isPlaying && index > 0
+	}
+	a.notices = append(a.notices, tone)
+}
+
+func (p *Proxy) trackBurst(ended ownBurst) {
+	ended.deadline, ended.awaitsStoredTone = p.now+ConfirmationTimeout, ended.isReported
+	p.bursts.unconfirmed = append(p.bursts.unconfirmed, ended)
+}
+
+// awaitsRecordingOutcome reports whether unsent frames may still turn out to have no recording.
+func (p *Proxy) awaitsRecordingOutcome() bool {
+	return slices.ContainsFunc(p.bursts.unconfirmed, func(burst ownBurst) bool {
+		return burst.unsentCount > 0 && p.now < burst.deadline
+	})
+}
+
+// handleStorageOutcome takes an EventBurstStored or EventBurstNotStored.
+func (p *Proxy) handleStorageOutcome(event client.Event) {
+	a := &p.bursts
+	index := slices.IndexFunc(a.unconfirmed, func(burst ownBurst) bool { return burst.token == event.Token })
+	if index < 0 {
+		return
+	}
+	if isRetried := event.Reason == client.ReasonDiskFull || event.Reason == client.ReasonStorageFailed; isRetried {
+		a.unconfirmed[index].deadline = p.now
+		return
+	}
+	ended := a.unconfirmed[index]
+	a.unconfirmed = slices.Delete(a.unconfirmed, index, index+1)
+	hasWarning := slices.ContainsFunc(a.unconfirmed, isBurstReported) ||
+		slices.ContainsFunc(p.queue, func(queued *queuedBurst) bool { return queued.isWarned })
+	switch {
+	case event.Reason == client.ReasonRecordingOff && ended.unsentCount == 0:
+	case event.Type == client.EventBurstNotStored:
+		if p.reportFinalFailure(); ended.unsentCount > 0 {
+			p.OnSpeechDiscarded(ended.unsentCount, event.Reason)
+		}
+	case ended.awaitsStoredTone && !hasWarning:
+		p.queueNotice(ToneStored)
+	}
+}
+
+// reportFinalFailure also forgets the earlier warnings, because their ToneStored would seem to cover the failure.
+func (p *Proxy) reportFinalFailure() {
+	for index := range p.bursts.unconfirmed {
+		p.bursts.unconfirmed[index].awaitsStoredTone = false
+	}
+	for _, queued := range p.queue {
+		queued.isWarned = false
+	}
+	p.queueNotice(ToneNotStored)
+}
+
+func isBurstReported(burst ownBurst) bool { return burst.awaitsStoredTone }
+
+func (p *Proxy) announceBursts() {
+	a := &p.bursts
+	for index := range a.unconfirmed {
+		if burst := &a.unconfirmed[index]; !burst.isReported && p.now >= burst.deadline {
+			burst.isReported, burst.awaitsStoredTone = true, true
+			p.queueNotice(ToneNotStored)
+		}
+	}
+	for _, queued := range p.queue {
+		if queued.needsWarning && p.now >= queued.bufferingEnd && len(queued.Frames) > 0 && !p.isHolding(queued) {
+			queued.needsWarning, queued.isWarned = false, true
+			p.queueNotice(ToneNotStored)
+		}
+	}
+	switch {
+	case !p.endpoint.CanHear:
+		a.isPlaying = false
+	case p.now <= p.toneEnd:
+	case a.isPlaying:
+		a.notices, a.isPlaying = a.notices[1:], false
+	case len(a.notices) > 0 && (p.talkerBurst.Token == 0 || p.now >= a.queuedAt+maxNoticeDelay):
+		p.playTone(a.notices[0])
+		a.isPlaying = true
+	}
+}

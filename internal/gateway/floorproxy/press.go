@@ -1,0 +1,228 @@
+package floorproxy
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ringtalk/client"
+)
+
+// RetryDelay paces the presses of buffered speech that are refused at once.
+const RetryDelay = time.Second
+
+type pressState int
+
+const (
+	stateIdle      pressState = iota
+	stateRequested            // Waiting for the controller, or in its queue.
+	stateHolding
+	stateReleasing // The handset has released, and the event that ends the press is awaited.
+	stateRecording // The hold ended during a stall, whose audio is being read for the recording.
+)
+
+// press is the handset's request for the floor on behalf of one burst. The zero value means that there is none.
+type press struct {
+	state    pressState
+	burst    *queuedBurst
+	id       client.RequestID
+	priority client.Priority
+	// permittedPriority is that of the controller's latest answer, which the membership may have lowered.
+	permittedPriority client.Priority
+	// queuePosition is zero unless the press is queued.
+	queuePosition int
+
+	// maxBurstEnd is when the controller will revoke the hold.
+	maxBurstEnd time.Duration
+	// bufferedCount is the number of frames that waited for the grant. The hold takes at most frameLimit.
+	bufferedCount, frameLimit, sentCount int
+	pacer                                pacer
+	// holdEnd is the EventFloorEnded that started stateRecording.
+	holdEnd client.Event
+}
+
+func (p *Proxy) isHolding(queued *queuedBurst) bool {
+	return p.press.state == stateHolding && p.press.burst == queued
+}
+
+// updatePress makes the press follow the queue. Every change of either is followed by it.
+func (p *Proxy) updatePress() {
+	if p.press.state == stateRecording && p.input.burst != p.press.burst {
+		p.finishRecording()
+		defer p.AnnounceFloor()
+	}
+	next, preempts := p.selectNextBurst()
+	switch pressed := p.press.burst; {
+	case p.press.state == stateIdle && next != nil && p.now >= next.retryAt:
+		p.updatePriorities() // No event reports the expiry of an alarm.
+		next, _ = p.selectNextBurst()
+		p.startPress(next)
+	case p.press.state == stateRequested && (next != pressed || next.getPriority() != p.press.priority):
+		p.releasePress()
+	case p.press.state != stateHolding:
+	case !slices.Contains(p.queue, pressed):
+		p.releasePress()
+	case p.press.sentCount >= p.press.frameLimit && len(pressed.Frames) > 0:
+		p.interruptHold(client.ReasonMaxBurst)
+	case preempts && pressed.getPriority() != client.PriorityEmergency:
+		if pressed.hasBacklog() || pressed == p.input.burst { // Otherwise it ends within maxJitterFrames.
+			p.interruptHold(client.ReasonPreempted)
+		}
+	}
+}
+
+func (p *Proxy) startPress(next *queuedBurst) {
+	started := press{state: stateRequested, burst: next, priority: next.getPriority()}
+	var err error
+	if started.priority == client.PriorityEmergency {
+		started.id, err = p.Handset.PressForAlarm(p.Group)
+	} else {
+		started.id, err = p.Handset.Press(p.Group, started.priority)
+	}
+	if err != nil {
+		p.handleRefusal(next, client.ReasonOffline)
+		return
+	}
+	p.press = started
+}
+
+// releasePress leaves the unsent frames in their burst, for a further hold.
+func (p *Proxy) releasePress() {
+	if p.press.state == stateHolding && len(p.press.burst.Frames) > 0 {
+		p.declareBacklog(nil)
+	}
+	p.press.state, p.press.queuePosition = stateReleasing, 0
+	p.Handset.Release(p.Group)
+}
+
+func (p *Proxy) interruptHold(reason client.Reason) {
+	if p.request == p.press.burst {
+		p.revokeRequest(reason)
+	}
+	p.releasePress()
+}
+
+func (p *Proxy) handlePressEvent(event client.Event) {
+	switch state := p.press.state; {
+	case event.Type == client.EventQueued && state == stateRequested:
+		p.press.queuePosition, p.press.permittedPriority = event.Position, event.Priority
+		if p.request != nil {
+			p.request.isAnswered = true
+			p.repeatAnswer()
+			p.refuseUnsupportedQueueing()
+		}
+	case event.Type == client.EventGranted && state == stateRequested:
+		p.startHold(event)
+	case event.IsBurstOpen && state == stateHolding:
+		p.startRecording(event)
+	case event.Type == client.EventRefused, event.Type == client.EventFloorEnded:
+		if event.Type == client.EventFloorEnded {
+			p.finishHold(event)
+		} else if state == stateRequested {
+			p.handleRefusal(p.press.burst, event.Reason)
+		}
+		p.press = press{}
+		p.updatePress()
+		p.AnnounceFloor()
+	}
+}
+
+func (p *Proxy) startHold(grant client.Event) {
+	held := p.press.burst
+	p.talkerBurst = client.Event{}
+	p.press.state, p.press.queuePosition, p.press.permittedPriority = stateHolding, 0, grant.Priority
+	p.press.maxBurstEnd, p.press.bufferedCount, p.press.frameLimit = p.now+grant.MaxBurst, len(held.Frames), math.MaxInt
+	if len(held.Frames) > 0 && grant.MaxBurst >= client.FrameDuration {
+		// The servers refuse an upload beyond the maximum burst, which an emergency may exceed by its buffered speech.
+		p.press.frameLimit = int(grant.MaxBurst / client.FrameDuration)
+		if grant.Priority == client.PriorityEmergency {
+			p.press.frameLimit += maxBufferedFrames
+		}
+	}
+	p.declareBacklog(p.listHoldFrames()) // The hold can end, and a stall can start, before the next tick.
+	if held != p.request {
+		return
+	}
+	if p.input.burst != held {
+		p.setInput(held)
+	}
+	held.isAnswered, p.input.frameLimit = true, len(held.Frames)+maxBufferedFrames
+	p.HandleKeepalive()
+	p.endpoint.Notifier.NotifyGranted(grant.Priority, grant.MaxBurst)
+}
+
+// handleRefusal keeps buffered speech unless the refusal is permanent. The endpoint's request shares the outcome of
+// the burst ahead of it, unless it is still buffering.
+func (p *Proxy) handleRefusal(refused *queuedBurst, reason client.Reason) {
+	isTemporary := true
+	switch reason {
+	case client.ReasonNoQuorum, client.ReasonLeaseExpired, client.ReasonRestored: // These cannot recur at once.
+	case client.ReasonOverloaded, client.ReasonQueueFull, client.ReasonOffline:
+		refused.retryAt = p.now + RetryDelay
+	default:
+		isTemporary = false
+	}
+	open := p.request
+	if open != nil && (isTemporary && p.now >= open.bufferingEnd || !isTemporary && open == refused) {
+		p.endpoint.Notifier.NotifyRefused(reason)
+		p.closeRequest(0)
+	}
+	if isTemporary {
+		return
+	}
+	if p.input.burst == refused {
+		p.setInput(nil)
+	}
+	if len(refused.Frames) > 0 {
+		p.reportFinalFailure()
+	}
+	p.discardFrames(refused, reason)
+}
+
+// startRecording takes the event of a hold that ended before all of its input was read.
+func (p *Proxy) startRecording(holdEnd client.Event) {
+	p.press.state, p.press.holdEnd = stateRecording, holdEnd
+	if p.request == nil || p.request == p.press.burst {
+		p.endpoint.Notifier.NotifyRevoked(holdEnd.Reason)
+		p.closeRequest(BacklogReadTime)
+	}
+	if p.input.burst == p.press.burst {
+		p.input.deadline = p.now + BacklogReadTime
+	}
+}
+
+func (p *Proxy) finishRecording() {
+	frames, holdEnd := p.listHoldFrames(), p.press.holdEnd
+	p.declareBacklog(frames)
+	p.Handset.Release(p.Group)
+	holdEnd.FrameCount = p.press.sentCount + len(frames)
+	p.finishHold(holdEnd)
+	p.press = press{}
+}
+
+// finishHold removes the frames that the handset has recorded. The others wait for a further hold if they were
+// buffered or the proxy ended this one. Otherwise they were spoken as the floor was taken away.
+func (p *Proxy) finishHold(holdEnd client.Event) {
+	held, isRevoked := p.press.burst, p.press.state == stateHolding
+	isRequested := held == p.request && isRevoked
+	if isRequested || isRevoked && p.request == nil && holdEnd.Reason != client.ReasonReleased {
+		p.revokeRequest(holdEnd.Reason) // After a stall, a release can be handled before the audio that preceded it.
+	}
+	if isRevoked && p.input.burst == held {
+		p.setInput(nil)
+	}
+	unsentCount := min(max(holdEnd.FrameCount-p.press.sentCount, 0), len(held.Frames))
+	held.Frames = held.Frames[unsentCount:]
+	if len(held.Frames) > 0 && isRevoked && holdEnd.FrameCount >= p.press.bufferedCount {
+		if p.discardFrames(held, holdEnd.Reason); !isRequested {
+			p.reportFinalFailure()
+			return
+		}
+	}
+	if len(held.Frames) > 0 && !held.isBuffered {
+		held.startBuffering(p.now)
+	}
+	if holdEnd.FrameCount > 0 {
+		p.trackBurst(ownBurst{token: holdEnd.Token, unsentCount: unsentCount, isReported: held.isWarned})
+	}
+}

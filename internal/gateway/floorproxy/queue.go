@@ -1,0 +1,163 @@
+package floorproxy
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/floor"
+)
+
+const (
+	// MaxBufferingTime bounds the speech that a burst takes before its grant, and the backlog that a hold adds to it.
+	MaxBufferingTime  = floor.MaxEmergencyBacklog
+	maxBufferedFrames = int(MaxBufferingTime / client.FrameDuration)
+	// maxQueuedBursts bounds the buffered speech of a long outage to about 3 MB.
+	maxQueuedBursts = 16
+)
+
+// Burst is speech that waits for a hold. Its JSON form is part of stored files.
+type Burst struct {
+	// Frames are 20 ms Opus packets. Their elements are never modified.
+	Frames   [][]byte        `json:"frames"`
+	Priority client.Priority `json:"priority"`
+	// AlarmID identifies the alarm of an emergency. Its withdrawal changes Priority to normal.
+	AlarmID string `json:"alarmId,omitempty"`
+	// IsAlarmExpired means that the handset has dropped that alarm, as it does an hour after the acknowledgement. The
+	// burst then has normal priority. Each Proxy determines it anew.
+	IsAlarmExpired bool `json:"-"`
+}
+
+// queuedBurst is a Burst with the state that lasts only as long as its proxy.
+type queuedBurst struct {
+	Burst
+	// isBuffered means that the burst has or takes speech without a hold, so that its press is repeated in an outage.
+	isBuffered bool
+	// bufferingEnd is when the endpoint is told that a buffered burst still has no hold.
+	bufferingEnd time.Duration
+	// needsWarning is true until that ToneNotStored, and isWarned while it is to be followed by ToneStored.
+	needsWarning, isWarned bool
+	// isAnswered means that the endpoint's request has been queued or granted.
+	isAnswered bool
+	retryAt    time.Duration
+}
+
+func (b *queuedBurst) getPriority() client.Priority {
+	if b.IsAlarmExpired {
+		return client.PriorityNormal
+	}
+	return b.Priority
+}
+
+func (b *queuedBurst) hasBacklog() bool { return len(b.Frames) > maxJitterFrames }
+
+func (b *queuedBurst) startBuffering(now time.Duration) {
+	b.isBuffered, b.bufferingEnd, b.needsWarning = true, now+MaxBufferingTime, true
+}
+
+// ListBursts returns the speech that a crash would lose, oldest first. The handset saves the backlog of its hold.
+func (p *Proxy) ListBursts() (bursts []Burst) {
+	for _, queued := range p.queue {
+		listed := queued.Burst
+		if p.isHolding(queued) {
+			listed.Frames = listed.Frames[len(p.listHoldFrames()):]
+		}
+		if listed.Frames = slices.Clip(listed.Frames); len(listed.Frames) > 0 {
+			bursts = append(bursts, listed)
+		}
+	}
+	return bursts
+}
+
+// AddBursts queues speech from Close or ListBursts of an earlier Proxy. It precedes the requests of its priority.
+func (p *Proxy) AddBursts(bursts []Burst) {
+	for index, added := range bursts {
+		p.queue = slices.Insert(p.queue, index, &queuedBurst{Burst: added, isBuffered: true})
+	}
+	p.updatePriorities()
+	p.updatePress()
+}
+
+// openRequest replaces the open request by one for created. A full queue refuses only ordinary requests.
+func (p *Proxy) openRequest(created *queuedBurst, isBuffered bool) {
+	isFull := len(p.queue) >= maxQueuedBursts
+	if isFull && created.Priority != client.PriorityEmergency {
+		p.endpoint.Notifier.NotifyRefused(client.ReasonQueueFull)
+		return
+	}
+	p.closeRequest(releaseDelay)
+	p.queue, p.request = append(p.queue, created), created
+	if isBuffered {
+		created.startBuffering(p.now)
+		if p.setInput(created); isFull {
+			p.input.frameLimit = 0
+		}
+	}
+	if p.updatePress(); p.request != nil {
+		p.repeatAnswer()
+	}
+}
+
+// closeRequest ends the open request, whose burst takes frames for a further inputDelay.
+func (p *Proxy) closeRequest(inputDelay time.Duration) {
+	closed := p.request
+	if p.request = nil; closed == nil {
+		return
+	}
+	if p.input.burst == closed {
+		p.input.deadline = p.now + inputDelay
+		p.expireInput()
+	}
+	p.updatePriorities()
+}
+
+// updatePriorities demotes the released speech of withdrawn and expired alarms. It stores a withdrawal in the burst,
+// because the next press reopens the same alarm.
+func (p *Proxy) updatePriorities() {
+	for _, queued := range p.queue {
+		if queued == p.request || queued.AlarmID == "" {
+			continue
+		}
+		alarms := p.Handset.OwnAlarms()
+		index := slices.IndexFunc(alarms, func(own client.Alarm) bool { return own.ID == queued.AlarmID })
+		if queued.IsAlarmExpired = index < 0; index >= 0 && alarms[index].IsWithdrawn {
+			queued.Priority, queued.AlarmID = client.PriorityNormal, ""
+		}
+	}
+}
+
+// getPriorityLimit returns the highest priority that the membership permits.
+func (p *Proxy) getPriorityLimit() client.Priority {
+	profile := p.Handset.Profile()
+	for _, membership := range slices.Concat(profile.Groups, profile.Incidents) {
+		if membership.Name == p.Group && membership.PriorityLimit != 0 {
+			return client.Priority(membership.PriorityLimit)
+		}
+	}
+	return client.PriorityEmergency
+}
+
+// selectNextBurst removes the finished bursts, and returns the oldest one of the highest permitted priority, or nil.
+func (p *Proxy) selectNextBurst() (next *queuedBurst, preempts bool) {
+	p.queue = slices.DeleteFunc(p.queue, func(queued *queuedBurst) bool {
+		return len(queued.Frames) == 0 && queued != p.request && queued != p.input.burst
+	})
+	if len(p.queue) == 0 {
+		return nil, false
+	} else if len(p.queue) == 1 {
+		return p.queue[0], false
+	}
+	limit := p.getPriorityLimit()
+	next = slices.MaxFunc(p.queue, func(first, second *queuedBurst) int {
+		return int(min(first.getPriority(), limit)) - int(min(second.getPriority(), limit))
+	})
+	return next, min(next.getPriority(), limit) == client.PriorityEmergency
+}
+
+// discardFrames reports the frames of discarded as lost, and removes them.
+func (p *Proxy) discardFrames(discarded *queuedBurst, reason client.Reason) {
+	if frameCount := len(discarded.Frames); frameCount > 0 {
+		discarded.Frames = nil
+		p.OnSpeechDiscarded(frameCount, reason)
+	}
+}

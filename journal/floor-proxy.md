@@ -1,0 +1,43 @@
+# Floor proxy: a queued burst owns its priority
+
+Session 1.
+
+## Still open
+
+- `BuffersUntilGrant` has only the model test as its user. It is meant for the headless radio and the Mumble gateway. They also need the
+  account's handset and the speech file (`sip/shared_handset.go`, `saved_speech.go`, `speech_file.go`), which are still in `sip` and use no SIP type
+  but `statusError`.
+- If a call is replaced between the end of a hold and the delivery of that event, the hold's backlog is both recorded and sent again.
+- A crash loses up to 1 s of queued speech. The rest of an interrupted burst moves from the handset's file to the speech file, which is written at once,
+  but not atomically with the other: a crash during that write can lose it.
+
+## Problem
+
+27 bugs came from one queue that was spread over three buffers, three priorities and two deadlines, and whose frames were saved without a
+priority. fix-231 (withdrawn speech became an emergency after a redial), fix-240 (an emergency waited 6.4 s behind it) and fix-242 (a redial lost
+429 of 477 frames) were open.
+
+## Design
+
+Every request is a burst in one queue, with or without frames. `updatePress` makes the handset's press follow the queue after each change, so
+overtaking, interrupting, retrying and resuming are no longer separate paths. The package has no RTP: reordering and transcoding stay in
+`sip/media`, and pacing and the restoration of silence moved here, because every endpoint needs them.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Which frames did a hold take? | `FrameCount` of its `EventFloorEnded`. The others stay queued or are reported | Counting in the proxy: the hold can end between any two calls of the handset |
+| When does a withdrawal apply? | It is written into the burst, as normal priority | Looking up the alarm's ID at each press: the next `9` reopens the same ID, which is fix-231 again |
+| When does an expiry apply? | It is looked up, and never stored as a priority | A failed handset has no alarms, and would demote every emergency for good |
+| The rest of a revoked live hold | Reported | A further hold: one frame would pre-empt the dispatcher who revoked it |
+| A frame above the handset's rate | Stays queued | Dropped, as before, which was silent |
+| Where do bursts wait between calls? | In the account | In the connection, as before: a failed handset dropped them |
+
+sip-20 had the same cause as several silent losses: the uplink knew one payload type, and ignored what it could not decode. Each packet now selects
+its codec, and undecodable audio, a full buffer and an unsent backlog in a group without recording all cause a tone and a log record.
+
+## Tests
+
+`model_test.go` runs 1,000 sequences of 200 steps with late events, stalls, refusals and restarts, and 300 in which nothing may be discarded.
+
+A wrong guess: a call may end at once when at most four frames are queued. After catching up, the handset's rate limit refused the last of them,
+which then became a burst of one frame. The tests on real servers found it, and the model has no rate limit.
