@@ -34,8 +34,9 @@ func (a *Agent) runClientTransaction(ctx context.Context, request *sip.Request, 
 			if !destination.isTCP {
 				a.sendMessage(message, destination, false)
 			} else if sentOn == nil || sentOn.ctx.Err() != nil { // The closed connection may have lost it.
-				sentOn = a.findConnection(destination, true)
-				sentOn.queueMessage(message)
+				if sentOn = a.findConnection(destination, true); sentOn != nil {
+					sentOn.queueMessage(message)
+				}
 			}
 			timer.Reset(interval)
 			interval = min(2*interval, timerT2)

@@ -97,6 +97,7 @@ func (a *Agent) addConnection(remote netip.AddrPort) *connection {
 	return added
 }
 
+// findConnection returns nil after Close, and if there is no connection and mayConnect is false.
 func (a *Agent) findConnection(destination flow, mayConnect bool) *connection {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -105,7 +106,7 @@ func (a *Agent) findConnection(destination flow, mayConnect bool) *connection {
 			return open
 		}
 	}
-	if !mayConnect {
+	if !mayConnect || a.lifetime.Err() != nil {
 		return nil
 	}
 	dialed := a.addConnection(destination.remote)
