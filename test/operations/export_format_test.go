@@ -1,22 +1,17 @@
 package operations_test
 
 import (
-	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -60,28 +55,4 @@ func TestImportRefusesAnExportThatThePreviousReleaseHasRewritten(t *testing.T) {
 
 	snapshot.FormatVersion = 1
 	require.NoError(t, operator.ImportRange(newContext(t), rangeID, rewriteAsPreviousRelease(t, snapshot)), "an export of f440436")
-}
-
-func TestRestoreChangesNothingIfAServerLacksTheBackupsProtocolVersion(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
-	server := cluster.Servers()[0]
-	changeGroups(t, server.Admin, directory.GroupChange{Name: "north", Members: directory.NewMembers("ann")})
-	saved := saveBackup(t, server.Admin)
-	status, err := server.Admin.GetStatus(newContext(t))
-	require.NoError(t, err)
-	status.ClusterVersion = wire.ProtocolVersion2
-	outdated := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		assert.Equal(t, http.MethodGet, request.Method, request.URL.Path)
-		var response any = status
-		if request.URL.Path != "/v1/status" {
-			response = nil
-		}
-		assert.NoError(t, json.NewEncoder(writer).Encode(response))
-	}))
-	defer outdated.Close()
-	operator, err := admin.NewClient(admin.ClientConfig{URLs: []string{outdated.URL}, Credentials: cluster.Operator})
-	require.NoError(t, err)
-	_, err = saved.Restore(newContext(t), operator, backup.RestoreOptions{})
-	require.ErrorContains(t, err, "needs protocol version 3")
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
@@ -99,38 +98,4 @@ func TestRestoreOfOneRangeAddsNoAlarmAndOnlyRangeZeroTheAuditLog(t *testing.T) {
 		require.NoError(t, err)
 		assert.Len(t, entries, expectedEntryCount)
 	}
-}
-
-func TestSnapshotForAPartlyUpgradedClusterKeepsLaterMemberships(t *testing.T) {
-	t.Parallel()
-	operator := clustertest.Start(t, localcluster.Config{}).Servers()[0].Admin
-	changeGroups(t, operator, directory.GroupChange{Name: "north", Members: directory.NewMembers("ann", "bob")})
-	status, err := operator.GetStatus(newContext(t))
-	require.NoError(t, err)
-	rangeID := wire.GroupID("north").Range(status.RangeCount)
-	exported, err := operator.ExportRange(newContext(t), rangeID)
-	require.NoError(t, err)
-	changeGroups(t, operator, directory.GroupChange{Name: "north", RemovedMembers: []string{"bob"}, Members: directory.NewMembers("cy")})
-	changed, err := operator.GetGroup(newContext(t), "north")
-	require.NoError(t, err)
-
-	status.ClusterVersion, status.Time = wire.ProtocolVersion2, time.Now().Add(time.Second)
-	corrector := operator.NewAccessCorrector(status, time.Time{})
-	corrector.LoadHistory(newContext(t), true)
-	corrected, err := corrector.CorrectSnapshot(newContext(t), rangeID, exported)
-	require.NoError(t, err)
-
-	snapshot, state := &wire.RangeSnapshot{}, &wire.DirectorySnapshot{}
-	require.NoError(t, proto.Unmarshal(corrected, snapshot))
-	for _, module := range snapshot.Modules {
-		if module.Module == uint32(wire.ModuleDirectory) {
-			require.NoError(t, proto.Unmarshal(module.State, state))
-		}
-	}
-	require.Len(t, state.Groups, 1)
-	removedVersions := map[string]uint64{}
-	for _, former := range state.Groups[0].FormerMembers {
-		removedVersions[former.Name] = former.RemovedVersion
-	}
-	assert.Equal(t, map[string]uint64{"bob": changed.Version, "cy": changed.Version + 1}, removedVersions)
 }

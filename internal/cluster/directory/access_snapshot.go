@@ -16,8 +16,7 @@ const historyOverlap = time.Minute
 // Import describes the import of a snapshot.
 type Import struct {
 	// Time is a server's, from before the history was read.
-	Time           time.Time
-	ClusterVersion wire.ProtocolVersion
+	Time time.Time
 	// IsHistoryComplete means that every source was read, so the range's repair needs only the changes after Time.
 	IsHistoryComplete bool
 }
@@ -50,8 +49,6 @@ type SnapshotInfo struct {
 	Version uint64
 	// NeedsCorrection means that CorrectSnapshot has yet to run.
 	NeedsCorrection bool
-	// RequiresVersion3 means that a replica of an earlier protocol version would discard a part of the state.
-	RequiresVersion3 bool
 }
 
 // InspectSnapshot describes an exported range.
@@ -60,22 +57,7 @@ func InspectSnapshot(exported []byte) (SnapshotInfo, error) {
 	if restored == nil {
 		return SnapshotInfo{}, err
 	}
-	return SnapshotInfo{restored.getCompleteVersion(), !restored.isImport, restored.requiresVersion3}, nil
-}
-
-// KeepMembershipHistory adds to exported, after CorrectSnapshot, the membership intervals of current, a later export.
-// From wire.ProtocolVersion3 on, the replicas do that when they apply the import.
-func KeepMembershipHistory(exported, current []byte) ([]byte, error) {
-	restored, encode, err := decodeExported(exported)
-	if restored == nil {
-		return exported, err
-	}
-	later, _, err := decodeExported(current)
-	if later == nil {
-		return exported, err
-	}
-	restored.keepMembershipHistory(later)
-	return encode(), nil
+	return SnapshotInfo{restored.getCompleteVersion(), !restored.isImport}, nil
 }
 
 // CorrectSnapshot applies CorrectGroup to an exported range before its import. A correction after the import would
@@ -85,22 +67,18 @@ func (h *AccessHistory) CorrectSnapshot(exported []byte, options Import) ([]byte
 	if restored == nil {
 		return exported, nil, err
 	}
-	t := &transaction{state: restored, timeMillis: options.Time.UnixMilli(), actor: restoreActor, minorVersion: minorVersion}
+	t := &transaction{state: restored, timeMillis: options.Time.UnixMilli(), actor: restoreActor, minorVersion: accessMinorVersion}
 	// The overlay's retention is unknown here, so no history may be discarded.
 	t.defaultRetention = &wire.DefaultRetention{LongestS: int64(maxRetention / time.Second)}
 	completeVersion := restored.getCompleteVersion()
-	if restored.isImport = options.ClusterVersion >= wire.ProtocolVersion3; restored.isImport {
-		t.minorVersion = accessMinorVersion
-		restored.rollback = &wire.Rollback{Version: completeVersion, HasLostGroups: restored.rollback.GetHasLostGroups()}
-		if options.IsHistoryComplete {
-			restored.rollback.Version = max(completeVersion, uint64(max(options.Time.Add(-historyOverlap).UnixMicro(), 0)))
-		}
+	restored.isImport = true
+	restored.rollback = &wire.Rollback{Version: completeVersion, HasLostGroups: restored.rollback.GetHasLostGroups()}
+	if options.IsHistoryComplete {
+		restored.rollback.Version = max(completeVersion, uint64(max(options.Time.Add(-historyOverlap).UnixMicro(), 0)))
 	}
 	corrections, err := t.correctGroups(h, completeVersion)
-	if isAssignmentChanged := t.correctAssignments(h); len(corrections) > 0 || isAssignmentChanged || restored.isImport {
-		exported = encode()
-	}
-	return exported, corrections, err
+	t.correctAssignments(h)
+	return encode(), corrections, err
 }
 
 func (t *transaction) correctGroups(
@@ -129,7 +107,7 @@ func (t *transaction) correctGroups(
 
 // correctAssignments corrects the handsets' copies of their memberships. The group's range may have
 // delivered its correction already, to the state that this one replaces.
-func (t *transaction) correctAssignments(history *AccessHistory) (isChanged bool) {
+func (t *transaction) correctAssignments(history *AccessHistory) {
 	for _, record := range t.handsets {
 		for _, assignment := range listMemberships(record) {
 			correction := history.planCorrection(GroupInfo{
@@ -140,12 +118,11 @@ func (t *transaction) correctAssignments(history *AccessHistory) (isChanged bool
 				}},
 			})
 			if correction.IsClosed || len(correction.Removed) > 0 {
-				assignment.RemovedAtMs, isChanged = t.timeMillis, true
+				assignment.RemovedAtMs = t.timeMillis
 			} else if len(correction.Restricted) > 0 {
 				limit := correction.Restricted[0]
-				assignment.ReceiveOnly, assignment.MaxPriority, isChanged = limit.ReceiveOnly, uint32(limit.MaxPriority), true
+				assignment.ReceiveOnly, assignment.MaxPriority = limit.ReceiveOnly, uint32(limit.MaxPriority)
 			}
 		}
 	}
-	return isChanged
 }

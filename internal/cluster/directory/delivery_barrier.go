@@ -26,7 +26,7 @@ func (s *Service) awaitLapses(changes []*wire.DirectoryChange, isAffected member
 			namesByGroup[group], groups = append(namesByGroup[group], names...), append(groups, group)
 		}
 	}
-	if len(groups) == 0 || s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
+	if len(groups) == 0 {
 		done(nil)
 		return
 	}

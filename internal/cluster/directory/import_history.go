@@ -26,8 +26,7 @@ func (s *state) keepLaterGroups(previous *state, importedAtMillis int64) {
 	}
 }
 
-// keepMembershipHistory gives each imported group the membership intervals that previous has for it. The result
-// needs no field of wire.ProtocolVersion3.
+// keepMembershipHistory gives each imported group the membership intervals that previous has for it.
 func (s *state) keepMembershipHistory(previous *state) {
 	for id, group := range s.groups {
 		for _, later := range previous.listIncarnations(id) {

@@ -14,7 +14,7 @@ import (
 // that it would undo another import, or a write after maxCurrentBaseAge. Earlier writes count as concurrent, because
 // a range with frequent changes could otherwise never be restored.
 func (s *Service) ImportRange(rangeID wire.RangeID, exported []byte, done func(error)) {
-	if s.overlay.ClusterVersion() < wire.ProtocolVersion3 || s.origin.GetAge == nil {
+	if s.origin.GetAge == nil {
 		s.host.ImportRange(rangeID, exported, done)
 		return
 	}

@@ -219,12 +219,7 @@ func (s *Service) ListIncidents(done func(IncidentList)) {
 	query := newGroupQuery(&wire.DirectoryQuery_Groups{SelectsIncidents: true})
 	list := IncidentList{Incidents: []GroupInfo{}}
 	s.fetchAllRanges(query, func(answer *wire.DirectoryAnswer) {
-		for _, record := range answer.Groups {
-			// A leader of the previous release also returns standing groups.
-			if record.IsIncident {
-				list.Incidents = append(list.Incidents, describeGroup(record))
-			}
-		}
+		list.Incidents = append(list.Incidents, convertAll(answer.Groups, describeGroup)...)
 	}, func(errs rangeErrors) {
 		list.UnansweredRangeCount = len(errs)
 		slices.SortFunc(list.Incidents, func(a, b GroupInfo) int { return cmp.Compare(a.Name, b.Name) })

@@ -291,27 +291,16 @@ func TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority(t *testing.T) 
 	assert.True(t, s.fetchStormRestrictions()[name])
 }
 
-func TestRestoreKeepsAMemberThatWasAddedByNameDuringAnUpgrade(t *testing.T) {
-	for _, restoreVersion := range []wire.ProtocolVersion{wire.ProtocolVersion2, wire.ProtocolVersion3} {
-		s := startStormIncident(t)
-		setClusterVersion := func(version wire.ProtocolVersion) {
-			server := s.Servers[len(s.Servers)-1]
-			server.ProtocolVersion = version
-			s.InjectServerFault(workload.ActionKill, server).End()
-			s.RunFor(10 * time.Second)
-			require.Equal(t, version, s.Servers[0].Node.Overlay.ClusterVersion())
-		}
-		setClusterVersion(wire.ProtocolVersion2)
-		restoreIncident, restoreSource := s.backUpGroup("storm"), s.backUpGroup("north")
-		restoreRange := s.backUpRanges()
-		s.putGroup("storm", directory.NewMembers("bob")...)
-		s.removeGroupMember("north", "bob")
-		s.removeGroupMember("north", "ann")
-		setClusterVersion(restoreVersion)
-		restoreRange(wire.HandsetID("bob").Range(simulatedRangeCount))
-		restoreIncident(true)
-		restoreSource(true)
-		s.RunFor(30 * time.Second)
-		assert.Equal(t, map[string]bool{"bob": false, "cy": false}, s.fetchStormRestrictions(), "version %d", restoreVersion)
-	}
+func TestRestoreKeepsAMemberThatWasAddedByName(t *testing.T) {
+	s := startStormIncident(t)
+	restoreIncident, restoreSource := s.backUpGroup("storm"), s.backUpGroup("north")
+	restoreRange := s.backUpRanges()
+	s.putGroup("storm", directory.NewMembers("bob")...)
+	s.removeGroupMember("north", "bob")
+	s.removeGroupMember("north", "ann")
+	restoreRange(wire.HandsetID("bob").Range(simulatedRangeCount))
+	restoreIncident(true)
+	restoreSource(true)
+	s.RunFor(30 * time.Second)
+	assert.Equal(t, map[string]bool{"bob": false, "cy": false}, s.fetchStormRestrictions())
 }

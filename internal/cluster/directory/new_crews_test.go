@@ -57,7 +57,7 @@ func TestRestoreKeepsOnlyTheNamedRoleOfANewCrew(t *testing.T) {
 		s.RunFor(time.Minute)
 		getEarlierRole := s.markOverlayReplaced()
 		restoreRange := func(rangeID wire.RangeID) {
-			options := directory.Import{Time: s.WallClock(), ClusterVersion: wire.ProtocolVersion3}
+			options := directory.Import{Time: s.WallClock()}
 			corrected, _, err := new(directory.AccessHistory).CorrectSnapshot(backups[rangeID], options)
 			require.NoError(t, err)
 			s.importRange(rangeID, corrected)

@@ -55,7 +55,7 @@ func (s *Service) chooseOperationID(actor string, changes []*wire.DirectoryChang
 	if s.origin.OperationID == "" {
 		return s.env.Random.Uint64() | 1
 	}
-	content := string(computeHash(marshal(&wire.DirectoryCommand{Actor: actor, Changes: s.omitCodes(changes)})))
+	content := string(computeHash(marshal(&wire.DirectoryCommand{Actor: actor, Changes: omitCodes(changes)})))
 	s.origin.commandCounts[content]++
 	key := fmt.Appendf(nil, "%s %d %s", content, s.origin.commandCounts[content], s.origin.OperationID)
 	return binary.BigEndian.Uint64(computeHash(key)) | 1
@@ -68,7 +68,7 @@ func (s *Service) storeInOrder(
 ) {
 	// A redemption and a renewal are conditional on their code and certificate.
 	first := command.Changes[0]
-	if s.overlay.ClusterVersion() < wire.ProtocolVersion3 || first.GetGroup() == nil && first.GetHandset() == nil {
+	if first.GetGroup() == nil && first.GetHandset() == nil {
 		s.storeCommand(rangeID, command, done)
 		return
 	}
@@ -120,10 +120,6 @@ func (s *Service) limitBaseVersion(version uint64) uint64 {
 
 // fenceAdditions makes every range refuse the earlier commands that would still add one of handsets to a group.
 func (s *Service) fenceAdditions(handsets []string, done func(error)) {
-	if s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
-		done(nil)
-		return
-	}
 	errs := rangeErrors{}
 	rpc.VisitWithLimit(maxRangeRequests, s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
 		finish := func(_ *wire.DirectoryResult, err error) {

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	errAccessUnsupported = errors.New("the range's leader did not answer the query for recording access")
+	errAccessUnavailable = errors.New("the range's leader did not answer the query for recording access")
 	errMembersUnknown    = errors.New("the group's range has no record of its members at that version")
 )
 
@@ -163,7 +163,7 @@ func (s *Service) fetchAccessAnswer(query *wire.RecordingAccessQuery, done func(
 	wrapped := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_RecordingAccess{RecordingAccess: query}}
 	s.fetchAnswer(s.findRange(wire.ParseID(query.Group)), wrapped, func(answer *wire.DirectoryAnswer, err error) {
 		if err == nil && answer.RecordingAccess == nil {
-			err = errAccessUnsupported
+			err = errAccessUnavailable
 		}
 		done(answer.RecordingAccess, err)
 	})

@@ -64,18 +64,10 @@ func (s *simulation) backUpGroup(group string) (restore func(hasTypedEntries boo
 			}
 			history.AddAuditEntry(entry)
 		}
-		version, err := callNode(s, func(n *node.Node, done func(wire.ProtocolVersion, error)) { done(n.Overlay.ClusterVersion(), nil) })
-		require.NoError(s.t, err)
 		corrected, _, err := history.CorrectSnapshot(snapshot, directory.Import{
-			Time: page.Entries[0].Time.Add(time.Second), ClusterVersion: version, IsHistoryComplete: true,
+			Time: page.Entries[0].Time.Add(time.Second), IsHistoryComplete: true,
 		})
 		require.NoError(s.t, err)
-		if version < wire.ProtocolVersion3 {
-			current, err := callNode(s, func(n *node.Node, done func([]byte, error)) { n.Host.ExportRange(rangeID, done) })
-			require.NoError(s.t, err)
-			corrected, err = directory.KeepMembershipHistory(corrected, current)
-			require.NoError(s.t, err)
-		}
 		_, err = callNode(s, func(n *node.Node, done func(bool, error)) {
 			n.Host.ImportRange(rangeID, corrected, func(err error) { done(true, err) })
 		})

@@ -232,9 +232,8 @@ func (r *registrar) findRecord(handsetID wire.ID) (*wire.HandsetRecord, *wire.Di
 	}
 	record := local.handsets[handsetID]
 	revision := local.newRevision(record.GetProfileVersion())
-	// A running handset may have a profile from any generation of a replaced overlay. It would ignore a registrar of an
-	// earlier release after this revision.
-	if revision.Version > 0 && r.service.overlay.ClusterVersion() >= wire.ProtocolVersion3 {
+	// A running handset may have a profile from any generation of a replaced overlay.
+	if revision.Version > 0 {
 		revision.Generation = local.replica.TokenGeneration()
 	}
 	return record, revision

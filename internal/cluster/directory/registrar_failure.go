@@ -43,7 +43,7 @@ func (r *failureReporter) hasFailed(server wire.ID) bool {
 // sendReport reports whether it sent one.
 func (r *failureReporter) sendReport(server wire.ID) bool {
 	ring, now := r.monitor.service.overlay, r.monitor.service.env.Scheduler.Now()
-	if now < r.nextReportAt[server] || ring.ClusterVersion() < wire.ProtocolVersion3 {
+	if now < r.nextReportAt[server] {
 		return false
 	}
 	r.nextReportAt[server] = now.Add(failureReportInterval)

@@ -13,10 +13,10 @@ import (
 // A range applies only the first of a client's equal commands. This file covers the attempts whose commands differ:
 // by their random enrollment codes, or by what the server has read before.
 
-// omitCodes returns changes without their codes, unless results cannot yet tell which attempt was applied.
-func (s *Service) omitCodes(changes []*wire.DirectoryChange) []*wire.DirectoryChange {
+// omitCodes returns changes without their codes.
+func omitCodes(changes []*wire.DirectoryChange) []*wire.DirectoryChange {
 	return convertAll(changes, func(change *wire.DirectoryChange) *wire.DirectoryChange {
-		if len(change.GetHandset().GetCodeHash()) == 0 || s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
+		if len(change.GetHandset().GetCodeHash()) == 0 {
 			return change
 		}
 		change = proto.CloneOf(change)

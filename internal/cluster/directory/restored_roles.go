@@ -37,11 +37,8 @@ func (s *Service) findRolesEntry(peer identity.Identity) *wire.Revocation {
 // awaitsRestore reports whether peer has a certificate of a replaced overlay, whose revocations and roles this server may lack.
 // A renewed certificate would be newer than those, and so outlast the restore.
 func (s *Service) awaitsRestore(peer identity.Identity) bool {
-	if peer.IssuedAt.Unix() >= s.serversValidFrom.Unix() || s.findRolesEntry(peer).GetVersion() >= uint64(s.serversValidFrom.UnixMicro()) {
-		return false
-	}
-	// A leader of an earlier release writes no such entry.
-	return s.overlay.ClusterVersion() >= wire.ProtocolVersion3 || s.overlay.LocateRange(s.findRange(peer.ID)).Generation == 0
+	return peer.IssuedAt.Unix() < s.serversValidFrom.Unix() &&
+		s.findRolesEntry(peer).GetVersion() < uint64(s.serversValidFrom.UnixMicro())
 }
 
 // getUnlistedRole returns the role of a peer for which the revocation list has none.

@@ -54,8 +54,7 @@ func (s *shard) needsRepair() bool { return s.replica.IsLeader() && isRepairPend
 
 // awaitsCorrection reports whether the groups have not yet been compared with the recent audit entries.
 func (s *shard) awaitsCorrection() bool {
-	return s.replica.Generation() > s.correctedGeneration && s.needsRepair() &&
-		s.service.overlay.ClusterVersion() >= wire.ProtocolVersion3
+	return s.replica.Generation() > s.correctedGeneration && s.needsRepair()
 }
 
 func (r *rollbackRepairer) schedule() {
@@ -77,8 +76,6 @@ func (r *rollbackRepairer) startPass() {
 			local.repair = &repairProgress{generation: generation}
 		}
 		switch {
-		case s.overlay.ClusterVersion() < wire.ProtocolVersion3:
-			r.timer.ResetIfEarlier(now.Add(maxRepairRetryDelay))
 		case local.repair.isRunning:
 		case now < local.repair.nextPassAt:
 			r.timer.ResetIfEarlier(local.repair.nextPassAt)
@@ -113,10 +110,6 @@ type RepairStatus struct {
 
 // ListRepairs returns the status of each range that was ever rolled back. It needs a majority of every range.
 func (s *Service) ListRepairs(done func([]RepairStatus, error)) {
-	if s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
-		done(nil, newError(CodeConflict, "ranges are repaired once every server has protocol version 3"))
-		return
-	}
 	repairs := []RepairStatus{}
 	s.fetchRollbacks(nil, func(rangeID wire.RangeID, answer *wire.DirectoryAnswer) {
 		if rollback := answer.Rollback.GetRollback(); rollback != nil {

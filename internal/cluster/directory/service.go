@@ -93,7 +93,7 @@ func (r GroupRevision) Compare(other GroupRevision) int {
 
 // GetGroupRevisions returns the revision of the group that GetGroup returns, and that of its latest removal of a
 // member, or zero values. Replicas that have applied the same entries return the same. A creation and a new
-// generation count as removals, and so does every change until all servers are upgraded.
+// generation count as removals.
 func (s *Service) GetGroupRevisions(groupID wire.ID) (current, removal GroupRevision) {
 	group := s.GetGroup(groupID)
 	if group == nil {

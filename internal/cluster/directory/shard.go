@@ -53,11 +53,6 @@ func (s *shard) Query(request []byte) []byte {
 
 func (s *shard) Snapshot() []byte { return s.encodeSnapshot() }
 
-// IsCompatibleWith implements replica.VersionedStateMachine.
-func (s *shard) IsCompatibleWith(version wire.ProtocolVersion) bool {
-	return version >= wire.ProtocolVersion3 || !s.requiresVersion3
-}
-
 func (s *shard) Restore(snapshot []byte) error {
 	restored, err := decodeSnapshot(snapshot, s.rangeCount)
 	if err != nil {

@@ -12,10 +12,9 @@ import (
 const (
 	// formatVersion is the version of the stored commands and snapshots.
 	formatVersion = 1
-	// minorVersion rises with additions that servers of the same formatVersion can ignore. Version 2 changes how
-	// commands apply, so commands have previousMinorVersion until every server knows it.
-	minorVersion         = 2
-	previousMinorVersion = 1
+	// minorVersion rises with additions that servers of the same formatVersion can ignore. A command applies by
+	// the rules of its own minor version.
+	minorVersion = 2
 	// A range keeps results in order to detect a repeated command: the last minRememberedResults, and up to
 	// maxRememberedResults while their commands may still be retried.
 	minRememberedResults = 256

@@ -225,13 +225,8 @@ func (s *Service) storeRevocations(revocations []*wire.Revocation, done func(err
 }
 
 func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
-	command.FormatVersion, command.MinorVersion = formatVersion, previousMinorVersion
-	if s.overlay.ClusterVersion() >= wire.ProtocolVersion2 {
-		command.MinorVersion = minorVersion
-	}
-	if s.overlay.ClusterVersion() >= wire.ProtocolVersion3 {
-		command.MinorVersion, command.ReplacesOverlay = accessMinorVersion, !s.serversValidFrom.IsZero()
-	}
+	command.FormatVersion, command.MinorVersion = formatVersion, accessMinorVersion
+	command.ReplacesOverlay = !s.serversValidFrom.IsZero()
 	command.TimeMs, command.DefaultRetention = s.overlay.GetRingTime().UnixMilli(), s.getDefaultRetention()
 	return marshal(command)
 }

@@ -45,9 +45,6 @@ func (b *Backup) Restore(
 	if err == nil {
 		err = b.checkTarget(ctx, client, status, options)
 	}
-	if err == nil && status.ClusterVersion < wire.ProtocolVersion3 {
-		err = b.checkRangesPredateVersion3(options.Ranges)
-	}
 	if err != nil {
 		return admin.AccessReport{}, err
 	}
@@ -89,7 +86,7 @@ func (b *Backup) restoreRanges(
 				return err
 			}
 			defer inFlight.Release(int64(weight))
-			corrected, err := corrector.CorrectSnapshot(ctx, rangeID, snapshot)
+			corrected, err := corrector.CorrectSnapshot(snapshot)
 			if err != nil {
 				return err
 			}
@@ -124,23 +121,6 @@ func (b *Backup) checkTarget(
 	default:
 		return b.checkRangesAreEmpty(ctx, client, options.Ranges)
 	}
-}
-
-// checkRangesPredateVersion3 refuses a restore that the servers would stop halfway, at a range that needs a later
-// protocol version than one of them has.
-func (b *Backup) checkRangesPredateVersion3(ranges []wire.RangeID) error {
-	for _, rangeID := range ranges {
-		exported, readErr := b.readEntry(formatSnapshotName(rangeID))
-		info, decodeErr := directory.InspectSnapshot(exported)
-		if err := errors.Join(readErr, decodeErr); err != nil {
-			return fmt.Errorf("range %d: %w", rangeID, err)
-		}
-		if info.RequiresVersion3 {
-			return fmt.Errorf("range %d of the backup needs protocol version %d; upgrade or remove every server of an earlier release first",
-				rangeID, wire.ProtocolVersion3)
-		}
-	}
-	return nil
 }
 
 // checkOperators refuses a restore that would stop halfway, at the range of its own operator or of the first one.

@@ -33,8 +33,7 @@ type AccessReport struct {
 type AccessCorrector struct {
 	client     *Client
 	rangeCount int
-	// clusterVersion says whether the servers repair the ranges themselves, and startedAt is a server's time.
-	clusterVersion   wire.ProtocolVersion
+	// startedAt is a server's time.
 	startedAt, since time.Time
 	// auditErr and handsetErr are nil once that source is in history.
 	auditErr, handsetErr error
@@ -43,7 +42,6 @@ type AccessCorrector struct {
 	groupsByRange        map[wire.RangeID][]string
 
 	mutex       sync.Mutex
-	exportErr   error
 	corrections map[string]directory.AccessCorrection
 	// rolledBackVersions has the version of each group before its first correction.
 	rolledBackVersions map[string]uint64
@@ -54,7 +52,7 @@ var errNotRead = errors.New("not read")
 // NewAccessCorrector returns a corrector for the changes since a time, or for all if since is zero.
 func (c *Client) NewAccessCorrector(clusterStatus status.Cluster, since time.Time) *AccessCorrector {
 	return &AccessCorrector{
-		client: c, rangeCount: clusterStatus.RangeCount, clusterVersion: clusterStatus.ClusterVersion,
+		client: c, rangeCount: clusterStatus.RangeCount,
 		startedAt: clusterStatus.Time, since: since, auditErr: errNotRead, handsetErr: errNotRead,
 		corrections: map[string]directory.AccessCorrection{}, rolledBackVersions: map[string]uint64{},
 	}
@@ -83,22 +81,12 @@ func (a *AccessCorrector) LoadHistory(ctx context.Context, includesHandsets bool
 }
 
 // CorrectSnapshot returns a range of a backup without the access that has ended since.
-func (a *AccessCorrector) CorrectSnapshot(ctx context.Context, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
+func (a *AccessCorrector) CorrectSnapshot(snapshot []byte) ([]byte, error) {
 	corrected, corrections, err := a.history.CorrectSnapshot(snapshot, directory.Import{
-		Time: a.startedAt, ClusterVersion: a.clusterVersion, IsHistoryComplete: a.auditErr == nil && a.handsetErr == nil,
+		Time: a.startedAt, IsHistoryComplete: a.auditErr == nil && a.handsetErr == nil,
 	})
 	a.addCorrections(corrections...)
-	if err != nil || a.clusterVersion >= wire.ProtocolVersion3 {
-		return corrected, err
-	}
-	current, err := a.client.ExportRange(ctx, rangeID)
-	if err != nil {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.exportErr = errors.Join(a.exportErr, fmt.Errorf("range %d: %w", rangeID, err))
-		return corrected, nil
-	}
-	return directory.KeepMembershipHistory(corrected, current)
+	return corrected, err
 }
 
 func (a *AccessCorrector) addCorrections(corrections ...directory.AccessCorrection) {
@@ -131,7 +119,7 @@ func (a *AccessCorrector) correctGroup(ctx context.Context, name string) error {
 	a.rolledBackVersions[name] = group.Version
 	a.mutex.Unlock()
 
-	if a.clusterVersion >= wire.ProtocolVersion3 && group.IsIncident {
+	if group.IsIncident {
 		// Only the range's own repair can tell a lapse from a change by name.
 		return nil
 	}
@@ -153,9 +141,6 @@ func (a *AccessCorrector) GetReport() AccessReport {
 	}
 	if a.handsetErr != nil {
 		report.UnreadSources = append(report.UnreadSources, "the handsets' records: "+a.handsetErr.Error())
-	}
-	if a.exportErr != nil {
-		report.UnreadSources = append(report.UnreadSources, "the replaced groups: "+a.exportErr.Error())
 	}
 	if a.repairErr != nil {
 		report.PendingRepair = a.repairErr.Error()

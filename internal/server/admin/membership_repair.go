@@ -24,11 +24,8 @@ func (c *Client) ListRepairs(ctx context.Context) ([]directory.RepairStatus, err
 }
 
 // WaitForRepair waits until the servers have repaired the ranges, and adds their corrections to the report. They need
-// every range for that, so a timeout goes into the report. Servers begin the repair once all have protocol version 3.
+// every range for that, so a timeout goes into the report.
 func (a *AccessCorrector) WaitForRepair(ctx context.Context, rangeIDs []wire.RangeID) {
-	if a.clusterVersion < wire.ProtocolVersion3 {
-		return
-	}
 	var deadline time.Time
 	for lowestCount := math.MaxInt; ; {
 		repairs, err := a.client.ListRepairs(ctx)

@@ -116,18 +116,11 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}
-	if info.RequiresVersion3 {
-		err = h.requireVersion3(r)
-	}
-	if err != nil || !info.NeedsCorrection {
-		return snapshot, err
+	if !info.NeedsCorrection {
+		return snapshot, nil
 	}
 	options := directory.Import{Time: time.Now()}
 	history, err := awaitValue(r, func(done func(*directory.AccessHistory)) {
-		if options.ClusterVersion = h.config.Node.Overlay.ClusterVersion(); options.ClusterVersion < wire.ProtocolVersion3 {
-			done(&directory.AccessHistory{})
-			return
-		}
 		h.config.Directory.FetchChangeHistory(rangeID, info.Version, func(history *directory.AccessHistory, err error) {
 			options.IsHistoryComplete = err == nil
 			done(history)
@@ -137,16 +130,6 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 		snapshot, _, err = history.CorrectSnapshot(snapshot, options)
 	}
 	return snapshot, err
-}
-
-// requireVersion3 refuses an import while a server has a protocol version below wire.ProtocolVersion3.
-func (h *Handler) requireVersion3(r *request) error {
-	version, err := awaitValue(r, func(done func(wire.ProtocolVersion)) { done(h.config.Node.Overlay.ClusterVersion()) })
-	if err == nil && version < wire.ProtocolVersion3 {
-		return httpapi.NewError(http.StatusServiceUnavailable,
-			"the snapshot needs cluster version %d, but a server has protocol version %d", wire.ProtocolVersion3, version)
-	}
-	return err
 }
 
 func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {
