@@ -2,7 +2,7 @@ package recording
 
 import (
 	"ringtalk/internal/base/machine"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor/admission"
@@ -28,7 +28,7 @@ type Layers struct {
 	Endpoint   *transport.Endpoint
 	Overlay    *overlay.Overlay
 	Host       *replica.Host
-	Directory  *directory.Service
+	Directory  *directoryservice.Service
 	Controller *controller.Service
 	Forwarder  *forwarder.Service
 	Admission  *admission.Service

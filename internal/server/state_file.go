@@ -11,7 +11,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/revocation"
 	"ringtalk/internal/network/transport"
 )
 
@@ -154,7 +154,7 @@ func (s *server) watchLinkLimit() *stateFile {
 func (s *server) watchRevocations() *stateFile {
 	service := s.node.Directory
 	file := s.openStateFile("revocations", service.RestoreRevocations, service.ExportRevocations)
-	service.OnRevocationChange(func() { file.scheduleSave(directory.RevocationSaveDelay) })
+	service.OnRevocationChange(func() { file.scheduleSave(revocation.SaveDelay) })
 	s.node.Drain.SaveRevocations = file.saveNow
 	return file
 }

@@ -14,6 +14,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/restore"
 	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/admin"
@@ -95,7 +96,7 @@ func TestRestoreKeepsAccessEnded(t *testing.T) {
 			assert.Equal(t, expected, record.Groups, handset)
 		}
 		require.Len(t, report.Corrections, 4)
-		assert.Equal(t, directory.AccessCorrection{Group: "deleted", Removed: []string{"bob"}, IsUndeleted: true}, report.Corrections[0])
+		assert.Equal(t, restore.AccessCorrection{Group: "deleted", Removed: []string{"bob"}, IsUndeleted: true}, report.Corrections[0])
 	}
 }
 
@@ -147,7 +148,7 @@ func TestRecoveryFromStaleReplicaKeepsRemoval(t *testing.T) {
 	})
 
 	recovery := recoverRanges(t, operator)
-	assert.Equal(t, []directory.AccessCorrection{{Group: groupName, Removed: []string{handset}}}, recovery.Corrections)
+	assert.Equal(t, []restore.AccessCorrection{{Group: groupName, Removed: []string{handset}}}, recovery.Corrections)
 	assert.Len(t, listMembers(t, operator), 2)
 }
 
@@ -176,7 +177,7 @@ func TestRestoreKeepsRemovalThatOnlyTheHandsetsRecordKnows(t *testing.T) {
 	recoverRanges(t, operator)
 	report, err := saved.Restore(newContext(t), operator, backup.RestoreOptions{Ranges: []wire.RangeID{0}})
 	require.NoError(t, err)
-	assert.Equal(t, []directory.AccessCorrection{{Group: name, Removed: []string{handset}}}, report.Corrections)
+	assert.Equal(t, []restore.AccessCorrection{{Group: name, Removed: []string{handset}}}, report.Corrections)
 }
 
 // defineMemberOutside adds a handset to the group, whose record has at most one replica among voters.

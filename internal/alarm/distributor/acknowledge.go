@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 )
 
 // AcknowledgeAlarm acknowledges the presses of an alarm up to sequence, for an authorized dispatcher.
@@ -19,7 +19,7 @@ func (s *Service) AcknowledgeAlarm(
 	known := s.table.entries[key]
 	if !s.HasPress(key, sequence) {
 		message := fmt.Sprintf("handset %q has no alarm %q with sequence %d", key.Handset, key.ID, sequence)
-		done(alarm.Info{}, &directory.Error{Code: directory.CodeNotFound, Message: message})
+		done(alarm.Info{}, &apierror.Error{Code: apierror.CodeNotFound, Message: message})
 		return
 	}
 	records := s.appendAcknowledged(nil, known.record, dispatcher, sequence)

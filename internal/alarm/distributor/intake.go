@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/transport"
 )
 
@@ -78,8 +78,8 @@ func (s *Service) ImportAlarms(alarms []alarm.Info, done func(error)) {
 	records := make([]*wire.AlarmRecord, len(alarms))
 	for index, info := range alarms {
 		if err := cmp.Or(identity.ValidateName(info.Handset), alarm.Validate(info.EncodeReport())); err != nil {
-			done(&directory.Error{
-				Code: directory.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err),
+			done(&apierror.Error{
+				Code: apierror.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err),
 			})
 			return
 		}

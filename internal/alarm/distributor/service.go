@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/cluster/storage"
@@ -42,7 +42,7 @@ type Service struct {
 	env       machine.Environment
 	endpoint  *transport.Endpoint
 	ring      *overlay.Overlay
-	directory *directory.Service
+	directory *directoryservice.Service
 	// runID tells peers that this server has restarted, and may have lost records.
 	runID        uint64
 	startedAt    clock.Time
@@ -62,7 +62,7 @@ type Service struct {
 // New loads the alarms from disk, which belongs to the Service alone, and registers the handlers.
 func New(
 	env machine.Environment, endpoint *transport.Endpoint,
-	ring *overlay.Overlay, groups *directory.Service, disk storage.Disk,
+	ring *overlay.Overlay, groups *directoryservice.Service, disk storage.Disk,
 ) (*Service, error) {
 	env.WallClock = ring.GetRingTime
 	s := &Service{

@@ -1,9 +1,10 @@
 package directory
 
 import (
-	"slices"
+	"strings"
 	"time"
 
+	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 )
 
@@ -66,17 +67,19 @@ type GroupChange struct {
 	// as neither restrictions nor removals by name.
 	IsDerived bool `json:"is_derived,omitempty"`
 
-	// selections has the members that groups or tags bring into an incident.
-	selections map[string]*wire.MemberSelection
-	// isInherited has the members that were added by name to a selected incident.
-	isInherited map[string]bool
-	// sources has the selected groups and tags, including those without members. It may be nil.
-	sources *wire.MemberSelection
-	// restrictions tighten those of an incident, also for handsets that are no members.
-	restrictions map[string]restriction
-	// closedVersion dates a repeated close of an incident whose name was used again, so that its members get no burst
+	// The remaining fields are set by the servers, and are no part of the HTTP API.
+
+	// Selections has the members that groups or tags bring into an incident.
+	Selections map[string]*wire.MemberSelection `json:"-"`
+	// IsInherited has the members that were added by name to a selected incident.
+	IsInherited map[string]bool `json:"-"`
+	// Sources has the selected groups and tags, including those without members. It may be nil.
+	Sources *wire.MemberSelection `json:"-"`
+	// Restrictions tighten those of an incident, also for handsets that are no members.
+	Restrictions map[string]Restriction `json:"-"`
+	// ClosedVersion dates a repeated close of an incident whose name was used again, so that its members get no burst
 	// of the later group. Zero means now.
-	closedVersion uint64
+	ClosedVersion uint64 `json:"-"`
 }
 
 // HandsetChange creates, modifies, revokes or deletes one handset.
@@ -102,7 +105,8 @@ type Outcome struct {
 	EnrollmentCode string
 	CodeExpiresAt  time.Time
 
-	approval *wire.CertificateApproval
+	// Approval is set if the change was an enrollment or a renewal.
+	Approval *wire.CertificateApproval
 }
 
 // FindError returns the first error among outcomes, or nil.
@@ -117,7 +121,7 @@ func FindError(outcomes []Outcome) error {
 
 // NewMembers returns a membership with default permissions for each handset name.
 func NewMembers(names ...string) []MemberSpec {
-	return convertAll(names, func(name string) MemberSpec { return MemberSpec{Name: name} })
+	return sliceutil.ConvertAll(names, func(name string) MemberSpec { return MemberSpec{Name: name} })
 }
 
 var groupModes = map[Mode]wire.GroupChange_Mode{
@@ -138,26 +142,28 @@ var handsetModes = map[Mode]wire.HandsetChange_Mode{
 	ModeRevoke: wire.HandsetChange_MODE_REVOKE,
 }
 
-func (m MemberSpec) encode() *wire.MemberRecord {
+// Encode returns the form of m in a command.
+func (m MemberSpec) Encode() *wire.MemberRecord {
 	return &wire.MemberRecord{
 		Name: m.Name, MaxPriority: uint32(m.MaxPriority),
 		ReceiveOnly: m.ReceiveOnly, KeepsReceiveOnly: m.KeepsReceiveOnly,
 	}
 }
 
-func (c GroupChange) encode() *wire.DirectoryChange {
+// Encode returns the form of c in a command, without the fields of its members that EncodeForActor sets.
+func (c GroupChange) Encode() *wire.DirectoryChange {
 	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Group{Group: &wire.GroupChange{
 		Mode: groupModes[c.Mode],
 		Group: &wire.GroupRecord{
 			Name:         c.Name,
-			Version:      c.closedVersion,
+			Version:      c.ClosedVersion,
 			IsIncident:   c.IsIncident,
 			MaxBurstMs:   uint32(c.MaxBurstMillis),
 			QueueLimit:   uint32(c.QueueLimit),
 			RetentionS:   (*int64)(c.Retention),
-			Members:      convertAll(c.Members, MemberSpec.encode),
-			Sources:      c.sources,
-			Restrictions: encodeRestrictions(c.restrictions),
+			Members:      sliceutil.ConvertAll(c.Members, MemberSpec.Encode),
+			Sources:      c.Sources,
+			Restrictions: EncodeRestrictions(c.Restrictions),
 		},
 		IsDerived:       c.IsDerived,
 		RemovedMembers:  c.RemovedMembers,
@@ -165,17 +171,19 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 	}}}
 }
 
-func (c GroupChange) encodeForActor(actor string) *wire.DirectoryChange {
-	encoded := c.encode()
+// EncodeForActor returns the form of c in a command of actor.
+func (c GroupChange) EncodeForActor(actor string) *wire.DirectoryChange {
+	encoded := c.Encode()
 	for _, member := range encoded.GetGroup().Group.Members {
 		member.IsSelfAdded = member.Name == actor && !c.IsImport
-		member.KeepsReceiveOnly, member.Selection = member.KeepsReceiveOnly && !c.IsImport, c.selections[member.Name]
-		member.IsInherited = c.isInherited[member.Name]
+		member.KeepsReceiveOnly, member.Selection = member.KeepsReceiveOnly && !c.IsImport, c.Selections[member.Name]
+		member.IsInherited = c.IsInherited[member.Name]
 	}
 	return encoded
 }
 
-func (c HandsetChange) encode() *wire.DirectoryChange {
+// Encode returns the form of c in a command, without an enrollment code.
+func (c HandsetChange) Encode() *wire.DirectoryChange {
 	var expiresAtMillis *int64
 	if c.ExpiresAt != nil {
 		expiresAtMillis = new(max(c.ExpiresAt.UnixMilli(), 0))
@@ -185,22 +193,18 @@ func (c HandsetChange) encode() *wire.DirectoryChange {
 		Name:         c.Name,
 		Role:         c.Role,
 		ReplacesTags: c.Tags != nil,
-		Tags:         sortUnique(c.Tags),
+		Tags:         sliceutil.SortUnique(c.Tags),
 		DisplayName:  c.DisplayName,
 		ExpiresAtMs:  expiresAtMillis,
 	}}}
 }
 
-// sortUnique returns a sorted copy of names without duplicates.
-func sortUnique(names []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+// PermitsMore reports whether granted permits more than known.
+func PermitsMore(granted, known MemberSpec) bool {
+	// The priority of a receive-only membership permits nothing.
+	isHigher := known.ReceiveOnly == granted.ReceiveOnly && granted.MaxPriority > known.MaxPriority
+	return isHigher || known.ReceiveOnly && !granted.ReceiveOnly
 }
 
-// convertAll applies convert to each input. The result is never nil, so its JSON is an array.
-func convertAll[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
-	outputs := make([]Output, len(inputs))
-	for index, input := range inputs {
-		outputs[index] = convert(input)
-	}
-	return outputs
-}
+// CompareMemberName orders members by name, for a binary search.
+func CompareMemberName(member MemberSpec, name string) int { return strings.Compare(member.Name, name) }

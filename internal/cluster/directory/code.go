@@ -8,10 +8,13 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"time"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
+	"ringtalk/internal/base/apierror"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 )
 
@@ -30,9 +33,11 @@ var (
 	codeNormalizer = strings.NewReplacer("O", "0", "I", "1", "L", "1")
 )
 
-type enrollmentCode [codeSize]byte
+// EnrollmentCode is the binary form of a code.
+type EnrollmentCode [codeSize]byte
 
-func generateCode(entropy io.Reader, rangeID wire.RangeID) (code enrollmentCode, err error) {
+// GenerateCode returns a random code for a handset whose record is in rangeID.
+func GenerateCode(entropy io.Reader, rangeID wire.RangeID) (code EnrollmentCode, err error) {
 	binary.BigEndian.PutUint16(code[:], uint16(rangeID))
 	if _, err := io.ReadFull(entropy, code[codeRangeSize:]); err != nil {
 		return code, fmt.Errorf("generate enrollment code: %w", err)
@@ -58,18 +63,24 @@ func normalizeCode(text string) string {
 		strings.Join(strings.FieldsFunc(strings.ToUpper(norm.NFKC.String(text)), isSeparator), ""))
 }
 
-func parseCode(text string, rangeCount int) (enrollmentCode, error) {
+// ParseCode accepts a code as a person types it, or a sign-in link.
+func ParseCode(text string, rangeCount int) (EnrollmentCode, error) {
 	decoded, err := codeEncoding.DecodeString(normalizeCode(text))
-	if err != nil || len(decoded) != codeSize || int(enrollmentCode(decoded).getRange()) >= rangeCount {
+	if err != nil || len(decoded) != codeSize || int(EnrollmentCode(decoded).GetRange()) >= rangeCount {
 		const message = "enrollment code is malformed, expected the form XXXX-XXXX-XXXX-XXXX-XXXX or a sign-in link"
-		return enrollmentCode{}, &Error{Code: CodeInvalid, Message: message, Reason: ReasonCodeMalformed}
+		return EnrollmentCode{}, &apierror.Error{
+			Code:    apierror.CodeInvalid,
+			Message: message,
+			Reason:  apierror.ReasonCodeMalformed,
+		}
 	}
-	return enrollmentCode(decoded), nil
+	return EnrollmentCode(decoded), nil
 }
 
-func (c enrollmentCode) getRange() wire.RangeID { return wire.RangeID(binary.BigEndian.Uint16(c[:])) }
+// GetRange returns the range of the handset's record.
+func (c EnrollmentCode) GetRange() wire.RangeID { return wire.RangeID(binary.BigEndian.Uint16(c[:])) }
 
-func (c enrollmentCode) String() string {
+func (c EnrollmentCode) String() string {
 	var blocks []string
 	for text := codeEncoding.EncodeToString(c[:]); text != ""; text = text[codeBlockWidth:] {
 		blocks = append(blocks, text[:codeBlockWidth])
@@ -77,7 +88,18 @@ func (c enrollmentCode) String() string {
 	return strings.Join(blocks, "-")
 }
 
-func computeHash(data []byte) []byte {
+// ComputeHash returns the SHA-256 digest of data.
+func ComputeHash(data []byte) []byte {
 	digest := sha256.Sum256(data)
 	return digest[:]
+}
+
+// CodeLifetime is how long an enrollment code can be used.
+const CodeLifetime = 30 * 24 * time.Hour
+
+// Approval is the directory's permission to issue a certificate with exactly these fields.
+type Approval struct {
+	Handset  string
+	Role     identity.Role
+	IssuedAt time.Time
 }

@@ -20,8 +20,13 @@ func FuzzMemberChanges(f *testing.F) {
 	})
 }
 
-func FuzzParseMember(f *testing.F) {
-	f.Add("bo" + receiveOnlySuffix)
-	f.Add("bo" + formatPrioritySuffix(1))
-	f.Fuzz(func(t *testing.T, text string) { require.Equal(t, text, formatMember(parseMember(text))) })
+func FuzzParseCode(f *testing.F) {
+	f.Add("00GK-0C9J-6CT3-ADHQ-70WG")
+	f.Fuzz(func(t *testing.T, text string) {
+		if code, err := ParseCode(text, 64); err == nil {
+			reparsed, err := ParseCode(code.String(), 64)
+			require.NoError(t, err)
+			require.Equal(t, code, reparsed)
+		}
+	})
 }

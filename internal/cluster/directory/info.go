@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 )
 
@@ -23,10 +24,10 @@ type GroupInfo struct {
 	// ExcludedMembers were removed from an incident by name, and return only by name. It is sorted.
 	ExcludedMembers []string `json:"excluded_members,omitempty"`
 
-	// selections has the members that groups or tags brought into an incident.
-	selections map[string]*wire.MemberSelection
-	// restrictions omits noRestriction.
-	restrictions map[string]restriction
+	// Selections has the members that groups or tags brought into an incident.
+	Selections map[string]*wire.MemberSelection `json:"-"`
+	// Restrictions omits NoRestriction.
+	Restrictions map[string]Restriction `json:"-"`
 }
 
 // HandsetState says whether a handset can connect.
@@ -62,9 +63,10 @@ type HandsetInfo struct {
 	CodeExpiresAt time.Time `json:"code_expires_at,omitzero"`
 }
 
-func describeGroup(record *wire.GroupRecord) GroupInfo {
+// DescribeGroup converts a group of a range's answer.
+func DescribeGroup(record *wire.GroupRecord) GroupInfo {
 	var selections map[string]*wire.MemberSelection
-	var restrictions map[string]restriction
+	var restrictions map[string]Restriction
 	if record.IsIncident {
 		selections, restrictions = map[string]*wire.MemberSelection{}, decodeRestrictions(record)
 		for _, member := range record.Members {
@@ -81,14 +83,15 @@ func describeGroup(record *wire.GroupRecord) GroupInfo {
 		CreatedAt:       time.UnixMilli(record.CreatedAtMs).UTC(),
 		CreatedBy:       record.CreatedBy,
 		MemberCount:     int(record.MemberCount),
-		Members:         convertAll(record.Members, describeMember),
+		Members:         sliceutil.ConvertAll(record.Members, DescribeMember),
 		ExcludedMembers: record.ExcludedMembers,
-		selections:      selections,
-		restrictions:    restrictions,
+		Selections:      selections,
+		Restrictions:    restrictions,
 	}
 }
 
-func describeMember(record *wire.MemberRecord) MemberSpec {
+// DescribeMember converts a stored member.
+func DescribeMember(record *wire.MemberRecord) MemberSpec {
 	return MemberSpec{
 		Name:        record.Name,
 		ReceiveOnly: record.ReceiveOnly,
@@ -97,59 +100,71 @@ func describeMember(record *wire.MemberRecord) MemberSpec {
 	}
 }
 
-func (s *Service) describeHandset(record *wire.HandsetRecord) HandsetInfo {
-	return describeHandset(record, s.env.WallClock().UnixMilli())
-}
-
-func describeHandset(record *wire.HandsetRecord, nowMillis int64) HandsetInfo {
+// DescribeHandset converts a handset's record, with its state at the Unix time nowMillis.
+func DescribeHandset(record *wire.HandsetRecord, nowMillis int64) HandsetInfo {
 	info := HandsetInfo{
 		Name:        record.Name,
 		DisplayName: record.DisplayName,
 		State:       StateUndefined,
 		IsUndefined: !record.IsDefined,
 		Tags:        append([]string{}, record.Tags...),
-		Groups:      convertAll(listMemberships(record), (*wire.Assignment).GetGroup),
+		Groups:      sliceutil.ConvertAll(ListMemberships(record), (*wire.Assignment).GetGroup),
 	}
 	for _, assignment := range record.Assignments {
-		if isRemoval(assignment) {
+		if IsRemoval(assignment) {
 			if info.FormerGroups == nil {
 				info.FormerGroups = map[string]uint64{}
 			}
 			info.FormerGroups[assignment.Group] = assignment.Version
 		}
 	}
-	if isListed(record) {
+	if IsListed(record) {
 		info.Role = record.Role
 	}
 	if record.ExpiresAtMs != 0 {
 		info.ExpiresAt = time.UnixMilli(record.ExpiresAtMs).UTC()
 	}
 	switch {
-	case isLockedOut(record):
+	case IsLockedOut(record):
 		info.State = StateRevoked
-	case checkExpiry(record.Name, record.ExpiresAtMs, nowMillis) != nil:
+	case CheckExpiry(record.Name, record.ExpiresAtMs, nowMillis) != nil:
 		info.State = StateExpired
 	case record.IsEnrolled && !record.IsRevoked:
 		info.State = StateEnrolled
 	case record.IsDefined:
 		info.State = StatePending
 	}
-	if hasUnusedCode(record) {
+	if HasUnusedCode(record) {
 		info.CodeExpiresAt = time.UnixMilli(record.CodeExpiresAtMs).UTC()
 	}
 	return info
 }
 
-// isListed includes an enrolled handset whose definition a restore has removed, because it keeps its access.
-func isListed(record *wire.HandsetRecord) bool {
+// IsListed includes an enrolled handset whose definition a restore has removed, because it keeps its access.
+func IsListed(record *wire.HandsetRecord) bool {
 	return record.IsDefined || record.IsEnrolled && !record.IsRevoked
 }
 
-func hasUnusedCode(record *wire.HandsetRecord) bool {
+// HasUnusedCode reports whether record has an enrollment code that no key has redeemed.
+func HasUnusedCode(record *wire.HandsetRecord) bool {
 	return len(record.CodeHash) > 0 && len(record.RedeemerKeyHash) == 0
 }
 
-// isLockedOut reports whether record, which may be nil, has neither a valid certificate nor a code to get one.
-func isLockedOut(record *wire.HandsetRecord) bool {
-	return record.GetIsRevoked() && !hasUnusedCode(record)
+// IsLockedOut reports whether record, which may be nil, has neither a valid certificate nor a code to get one.
+func IsLockedOut(record *wire.HandsetRecord) bool {
+	return record.GetIsRevoked() && !HasUnusedCode(record)
+}
+
+// Presence is a set of connected handsets.
+type Presence map[wire.ID]bool
+
+// Contains reports whether the named handset is in the set.
+func (p Presence) Contains(handset string) bool { return p[wire.HandsetID(handset)] }
+
+// GroupRevision orders the states of one group, across deletions, restores and forced recoveries.
+type GroupRevision struct{ Generation, Version uint64 }
+
+// Compare returns a negative number if r is older than other, zero if they are equal, and otherwise a positive one.
+func (r GroupRevision) Compare(other GroupRevision) int {
+	return cmp.Or(cmp.Compare(r.Generation, other.Generation), cmp.Compare(r.Version, other.Version))
 }

@@ -3,6 +3,8 @@ package directory
 import (
 	"bytes"
 	"encoding/json"
+
+	"ringtalk/internal/base/sliceutil"
 )
 
 // MemberChanges is the members of a GroupChange. Its JSON tells an omitted receive_only from false.
@@ -15,7 +17,7 @@ type memberJSON struct {
 
 // MarshalJSON implements json.Marshaler.
 func (m MemberChanges) MarshalJSON() ([]byte, error) {
-	return json.Marshal(convertAll(m, func(spec MemberSpec) memberJSON {
+	return json.Marshal(sliceutil.ConvertAll(m, func(spec MemberSpec) memberJSON {
 		if spec.KeepsReceiveOnly {
 			return memberJSON{MemberSpec: spec}
 		}
@@ -29,7 +31,7 @@ func (m *MemberChanges) UnmarshalJSON(encoded []byte) error {
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(&members)
-	*m = convertAll(members, func(member memberJSON) MemberSpec {
+	*m = sliceutil.ConvertAll(members, func(member memberJSON) MemberSpec {
 		spec := member.MemberSpec
 		spec.KeepsReceiveOnly = member.ReceiveOnly == nil
 		spec.ReceiveOnly = !spec.KeepsReceiveOnly && *member.ReceiveOnly

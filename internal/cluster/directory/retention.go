@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
 )
 
 // Retention is how long recordings are kept, in seconds, or one of the constants. As text it is
@@ -21,7 +22,8 @@ const (
 
 const (
 	minRetention = time.Minute
-	maxRetention = 36_500 * clock.Day
+	// MaxRetention is the longest retention of a group or an overlay.
+	MaxRetention = 36_500 * clock.Day
 )
 
 // NewRetention converts a duration, of which zero means that recording is off.
@@ -64,20 +66,20 @@ func (r *Retention) UnmarshalText(text []byte) error {
 		return nil
 	}
 	duration, err := clock.ParseDuration(value)
-	if err != nil || duration < minRetention || duration > maxRetention {
-		return fmt.Errorf("retention is %.40q, expected off, default, or a duration from 1m to 36500d such as 36h or 90d", text)
+	if err != nil || duration < minRetention || duration > MaxRetention {
+		return fmt.Errorf(
+			"retention is %.40q, expected off, default, or a duration from 1m to 36500d such as 36h or 90d",
+			text,
+		)
 	}
 	*r = Retention(duration / time.Second)
 	return nil
 }
 
-// applyRetention sets the retention if seconds is not nil, and returns audit details. Even a change
-// that replaces the group keeps it otherwise, so that a roster import cannot shorten it.
-func (g *Group) applyRetention(seconds *int64) (details []string) {
-	if seconds == nil || Retention(*seconds) == g.Retention {
-		return nil
-	}
-	g.Retention = Retention(*seconds)
-	g.longestRetention = max(g.longestRetention, g.Retention)
-	return []string{"retention " + g.Retention.String()}
+// InitialRetention applies until a server's configuration or an operator sets the overlay's retention.
+const InitialRetention = 24 * time.Hour
+
+// ResolveDefault returns the overlay's retention. setting may be nil.
+func ResolveDefault(setting *wire.DefaultRetention) time.Duration {
+	return Retention(setting.GetCurrentS()).Resolve(InitialRetention)
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
 )
 
@@ -30,16 +31,26 @@ func ValidateName(kind, name string) error {
 	isForbidden := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError || r == ',' || r == ';' }
 	switch {
 	case name == "":
-		return newError(CodeInvalid, "%s name is empty", kind)
+		return apierror.New(apierror.CodeInvalid, "%s name is empty", kind)
 	case len(name) > identity.MaxNameLength:
-		return newError(CodeInvalid, "%s name %.20q... has %d bytes, the limit is %d",
+		return apierror.New(apierror.CodeInvalid, "%s name %.20q... has %d bytes, the limit is %d",
 			kind, name, len(name), identity.MaxNameLength)
 	case strings.ContainsFunc(name, isForbidden):
-		return newError(CodeInvalid, "%s name %q contains a comma, a semicolon or an unprintable character", kind, name)
+		return apierror.New(
+			apierror.CodeInvalid,
+			"%s name %q contains a comma, a semicolon or an unprintable character",
+			kind,
+			name,
+		)
 	case !unicode.In(first, unicode.Letter, unicode.Digit) || strings.HasSuffix(name, " "):
-		return newError(CodeInvalid, "%s name %q must start with a letter or digit and must not end with a space", kind, name)
+		return apierror.New(
+			apierror.CodeInvalid,
+			"%s name %q must start with a letter or digit and must not end with a space",
+			kind,
+			name,
+		)
 	case !norm.NFC.IsNormalString(name):
-		return newError(CodeInvalid, "%s name %+q is not in Unicode normalization form C", kind, name)
+		return apierror.New(apierror.CodeInvalid, "%s name %+q is not in Unicode normalization form C", kind, name)
 	}
 	return nil
 }
@@ -47,7 +58,7 @@ func ValidateName(kind, name string) error {
 // Validate checks everything that does not depend on the stored group.
 func (c GroupChange) Validate() error {
 	if _, isKnown := groupModes[c.Mode]; !isKnown {
-		return newError(CodeInvalid, "mode %q does not apply to a group", c.Mode)
+		return apierror.New(apierror.CodeInvalid, "mode %q does not apply to a group", c.Mode)
 	}
 	for _, member := range c.Members {
 		err := cmp.Or(ValidateName("handset", member.Name),
@@ -68,22 +79,30 @@ func (c GroupChange) Validate() error {
 // Validate checks everything that does not depend on the stored handset.
 func (c HandsetChange) Validate() error {
 	if _, isKnown := handsetModes[c.Mode]; !isKnown {
-		return newError(CodeInvalid, "mode %q does not apply to a handset", c.Mode)
+		return apierror.New(apierror.CodeInvalid, "mode %q does not apply to a handset", c.Mode)
 	}
 	setsFields := c.IssueCode || c.Role != "" || c.Tags != nil || c.DisplayName != nil || c.ExpiresAt != nil
 	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && setsFields {
-		return newError(CodeInvalid, "mode %q excludes role, tags, display_name, expires_at and issue_code", c.Mode)
+		return apierror.New(
+			apierror.CodeInvalid,
+			"mode %q excludes role, tags, display_name, expires_at and issue_code",
+			c.Mode,
+		)
 	}
 	if c.Mode == ModeCreate && c.Name == FirstOperatorName && c.Role == "" {
-		return newError(CodeInvalid, "handset name %q belongs to the first operator; choose another, or give a role to replace it", c.Name)
+		return apierror.New(
+			apierror.CodeInvalid,
+			"handset name %q belongs to the first operator; choose another, or give a role to replace it",
+			c.Name,
+		)
 	}
 	hasExpiry := c.ExpiresAt != nil && !c.ExpiresAt.IsZero()
 	if hasExpiry && (c.ExpiresAt.Year() < minExpiryYear || c.ExpiresAt.Year() > maxExpiryYear) {
-		return newError(CodeInvalid, "expires_at is %s, expected a year from %d to %d",
+		return apierror.New(apierror.CodeInvalid, "expires_at is %s, expected a year from %d to %d",
 			c.ExpiresAt.Format(time.RFC3339), minExpiryYear, maxExpiryYear)
 	}
 	if _, err := identity.ParseRole(c.Role); err != nil && c.Role != "" {
-		return newError(CodeInvalid, "%v", err)
+		return apierror.New(apierror.CodeInvalid, "%v", err)
 	}
 	return cmp.Or(
 		ValidateName("handset", c.Name),
@@ -111,12 +130,16 @@ func validateDisplayName(name *string) error {
 	switch {
 	case name == nil:
 	case len(*name) > identity.MaxNameLength:
-		return newError(CodeInvalid, "display name %.20q... has %d bytes, the limit is %d",
+		return apierror.New(apierror.CodeInvalid, "display name %.20q... has %d bytes, the limit is %d",
 			*name, len(*name), identity.MaxNameLength)
 	case strings.ContainsFunc(*name, isForbidden):
-		return newError(CodeInvalid, "display name %+q contains a line break or a control character", *name)
+		return apierror.New(apierror.CodeInvalid, "display name %+q contains a line break or a control character", *name)
 	case strings.IndexAny(*name, "=+-@") == 0 || strings.TrimSpace(*name) != *name:
-		return newError(CodeInvalid, "display name %q must not start with =, +, - or @, nor start or end with a space", *name)
+		return apierror.New(
+			apierror.CodeInvalid,
+			"display name %q must not start with =, +, - or @, nor start or end with a space",
+			*name,
+		)
 	}
 	return nil
 }
@@ -133,7 +156,7 @@ func validateNames(kind string, names []string) error {
 // checkBounds accepts zero, which selects a default, and values from minimum to maximum.
 func checkBounds(field string, value, minimum, maximum int) error {
 	if value != 0 && (value < minimum || value > maximum) {
-		return newError(CodeInvalid, "%s is %d, expected %d to %d", field, value, minimum, maximum)
+		return apierror.New(apierror.CodeInvalid, "%s is %d, expected %d to %d", field, value, minimum, maximum)
 	}
 	return nil
 }

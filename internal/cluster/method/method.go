@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
@@ -54,7 +54,7 @@ func NewTable(env machine.Environment, endpoint *transport.Endpoint, ring *overl
 func (t *Table) FindServer(name string) (overlay.Member, error) {
 	member, isKnown := t.overlay.GetMember(wire.ServerID(name))
 	if !isKnown {
-		return member, &directory.Error{Code: directory.CodeNotFound, Message: fmt.Sprintf("no server is named %q", name)}
+		return member, &apierror.Error{Code: apierror.CodeNotFound, Message: fmt.Sprintf("no server is named %q", name)}
 	}
 	return member, nil
 }
@@ -85,7 +85,7 @@ func (m Name[Argument, Result]) RegisterWithCaller(
 	}
 }
 
-// Call runs the method on server, which may be this one. The method's error arrives as a *directory.Error.
+// Call runs the method on server, which may be this one. The method's error arrives as a *apierror.Error.
 func (m Name[Argument, Result]) Call(t *Table, server wire.ID, argument Argument, done func(Result, error)) {
 	var result Result
 	encoded, err := json.Marshal(argument)
@@ -106,8 +106,8 @@ func (m Name[Argument, Result]) Call(t *Table, server wire.ID, argument Argument
 			err = fmt.Errorf("server %s does not answer", t.overlay.GetServerName(server))
 		case err != nil:
 		case reply.Refusal != "":
-			err = &directory.Error{
-				Code:    directory.CodeConflict,
+			err = &apierror.Error{
+				Code:    apierror.CodeConflict,
 				Message: fmt.Sprintf("server %s refuses: %s", t.overlay.GetServerName(server), reply.Refusal),
 			}
 		default:

@@ -12,6 +12,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/restore"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/status"
 )
@@ -48,7 +49,7 @@ func (b *Backup) Restore(
 	if err != nil {
 		return admin.AccessReport{}, err
 	}
-	corrector := client.NewAccessCorrector(status, b.CreatedAt.Add(-directory.MaxClockDifference))
+	corrector := client.NewAccessCorrector(status, b.CreatedAt.Add(-restore.MaxClockDifference))
 	corrector.LoadHistory(ctx, true)
 	if len(options.Ranges) == b.RangeCount {
 		err = b.restoreAlarms(ctx, client)
@@ -135,7 +136,7 @@ func (b *Backup) checkOperators(ctx context.Context, client *admin.Client, range
 		if err := errors.Join(readErr, exportErr); err != nil {
 			return fmt.Errorf("range %d: %w", rangeID, err)
 		}
-		if err := directory.CheckImport(client.GetName(), exported, current); err != nil {
+		if err := restore.CheckImport(client.GetName(), exported, current); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/network/transport"
@@ -31,7 +31,7 @@ type Service struct {
 	endpoint  *transport.Endpoint
 	ring      *overlay.Overlay
 	host      *replica.Host
-	directory *directory.Service
+	directory *directoryservice.Service
 	alarms    *distributor.Service
 	ranges    map[wire.RangeID]*rangeFloors
 
@@ -57,7 +57,7 @@ type Service struct {
 // New registers the floor state machine with host, which must not have started.
 func New(
 	env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host,
-	groups *directory.Service, alarms *distributor.Service,
+	groups *directoryservice.Service, alarms *distributor.Service,
 ) *Service {
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, alarms: alarms,

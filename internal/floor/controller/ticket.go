@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/floor"
 )
 
@@ -68,7 +68,7 @@ func (f *rangeFloors) defineBurst(state *wire.FloorState, command *wire.FloorCom
 
 // describeGrant returns the definition of the latest burst of state, or nil if group is nil.
 func describeGrant(
-	state *wire.FloorState, group *directory.Group, grantedAtMillis int64, retention time.Duration,
+	state *wire.FloorState, group *state.Group, grantedAtMillis int64, retention time.Duration,
 ) *wire.BurstInfo {
 	if group == nil {
 		return nil

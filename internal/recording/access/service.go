@@ -8,7 +8,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/media/forwarder"
 )
@@ -32,7 +32,7 @@ const (
 // Layers are the parts of the server that the service uses.
 type Layers struct {
 	Overlay   *overlay.Overlay
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Forwarder *forwarder.Service
 }
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/recording/query"
@@ -146,7 +146,7 @@ func selectRecordings(source Source, filter Filter, isRepetition bool) (Selectio
 			selection.Entries = append(selection.Entries, page.Recordings...)
 			if !isRepetition && len(selection.Entries) > MaxRecordingCount {
 				message := fmt.Sprintf("more than %d recordings match; export a shorter period", MaxRecordingCount)
-				return Selection{}, &directory.Error{Code: directory.CodeInvalid, Message: message}
+				return Selection{}, &apierror.Error{Code: apierror.CodeInvalid, Message: message}
 			}
 			selection.UnreachableServers = sortUnique(append(selection.UnreachableServers, page.UnreachableServers...))
 			selection.latestExpiry = selectLaterTime(selection.latestExpiry, page.LatestExpiry)

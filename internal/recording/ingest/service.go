@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor/controller"
@@ -51,7 +51,7 @@ type Layers struct {
 	Endpoint   *transport.Endpoint
 	Overlay    *overlay.Overlay
 	Host       *replica.Host
-	Directory  *directory.Service
+	Directory  *directoryservice.Service
 	Controller *controller.Service
 	Forwarder  *forwarder.Service
 	Locations  *location.Service

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/recording/archive"
@@ -76,8 +77,8 @@ func describeEntry(info *wire.BurstInfo) Entry {
 	}
 }
 
-func newRefusal(code directory.ErrorCode, format string, arguments ...any) error {
-	return &directory.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+func newRefusal(code apierror.Code, format string, arguments ...any) error {
+	return &apierror.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
 func (q Request) encode() (*wire.ArchiveCall_Search, error) {
@@ -92,12 +93,12 @@ func (q Request) encode() (*wire.ArchiveCall_Search, error) {
 	cursor, err := hex.DecodeString(q.Cursor)
 	switch {
 	case q.Limit < 0 || q.Limit > MaxSearchLimit:
-		return nil, newRefusal(directory.CodeInvalid, "limit is %d, expected 1 to %d", q.Limit, MaxSearchLimit)
+		return nil, newRefusal(apierror.CodeInvalid, "limit is %d, expected 1 to %d", q.Limit, MaxSearchLimit)
 	case !q.To.IsZero() && q.To.Before(q.From):
-		return nil, newRefusal(directory.CodeInvalid, "to (%s) is before from (%s)",
+		return nil, newRefusal(apierror.CodeInvalid, "to (%s) is before from (%s)",
 			q.To.Format(time.RFC3339), q.From.Format(time.RFC3339))
 	case err != nil || q.Cursor != "" && len(cursor) != archive.PositionSize:
-		return nil, newRefusal(directory.CodeInvalid, "cursor is not the next_cursor of a page")
+		return nil, newRefusal(apierror.CodeInvalid, "cursor is not the next_cursor of a page")
 	case q.Cursor != "" && bytes.Compare(cursor, search.Before) < 0:
 		search.Before = cursor
 	}
@@ -164,7 +165,7 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 
 // NewNotFoundError returns the error for a burst that no store has.
 func NewNotFoundError(group string, token uint64) error {
-	return newRefusal(directory.CodeNotFound, "group %q has no recording with token %d; it may have expired", group, token)
+	return newRefusal(apierror.CodeNotFound, "group %q has no recording with token %d; it may have expired", group, token)
 }
 
 // Fetch collects one recording, without a check of entitlement.

@@ -6,7 +6,7 @@ import (
 
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/network/transport"
@@ -27,7 +27,7 @@ const (
 type Layers struct {
 	Endpoint  *transport.Endpoint
 	Overlay   *overlay.Overlay
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Admission *admission.Service
 	Store     *replication.Store
 	Access    *access.Service

@@ -4,7 +4,7 @@ package receipt
 import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/recording/access"
@@ -19,7 +19,7 @@ const unavailable = wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE
 type Layers struct {
 	Endpoint  *transport.Endpoint
 	Overlay   *overlay.Overlay
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Locations *location.Service
 	Store     *replication.Store
 	Access    *access.Service

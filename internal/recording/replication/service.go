@@ -7,7 +7,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/recording/archive"
@@ -27,7 +27,7 @@ const (
 type Layers struct {
 	Endpoint  *transport.Endpoint
 	Overlay   *overlay.Overlay
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Locations *location.Service
 }
 

@@ -14,6 +14,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/restore"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/status"
 )
@@ -21,7 +22,7 @@ import (
 // AccessReport says what access a restore or a forced recovery kept from returning.
 type AccessReport struct {
 	// Corrections is sorted by group.
-	Corrections []directory.AccessCorrection `json:"corrections,omitempty"`
+	Corrections []restore.AccessCorrection `json:"corrections,omitempty"`
 	// UnreadSources has an error for each source of removals that could not be read.
 	UnreadSources []string `json:"unread_sources,omitempty"`
 	// PendingRepair says why the servers have not finished the repair of the ranges. They continue it.
@@ -38,11 +39,11 @@ type AccessCorrector struct {
 	// auditErr and handsetErr are nil once that source is in history.
 	auditErr, handsetErr error
 	repairErr            error
-	history              directory.AccessHistory
+	history              restore.AccessHistory
 	groupsByRange        map[wire.RangeID][]string
 
 	mutex       sync.Mutex
-	corrections map[string]directory.AccessCorrection
+	corrections map[string]restore.AccessCorrection
 	// rolledBackVersions has the version of each group before its first correction.
 	rolledBackVersions map[string]uint64
 }
@@ -54,7 +55,7 @@ func (c *Client) NewAccessCorrector(clusterStatus status.Cluster, since time.Tim
 	return &AccessCorrector{
 		client: c, rangeCount: clusterStatus.RangeCount,
 		startedAt: clusterStatus.Time, since: since, auditErr: errNotRead, handsetErr: errNotRead,
-		corrections: map[string]directory.AccessCorrection{}, rolledBackVersions: map[string]uint64{},
+		corrections: map[string]restore.AccessCorrection{}, rolledBackVersions: map[string]uint64{},
 	}
 }
 
@@ -82,14 +83,14 @@ func (a *AccessCorrector) LoadHistory(ctx context.Context, includesHandsets bool
 
 // CorrectSnapshot returns a range of a backup without the access that has ended since.
 func (a *AccessCorrector) CorrectSnapshot(snapshot []byte) ([]byte, error) {
-	corrected, corrections, err := a.history.CorrectSnapshot(snapshot, directory.Import{
+	corrected, corrections, err := a.history.CorrectSnapshot(snapshot, restore.Import{
 		Time: a.startedAt, IsHistoryComplete: a.auditErr == nil && a.handsetErr == nil,
 	})
 	a.addCorrections(corrections...)
 	return corrected, err
 }
 
-func (a *AccessCorrector) addCorrections(corrections ...directory.AccessCorrection) {
+func (a *AccessCorrector) addCorrections(corrections ...restore.AccessCorrection) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, correction := range corrections {

@@ -35,7 +35,7 @@ func FindFailure(results []ChangeResult) error {
 	return nil
 }
 
-// submitFunc is directory.Service.ChangeGroups or ChangeHandsets.
+// submitFunc is directoryservice.Service.ChangeGroups or ChangeHandsets.
 type submitFunc[Change any] func(actor string, changes []Change, done func([]directory.Outcome))
 
 func checkBatchSize(changeCount int) error {

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 )
 
 const (
@@ -36,7 +37,7 @@ func (h *Handler) listGroups(r *request) (any, error) {
 		return nil, err
 	}
 	return serveListing(r, func(index int) (page[directory.GroupInfo], error) {
-		encoded, err := await(r, func(done func(directory.Page, error)) {
+		encoded, err := await(r, func(done func(directoryservice.Page, error)) {
 			h.config.Directory.FetchGroupPage(index, withMembers, done)
 		})
 		groups, decodeErr := encoded.DecodeGroups()
@@ -51,7 +52,7 @@ func (h *Handler) getGroup(r *request) (any, error) {
 }
 
 func (h *Handler) fetchGroup(r *request, name string, withMembers bool) (directory.GroupInfo, error) {
-	encoded, err := await(r, func(done func(directory.Page, error)) {
+	encoded, err := await(r, func(done func(directoryservice.Page, error)) {
 		h.config.Directory.FetchSingleGroup(name, withMembers, done)
 	})
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/node"
@@ -32,7 +32,7 @@ const (
 
 // Config connects a Handler to its server.
 type Config struct {
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Node      *node.Node
 	// SetIsolation runs on the event loop. It is nil unless the server permits fault injection.
 	SetIsolation func(Isolation)

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/quality"
 )
@@ -48,7 +49,7 @@ func getHandsetName(handset Handset) string { return handset.Name }
 func (h *Handler) listHandsets(r *request) (any, error) {
 	service, tags := h.config.Directory, r.URL.Query()["tag"]
 	return serveListing(r, func(index int) (page[Handset], error) {
-		encoded, err := await(r, func(done func(directory.Page, error)) { service.FetchHandsetPage(index, tags, done) })
+		encoded, err := await(r, func(done func(directoryservice.Page, error)) { service.FetchHandsetPage(index, tags, done) })
 		if err != nil {
 			return page[Handset]{}, err
 		}

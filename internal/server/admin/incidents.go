@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
@@ -75,7 +76,7 @@ func (h *Handler) changeIncident(
 		incident, err := h.fetchIncident(r, change.Name)
 		change.Name = cmp.Or(incident.Name, change.Name) // A repeated attempt does not know a substitute name.
 		incident.IncidentChange = change
-		if directory.IsRefusal(err) {
+		if apierror.IsRefusal(err) {
 			// A refusal would claim that nothing was changed, and after status 503 a client would open it again.
 			incident.IsClosed, incident.NotReached = true, []string{}
 			return incident, nil

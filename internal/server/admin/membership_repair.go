@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/restore"
 )
 
 const (
@@ -19,8 +19,8 @@ const (
 )
 
 // ListRepairs returns the status of each range that was ever restored or recovered.
-func (c *Client) ListRepairs(ctx context.Context) ([]directory.RepairStatus, error) {
-	return fetchJSON[[]directory.RepairStatus](ctx, c, repairsPath)
+func (c *Client) ListRepairs(ctx context.Context) ([]restore.RepairStatus, error) {
+	return fetchJSON[[]restore.RepairStatus](ctx, c, repairsPath)
 }
 
 // WaitForRepair waits until the servers have repaired the ranges, and adds their corrections to the report. They need

@@ -13,6 +13,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/restore"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/network/httpapi"
@@ -55,7 +56,7 @@ func (h *Handler) exportRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return directory.SetExportVersion(exported)
+	return restore.SetExportVersion(exported)
 }
 
 func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
@@ -89,14 +90,14 @@ func (h *Handler) keepFirstOperator(r *request, rangeID wire.RangeID, snapshot [
 	if err != nil {
 		return nil, err
 	}
-	if snapshot, err = directory.KeepFirstOperator(snapshot, r.caller, current, time.Now()); err != nil {
+	if snapshot, err = restore.KeepFirstOperator(snapshot, r.caller, current, time.Now()); err != nil {
 		return nil, err
 	}
 	later, err := await(r, func(done func(*wire.HandsetRecord, error)) { h.config.Directory.FetchFirstOperator(rangeID, done) })
 	if err != nil {
 		return nil, err
 	}
-	return snapshot, directory.CheckFirstOperator(snapshot, later)
+	return snapshot, restore.CheckFirstOperator(snapshot, later)
 }
 
 func (h *Handler) keepTicketKeys(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
@@ -112,16 +113,16 @@ func (h *Handler) keepTicketKeys(r *request, rangeID wire.RangeID, snapshot []by
 // correctSnapshot repeats the later removals in a snapshot, unless the client has. The range's repair adds those of
 // the sources that are unavailable now.
 func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
-	info, err := directory.InspectSnapshot(snapshot)
+	info, err := restore.InspectSnapshot(snapshot)
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}
 	if !info.NeedsCorrection {
 		return snapshot, nil
 	}
-	options := directory.Import{Time: time.Now()}
-	history, err := awaitValue(r, func(done func(*directory.AccessHistory)) {
-		h.config.Directory.FetchChangeHistory(rangeID, info.Version, func(history *directory.AccessHistory, err error) {
+	options := restore.Import{Time: time.Now()}
+	history, err := awaitValue(r, func(done func(*restore.AccessHistory)) {
+		h.config.Directory.FetchChangeHistory(rangeID, info.Version, func(history *restore.AccessHistory, err error) {
 			options.IsHistoryComplete = err == nil
 			done(history)
 		})

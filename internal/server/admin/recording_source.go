@@ -8,6 +8,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/recording"
 	"ringtalk/internal/recording/export"
@@ -106,9 +107,9 @@ func (r *request) checkHandsetName(name string) error {
 	return err
 }
 
-func (r *request) fetchNameHistory(handsets []string) (directory.NameHistory, error) {
+func (r *request) fetchNameHistory(handsets []string) (directoryservice.NameHistory, error) {
 	service := r.handler.config.Directory
-	return awaitValue(r, func(done func(directory.NameHistory)) { service.FetchNameHistory(handsets, done) })
+	return awaitValue(r, func(done func(directoryservice.NameHistory)) { service.FetchNameHistory(handsets, done) })
 }
 
 func (s recordingSource) Fetch(group string, token uint64) (query.Recording, error) {

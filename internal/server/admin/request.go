@@ -12,9 +12,11 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/httpapi"
@@ -37,17 +39,17 @@ type request struct {
 	viewErr   error
 	arrivedAt clock.Time
 	// directory is nil before the first getDirectory.
-	directory *directory.Service
+	directory *directoryservice.Service
 }
 
 // noContent is the response of a request that returns nothing.
 type noContent struct{}
 
-var statusByCode = map[directory.ErrorCode]int{
-	directory.CodeInvalid:   http.StatusBadRequest,
-	directory.CodeNotFound:  http.StatusNotFound,
-	directory.CodeConflict:  http.StatusConflict,
-	directory.CodeForbidden: http.StatusForbidden,
+var statusByCode = map[apierror.Code]int{
+	apierror.CodeInvalid:   http.StatusBadRequest,
+	apierror.CodeNotFound:  http.StatusNotFound,
+	apierror.CodeConflict:  http.StatusConflict,
+	apierror.CodeForbidden: http.StatusForbidden,
 }
 
 const slowBodyCheckInterval = time.Second
@@ -149,11 +151,11 @@ func (r *request) isAbandoned() bool {
 }
 
 // getDirectory returns the directory for the changes of this request.
-func (r *request) getDirectory() *directory.Service {
+func (r *request) getDirectory() *directoryservice.Service {
 	if r.directory != nil {
 		return r.directory
 	}
-	r.directory = r.handler.config.Directory.WithOrigin(directory.Origin{
+	r.directory = r.handler.config.Directory.WithOrigin(directoryservice.Origin{
 		OperationID: r.Header.Get(httpapi.OperationIDHeader),
 		IsAbandoned: r.isAbandoned,
 		GetAge:      func() time.Duration { return eventloop.Now().Sub(r.arrivedAt) },
@@ -194,7 +196,7 @@ func awaitValue[T any](r *request, start func(done func(T))) (T, error) {
 // convertError chooses the status of an error. One that is not a refusal is temporary.
 func convertError(err error) *httpapi.Error {
 	converted := &httpapi.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
-	if refusal, isRefusal := errors.AsType[*directory.Error](err); isRefusal {
+	if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal {
 		converted.Status = cmp.Or(statusByCode[refusal.Code], converted.Status)
 		converted.Reason = string(refusal.Reason)
 	} else if response, isResponse := errors.AsType[*httpapi.Error](err); isResponse {

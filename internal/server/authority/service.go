@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
@@ -42,7 +42,7 @@ type shareRequest struct {
 type Layers struct {
 	Endpoint  *transport.Endpoint
 	Overlay   *overlay.Overlay
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Methods   *method.Table
 	Status    *status.Service
 }

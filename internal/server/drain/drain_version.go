@@ -3,7 +3,7 @@ package drain
 import (
 	"fmt"
 
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/server/status"
 )
@@ -18,7 +18,7 @@ func (s *Service) cancelDrainIfUpgraded(member overlay.Member, done func(status.
 		case !server.IsReachable:
 			done(server, fmt.Errorf("server %s does not answer", member.Name))
 		case version < required:
-			done(server, newRefusal(directory.CodeConflict,
+			done(server, newRefusal(apierror.CodeConflict,
 				"server %s has protocol version %d, and the others use %d; upgrade it before it returns", member.Name, version, required))
 		default:
 			drainMethod.Call(s.Methods, member.ID, false, done)

@@ -3,8 +3,8 @@ package drain
 import (
 	"errors"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/replica"
 )
 
@@ -24,7 +24,7 @@ type RangeRecovery struct {
 func (s *Service) RecoverRange(rangeID wire.RangeID, isDryRun bool, isAbandoned func() bool, done func(RangeRecovery, error)) {
 	s.Host.ForceRecoveryUnlessAbandoned(rangeID, isDryRun, isAbandoned, func(result replica.RecoveryReport, err error) {
 		if errors.Is(err, replica.ErrRangeAvailable) {
-			err = newRefusal(directory.CodeConflict, "range %d has a majority and needs no recovery", rangeID)
+			err = newRefusal(apierror.CodeConflict, "range %d has a majority and needs no recovery", rangeID)
 		}
 		for _, server := range result.Lost {
 			// A server that has lost only its replica still has an archive.

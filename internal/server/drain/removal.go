@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
@@ -97,5 +97,5 @@ func (s *Service) checkRemovable(member overlay.Member, isForced bool, done func
 
 // NewRunningServerError returns the refusal to remove a server that is in service.
 func NewRunningServerError(name string) error {
-	return newRefusal(directory.CodeConflict, "server %s is running; drain it instead", name)
+	return newRefusal(apierror.CodeConflict, "server %s is running; drain it instead", name)
 }

@@ -1,5 +1,5 @@
 // Package drain takes servers out of service. A running server hands over its work before a stop or a drain;
-// a lost one is removed, and its ranges are recovered by force. A refusal is a *directory.Error.
+// a lost one is removed, and its ranges are recovered by force. A refusal is a *apierror.Error.
 // The package is deterministic and not safe for concurrent use.
 package drain
 
@@ -7,11 +7,12 @@ import (
 	"fmt"
 
 	"ringtalk/internal/alarm/distributor"
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit/auditlog"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
@@ -26,7 +27,7 @@ type Layers struct {
 	Endpoint   *transport.Endpoint
 	Overlay    *overlay.Overlay
 	Host       *replica.Host
-	Directory  *directory.Service
+	Directory  *directoryservice.Service
 	Alarms     *distributor.Service
 	Forwarder  *forwarder.Service
 	Recordings *recording.Service
@@ -82,6 +83,6 @@ func New(env machine.Environment, layers Layers) *Service {
 	return s
 }
 
-func newRefusal(code directory.ErrorCode, format string, arguments ...any) error {
-	return &directory.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+func newRefusal(code apierror.Code, format string, arguments ...any) error {
+	return &apierror.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/quality"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
@@ -53,7 +53,7 @@ type Window map[string]quality.Counters
 type Layers struct {
 	Endpoint  *transport.Endpoint
 	Overlay   *overlay.Overlay
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Methods   *method.Table
 }
 
@@ -85,7 +85,7 @@ func (s *Service) advanceWindow() {
 	s.env.Scheduler.AfterFunc(time.Minute, s.advanceWindow)
 }
 
-// handleQualityReport is a directory.QualityHandler. Only the server that an interval names knows whether it has
+// handleQualityReport is a registrar.QualityHandler. Only the server that an interval names knows whether it has
 // been counted, so another registrar forwards it there unless that server is down, and acknowledges it only after
 // that server's confirmation.
 func (s *Service) handleQualityReport(

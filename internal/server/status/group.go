@@ -3,6 +3,7 @@ package status
 import (
 	"errors"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/rpc"
@@ -11,7 +12,7 @@ import (
 // FetchGroup describes a group. Without a majority it returns what is known, not an error.
 func (s *Service) FetchGroup(name string, done func(Group, error)) {
 	s.Directory.FetchGroup(name, func(info directory.GroupInfo, err error) {
-		if refusal, isRefusal := errors.AsType[*directory.Error](err); isRefusal {
+		if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal {
 			done(Group{}, refusal)
 			return
 		}

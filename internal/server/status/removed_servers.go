@@ -3,7 +3,7 @@ package status
 import (
 	"time"
 
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/revocation"
 	"ringtalk/internal/cluster/overlay"
 )
 
@@ -19,7 +19,7 @@ func (s *Service) listRemovedServers() map[string]time.Time {
 }
 
 // isDrainedReplacement reports whether member, which has left, did so with a certificate from after revocation.
-func isDrainedReplacement(member overlay.Member, revocation directory.ServerRevocation) bool {
+func isDrainedReplacement(member overlay.Member, revocation revocation.ServerRevocation) bool {
 	if member.LossNumber != 0 {
 		return false
 	}

@@ -6,7 +6,7 @@ import (
 	"ringtalk/internal/alarm/distributor"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/cluster/audit/auditlog"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
@@ -24,7 +24,7 @@ type Layers struct {
 	Endpoint   *transport.Endpoint
 	Overlay    *overlay.Overlay
 	Host       *replica.Host
-	Directory  *directory.Service
+	Directory  *directoryservice.Service
 	Alarms     *distributor.Service
 	Controller *controller.Service
 	Forwarder  *forwarder.Service
@@ -36,7 +36,7 @@ type Layers struct {
 	Methods    *method.Table
 }
 
-// Service answers the requests for status. A refusal is a *directory.Error.
+// Service answers the requests for status. A refusal is a *apierror.Error.
 type Service struct {
 	Layers
 	env          machine.Environment

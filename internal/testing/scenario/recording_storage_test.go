@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/handset"
@@ -296,7 +297,7 @@ func TestSearchPagesThroughEachBurstOnce(t *testing.T) {
 		{Limit: -1}, {Limit: 1001}, {Cursor: "00"}, {Group: "a,b"}, {From: time.Unix(9, 0), To: time.Unix(8, 0)},
 	} {
 		_, err := f.search(search)
-		assert.True(t, directory.IsRefusal(err), "%+v", search)
+		assert.True(t, apierror.IsRefusal(err), "%+v", search)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/revocation"
 	"ringtalk/internal/cluster/storage"
 )
 
@@ -26,5 +26,5 @@ func (s *Server) watchRevocations(scheduler *clock.Scheduler) {
 		batch.Put(key, service.ExportRevocations())
 		requireSuccess(file.Commit(&batch))
 	})
-	service.OnRevocationChange(func() { saveTimer.ResetIfEarlier(scheduler.Now().Add(directory.RevocationSaveDelay)) })
+	service.OnRevocationChange(func() { saveTimer.ResetIfEarlier(scheduler.Now().Add(revocation.SaveDelay)) })
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/rpc"
@@ -214,7 +214,7 @@ func (c *catchUp) checkCopy(peer wire.ID, isArchivist bool, done func(hasCopy, i
 	}
 	arrivalMethod.Call(s.Methods, peer, query, func(answer arrivalState, err error) {
 		if err != nil {
-			_, isRefused := errors.AsType[*directory.Error](err) // A peer with a failed store refuses.
+			_, isRefused := errors.AsType[*apierror.Error](err) // A peer with a failed store refuses.
 			done(false, isRefused)
 			return
 		}

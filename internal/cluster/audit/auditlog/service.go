@@ -9,11 +9,12 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
@@ -57,7 +58,7 @@ type pageAnswer struct {
 type Layers struct {
 	Overlay   *overlay.Overlay
 	Host      *replica.Host
-	Directory *directory.Service
+	Directory *directoryservice.Service
 	Methods   *method.Table
 }
 
@@ -194,7 +195,7 @@ func (s *Service) continueCopy(archivist wire.ID, progress *copyProgress) {
 			return
 		}
 		transferMethod.Call(s.Methods, archivist, transfer, func(cursor uint64, err error) {
-			if _, progress.isRefused = errors.AsType[*directory.Error](err); err != nil {
+			if _, progress.isRefused = errors.AsType[*apierror.Error](err); err != nil {
 				progress.isInProgress = false
 				return
 			}

@@ -1,0 +1,293 @@
+// Package registrar tracks the connected handsets, pushes their profiles, and moves them off a failed server.
+package registrar
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/shard"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// bindingLifetime is how long a registration counts as connected after its last refresh.
+	bindingLifetime     = 45 * time.Second
+	leaderCheckInterval = 5 * time.Second
+	// maxBindingsPerHandset bounds the sessions of one handset that receive its profile.
+	maxBindingsPerHandset = 8
+	// An unacknowledged profile is sent maxPushAttempts times, at intervals that double from
+	// pushRetryInterval. After that, the handset's next refresh fetches it.
+	maxPushAttempts   = 6
+	pushRetryInterval = 250 * time.Millisecond
+)
+
+// Registrar tracks the connected handsets whose records this server replicates, and pushes their
+// profiles to them. Its state is soft: handsets refresh it.
+type Registrar struct {
+	*shard.Client
+	bindings      map[wire.ID][]*binding
+	handleQuality QualityHandler
+	presenceCalls *rpc.Table[*wire.PresenceRequest, *wire.PresenceResponse]
+	listListeners func(group wire.ID) []wire.ID
+}
+
+// QualityHandler gets the report of each registration request and deregistration, which is nil if the handset sends
+// none. isRegistered says that this server has accepted the request.
+type QualityHandler func(
+	session *transport.Session, report *wire.QualityReport, isRegistered bool,
+) (acknowledgedIDs []uint64)
+
+// OnQualityReport sets the only QualityHandler.
+func (r *Registrar) OnQualityReport(handle QualityHandler) { r.handleQuality = handle }
+
+// binding is the registration of one session.
+type binding struct {
+	handsetID   wire.ID
+	session     *transport.Session
+	refreshedAt clock.Time
+	// acknowledged is the revision of the profile that the handset has.
+	acknowledged *wire.DirectoryRevision
+	pushTimer    *clock.Timer
+	pushCount    int
+}
+
+// New returns a Registrar that handles the registrations of client's endpoint.
+func New(client *shard.Client) *Registrar {
+	r := &Registrar{Client: client, bindings: map[wire.ID][]*binding{}}
+	r.handleQuality = func(*transport.Session, *wire.QualityReport, bool) []uint64 { return nil }
+	transport.HandleProto(r.Endpoint, wire.KindRegistrationRequest, transport.FromHandsets, r.handleRequest)
+	transport.HandleProto(r.Endpoint, wire.KindDeregistration, transport.FromHandsets,
+		func(session *transport.Session, report *wire.QualityReport) {
+			r.handleQuality(session, report, false)
+			r.removeBinding(session)
+		})
+	r.Endpoint.OnClosed(r.removeBinding)
+	startRegistrarMonitor(r)
+	r.initializePresenceCalls()
+	return r
+}
+
+func (r *Registrar) handleRequest(session *transport.Session, request *wire.RegistrationRequest) {
+	rangeID := r.FindRange(session.Peer().ID)
+	canServe := r.canServe(rangeID)
+	var acknowledgedIDs []uint64
+	if !request.IsAcknowledgement {
+		acknowledgedIDs = r.handleQuality(session, request.Quality, canServe)
+	}
+	if !canServe {
+		if local := r.Shards[rangeID]; local != nil && !local.Replica.IsCurrent() {
+			local.Replica.SuspectLeader()
+		}
+		r.redirect(session, rangeID, acknowledgedIDs)
+		return
+	}
+	r.verifyLeader(r.Shards[rangeID].Replica)
+	b := r.ensureBinding(session)
+	b.refreshedAt, b.acknowledged = r.Env.Scheduler.Now(), request.ProfileRevision
+	if r.findUnacknowledgedProfile(b) != nil {
+		b.pushCount = 0
+		r.pushProfile(b)
+	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
+		session.SendProto(wire.KindRegistrationResponse,
+			&wire.RegistrationResponse{IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs})
+	}
+}
+
+// canServe reports whether this server will continue to apply the range's changes. Otherwise its
+// handsets would miss an incident.
+func (r *Registrar) canServe(rangeID wire.RangeID) bool {
+	ring, local := r.Overlay, r.Shards[rangeID]
+	isOutOfService := ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID())
+	if local == nil || !local.Replica.IsCurrent() || !ring.IsAlive(local.Replica.Leader()) || isOutOfService {
+		return false
+	}
+	return r.IsMajorityAlive(local.Replica.Descriptor().ListVoters())
+}
+
+// verifyLeader asks for the leader of an idle range of which this server does not reach every voter. One of
+// those may have taken over unnoticed.
+func (r *Registrar) verifyLeader(local *replica.Range) {
+	isDown := func(server wire.ID) bool { return !r.Overlay.IsAlive(server) }
+	if !local.HasLeaderContact(leaderCheckInterval) && slices.ContainsFunc(local.Descriptor().ListVoters(), isDown) {
+		local.SuspectLeader()
+	}
+}
+
+func (r *Registrar) ensureBinding(session *transport.Session) *binding {
+	handsetID := session.Peer().ID
+	bindings := r.bindings[handsetID]
+	if index := slices.IndexFunc(bindings, func(b *binding) bool { return b.session == session }); index >= 0 {
+		return bindings[index]
+	}
+	if len(bindings) == maxBindingsPerHandset {
+		r.removeBinding(slices.MinFunc(bindings, func(a, b *binding) int {
+			return cmp.Compare(a.refreshedAt, b.refreshedAt)
+		}).session)
+	}
+	b := &binding{handsetID: handsetID, session: session}
+	b.pushTimer = r.Env.Scheduler.NewTimer(func() { r.pushProfile(b) })
+	r.bindings[handsetID] = append(r.bindings[handsetID], b)
+	return b
+}
+
+func (r *Registrar) removeBinding(session *transport.Session) {
+	handsetID := session.Peer().ID
+	r.bindings[handsetID] = slices.DeleteFunc(r.bindings[handsetID], func(b *binding) bool {
+		if b.session == session {
+			b.pushTimer.Stop()
+		}
+		return b.session == session
+	})
+	if len(r.bindings[handsetID]) == 0 {
+		delete(r.bindings, handsetID)
+	}
+}
+
+// redirect ends the session's registration and names the other replicas of its record.
+func (r *Registrar) redirect(session *transport.Session, rangeID wire.RangeID, acknowledgedIDs []uint64) {
+	r.removeBinding(session)
+	ring, response := r.Overlay, &wire.RegistrationResponse{AcknowledgedIntervals: acknowledgedIDs}
+	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool {
+		return server == ring.SelfID()
+	})
+	// If all seem to be down, it is probably this server that is cut off from them.
+	isAnyAlive := slices.ContainsFunc(others, ring.IsAlive)
+	for _, server := range others {
+		if member, isKnown := ring.GetMember(server); isKnown && (ring.IsAlive(server) || !isAnyAlive) {
+			response.Registrars = append(response.Registrars,
+				&wire.RegistrarAddress{Id: server.Bytes(), Address: member.Address.String()})
+		}
+	}
+	session.SendProto(wire.KindRegistrationResponse, response)
+}
+
+// redirectUnservedHandsets redirects the handsets of every range that this server cannot serve.
+func (r *Registrar) redirectUnservedHandsets() {
+	r.RedirectRanges(func(rangeID wire.RangeID) bool { return !r.canServe(rangeID) })
+}
+
+// RedirectRanges sends the handsets of the selected ranges to other replicas.
+func (r *Registrar) RedirectRanges(isSelected func(wire.RangeID) bool) {
+	r.redirectHandsets(r.selectHandsets(func(id wire.ID) bool { return isSelected(r.FindRange(id)) }))
+}
+
+func (r *Registrar) redirectHandsets(handsetIDs []wire.ID) {
+	for _, handsetID := range handsetIDs {
+		for _, b := range slices.Clone(r.bindings[handsetID]) {
+			r.redirect(b.session, r.FindRange(handsetID), nil)
+		}
+	}
+}
+
+// PushProfiles sends the handsets their profiles, unless they have acknowledged them.
+func (r *Registrar) PushProfiles(handsetIDs []wire.ID) {
+	for _, handsetID := range handsetIDs {
+		for _, b := range r.bindings[handsetID] {
+			b.pushCount = 0
+			b.pushTimer.ResetAfter(0)
+		}
+	}
+}
+
+func (r *Registrar) pushProfile(b *binding) {
+	profile := r.findUnacknowledgedProfile(b)
+	if profile == nil || b.pushCount == maxPushAttempts {
+		return
+	}
+	b.session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{IsRegistered: true, Profile: profile})
+	b.pushTimer.ResetAfter(pushRetryInterval << b.pushCount)
+	b.pushCount++
+}
+
+// findUnacknowledgedProfile returns the handset's profile, or nil if the handset already has it.
+func (r *Registrar) findUnacknowledgedProfile(b *binding) *wire.HandsetProfile {
+	record, revision := r.findRecord(b.handsetID)
+	if revision == nil || b.hasAcknowledged(revision) {
+		return nil
+	}
+	profile := &wire.HandsetProfile{
+		Revision:         revision,
+		Assignments:      directory.ListMemberships(record),
+		EndedAssignments: listEndedAssignments(record),
+	}
+	if len(profile.EndedAssignments) > 0 {
+		profile.SentAtMs = r.Env.WallClock().UnixMilli()
+	}
+	if record.GetIsEnrolled() {
+		profile.Role = record.Role
+	}
+	return profile
+}
+
+// listEndedAssignments returns HandsetProfile.ended_assignments.
+func listEndedAssignments(record *wire.HandsetRecord) (ended []*wire.Assignment) {
+	const maxEndedCount = 8
+	for _, assignment := range record.GetAssignments() {
+		if assignment.RemovedAtMs != 0 && !assignment.IsRepair {
+			ended = append(ended, &wire.Assignment{Group: assignment.Group, RemovedAtMs: assignment.RemovedAtMs})
+		}
+	}
+	slices.SortStableFunc(ended, func(a, b *wire.Assignment) int { return cmp.Compare(b.RemovedAtMs, a.RemovedAtMs) })
+	return ended[:min(len(ended), maxEndedCount)]
+}
+
+// findRecord returns the handset's record, which may be nil, and the revision of its profile.
+// The revision is nil if there is no local replica.
+func (r *Registrar) findRecord(handsetID wire.ID) (*wire.HandsetRecord, *wire.DirectoryRevision) {
+	local := r.Shards[r.FindRange(handsetID)]
+	if local == nil {
+		return nil, nil
+	}
+	record := local.Handsets[handsetID]
+	revision := local.NewRevision(record.GetProfileVersion())
+	// A running handset may have a profile from any generation of a replaced overlay.
+	if revision.Version > 0 {
+		revision.Generation = local.Replica.TokenGeneration()
+	}
+	return record, revision
+}
+
+func (b *binding) hasAcknowledged(revision *wire.DirectoryRevision) bool {
+	return b.acknowledged != nil && !revision.IsAfter(b.acknowledged)
+}
+
+// listPresentHandsets answers a PresenceRequest.
+func (r *Registrar) listPresentHandsets(request *wire.PresenceRequest) []wire.ID {
+	group := request.Group
+	return r.selectHandsets(func(handsetID wire.ID) bool {
+		rangeID := uint32(r.FindRange(handsetID))
+		if request.EndRange != 0 && (rangeID < request.FirstRange || rangeID >= request.EndRange) {
+			return false
+		}
+		record, revision := r.findRecord(handsetID)
+		assignment := directory.FindAssignment(record, group)
+		if group != "" && (assignment == nil || assignment.RemovedAtMs != 0) {
+			return false
+		}
+		return slices.ContainsFunc(r.bindings[handsetID], func(b *binding) bool {
+			isFresh := r.Env.Scheduler.Since(b.refreshedAt) < bindingLifetime
+			return isFresh && (group == "" || b.hasAcknowledged(revision))
+		})
+	})
+}
+
+// selectHandsets returns the selected registered handsets in ring order.
+func (r *Registrar) selectHandsets(isSelected func(wire.ID) bool) (handsetIDs []wire.ID) {
+	for handsetID := range r.bindings {
+		if isSelected(handsetID) {
+			handsetIDs = append(handsetIDs, handsetID)
+		}
+	}
+	slices.SortFunc(handsetIDs, wire.ID.Compare)
+	return handsetIDs
+}
+
+// CountHandsets returns the number of registered handsets.
+func (r *Registrar) CountHandsets() int { return len(r.bindings) }
