@@ -31,10 +31,8 @@ func (t *Transaction) keepFormerAccess(record *wire.HandsetRecord) {
 	if last := len(kept) - 1; last >= 0 && isSameAccess(kept[last], current) {
 		current.Version, kept = kept[last].Version, kept[:last]
 	}
-	record.FormerAccess = append(
-		kept[max(len(kept)+1-maxFormerAccessCount, 0):],
-		current,
-	) //nolint:gocritic // kept is a clone.
+	kept = append(kept, current)
+	record.FormerAccess = kept[max(len(kept)-maxFormerAccessCount, 0):]
 }
 
 func isSameAccess(a, b *wire.Revocation) bool {
