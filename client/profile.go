@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/handset/registration"
@@ -35,6 +36,23 @@ type Membership struct {
 type EndedMembership struct {
 	Name    string
 	EndedAt time.Time
+}
+
+// IsReceiveOnly reports whether the handset is a member of group that may not talk in it.
+func (p Profile) IsReceiveOnly(group string) bool {
+	return slices.ContainsFunc(slices.Concat(p.Groups, p.Incidents), func(membership Membership) bool {
+		return membership.Name == group && membership.ReceiveOnly
+	})
+}
+
+// ListTalkGroups returns the groups in which the handset may talk: the standing ones, then the incidents.
+func (p Profile) ListTalkGroups() (groups []string) {
+	for _, membership := range slices.Concat(p.Groups, p.Incidents) {
+		if !membership.ReceiveOnly {
+			groups = append(groups, membership.Name)
+		}
+	}
+	return groups
 }
 
 func convertProfile(profile registration.Profile) Profile {

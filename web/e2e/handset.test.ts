@@ -61,9 +61,10 @@ test("a receive-only member is refused, and one that is removed is told where Ta
   await user.pressTalkKey("You can only listen in this group");
   await user.releaseTalkKey();
   await cluster.runCommand("group", "create", "Yard", "Truck 6");
-  await user.waitForText("[aria-label=Groups]", "Yard");
+  await user.waitForText(".display h1", "Yard");
+  await user.clickButton("Select Bulletins");
   await cluster.runCommand("member", "remove", "Bulletins", "Truck 6");
-  await expectTones(user, "refused", "groupChanged");
+  await expectTones(user, "refused", "groupChanged", "groupChanged");
   await user.page.reload();
   await user.waitForText(".notice", "You are no longer in Bulletins. Talk now goes to Yard.");
 });

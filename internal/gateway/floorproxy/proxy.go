@@ -134,6 +134,15 @@ func (p *Proxy) RequestFloor(priority client.Priority) {
 	}
 }
 
+// IsIdle reports whether the proxy has no request, press or queued speech.
+func (p *Proxy) IsIdle() bool { return p.press.state == stateIdle && len(p.queue) == 0 }
+
+// SetGroup moves an idle proxy and its further alarms to group, which the owner has joined.
+func (p *Proxy) SetGroup(group string) {
+	p.Group, p.AlarmGroup, p.talkerBurst = group, group, client.Event{}
+	p.alarm.latest = client.Alarm{}
+}
+
 // ReleaseFloor ends or cancels the open request. The speech that it has queued is still sent.
 func (p *Proxy) ReleaseFloor() {
 	if p.request != nil {

@@ -125,12 +125,18 @@ func (s *sharedHandset) withdrawAlarms(group string) error {
 // callHandset is the handset of one call. Its alarms are also raised after the handset has failed.
 type callHandset struct {
 	*client.Handset
-	account    *sharedHandset
-	alarmGroup string
+	account *sharedHandset
+	// alarmGroups has the group of the call, and the one that its alarm named before the call was moved.
+	alarmGroups []string
 }
 
 // WithdrawAlarms affects no alarm of another group, which may belong to another caller of the account.
-func (h callHandset) WithdrawAlarms() error { return h.account.withdrawAlarms(h.alarmGroup) }
+func (h callHandset) WithdrawAlarms() (err error) {
+	for _, group := range h.alarmGroups {
+		err = errors.Join(err, h.account.withdrawAlarms(group))
+	}
+	return err
+}
 
 func (h callHandset) RaiseAlarm(group string) (client.Alarm, error) {
 	if raised, err := h.Handset.RaiseAlarm(group); err == nil {

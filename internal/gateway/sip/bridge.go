@@ -34,6 +34,11 @@ type bridge struct {
 	downlink *media.Downlink
 	keys     media.KeyDetector
 	proxy    *floorcontrol.Caller
+	// handset and listener are set while the bridge is running.
+	handset  *callHandset
+	listener *groupListener
+	// needsTalkGroup means that an emergency has yet to be moved if its group is receive-only.
+	needsTalkGroup bool
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
@@ -121,10 +126,11 @@ func (b *bridge) closeSockets() {
 	b.control.socket.Close()
 }
 
-func (b *bridge) setHandset(handset floorproxy.Handset) {
+func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.proxy.Handset, b.isRunning = handset, true
+	b.handset, b.listener = &callHandset{handset, b.account, []string{b.proxy.AlarmGroup}}, listener
+	b.proxy.Handset, b.isRunning = b.handset, true
 }
 
 func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
@@ -149,13 +155,16 @@ func (b *bridge) announceFloor() { b.updateState(b.proxy.AnnounceFloor) }
 
 // handleInput is updateState for the caller's input. An emergency raises its alarm even after the call has ended.
 func (b *bridge) handleInput(isEmergency bool, update func()) {
-	isHandled := false
+	group, isHandled := "", false
+	if isEmergency {
+		group = b.beginEmergency()
+	}
 	b.updateState(func() {
 		update()
 		isHandled = true
 	})
 	if isEmergency && !isHandled {
-		_, _ = b.account.raiseAlarm(b.proxy.Group) // It logs its error.
+		_, _ = b.account.raiseAlarm(group) // It logs its error.
 	}
 }
 
@@ -164,7 +173,13 @@ func (b *bridge) handleKey(key byte) {
 }
 
 func (b *bridge) handleEvent(event client.Event) {
-	b.updateState(func() { b.proxy.HandleEvent(event) })
+	b.updateState(func() {
+		// The burst of a group that the call has just left would never end.
+		if event.Type != client.EventBurstStarted || event.Group == b.proxy.Group {
+			b.proxy.HandleEvent(event)
+		}
+		b.leaveReceiveOnlyGroup()
+	})
 }
 
 // handleFrame returns why the caller does not get frame, or the empty reason.

@@ -144,11 +144,12 @@ func (c *call) joinGroup() (*groupListener, error) {
 		c.endListener(err)
 		return nil, err
 	}
-	c.bridge.setHandset(callHandset{handset, c.account, getAlarmGroup(c.group)})
+	c.bridge.setHandset(handset, listener)
 	c.announceAlarm(handset)
 	err = handset.Join(c.group)
 	c.account.resumeQueuedSpeech(listener)
 	if c.isEmergency {
+		c.bridge.beginEmergency()
 		// The call is answered without waiting for a server, and hears the group once it is admitted.
 		return listener, nil // The group may be empty or invalid.
 	}

@@ -71,7 +71,7 @@ func (c *call) acknowledgeInvites(sequence uint32) {
 }
 
 func (c *call) raiseAlarm() error {
-	_, err := c.account.raiseAlarm(c.group)
+	_, err := c.account.raiseAlarm(c.bridge.beginEmergency())
 	c.account.waitForAlarmWrite()
 	return err
 }

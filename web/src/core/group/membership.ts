@@ -88,12 +88,12 @@ export class Membership {
     this.setSelection({ ...this.selection, selected: group }, true);
   }
 
-  /** Moves Talk from a receive-only group to one in which the handset may talk, if any. The former stays audible. */
-  leaveReceiveOnlyGroup(): void {
+  /** Returns whether it has moved Talk from a receive-only group, which stays audible, to one that permits talk. */
+  leaveReceiveOnlyGroup(): boolean {
     const { selected: previousGroup, scanned = [] } = this.selection;
-    if (previousGroup === undefined || !this.isReceiveOnly(previousGroup)) return;
+    if (previousGroup === undefined || !this.isReceiveOnly(previousGroup)) return false;
     const selected = this.findTalkGroup(this.selection, this.groups);
-    if (selected === undefined) return;
+    if (selected === undefined) return false;
     const needsScan =
       !this.isIncident(previousGroup) && !this.isScanned(previousGroup) && !this.isScanListFull;
     this.account.talkGroupChange = { previousGroup, cause: "receive_only" };
@@ -101,6 +101,7 @@ export class Membership {
       { ...this.selection, selected, scanned: needsScan ? [...scanned, previousGroup] : scanned },
       true,
     );
+    return true;
   }
 
   toggleScan(group: string): void {
@@ -140,7 +141,7 @@ export class Membership {
     const hadNoTalkGroup = this.groups.length > 0 && this.groups.every((group) => this.isReceiveOnly(group));
     this.account.receiveOnlyGroups = receiveOnly;
     this.updateGroups(selection);
-    if (hadNoTalkGroup) this.leaveReceiveOnlyGroup();
+    if (hadNoTalkGroup && this.leaveReceiveOnlyGroup()) this.listener.playTone("groupChanged");
   }
 
   /** Applies a change that the admin API has confirmed, without waiting for the profile. */
