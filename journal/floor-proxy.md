@@ -38,6 +38,7 @@ its codec, and undecodable audio, a full buffer and an unsent backlog in a group
 ## Tests
 
 `model_test.go` runs 1,000 sequences of 200 steps with late events, stalls, refusals and restarts, and 300 in which nothing may be discarded.
+They failed for each of six deliberate faults in `press.go` and `queue.go`.
 
 A wrong guess: a call may end at once when at most four frames are queued. After catching up, the handset's rate limit refused the last of them,
 which then became a burst of one frame. The tests on real servers found it, and the model has no rate limit.

@@ -21,6 +21,8 @@ each message twice, a reader that replaced itself to free a table, a second path
 | Further workarounds | Each of the four needs its own, and TCP would bypass the filter that keeps unauthenticated requests stateless |
 | **sipgo's parser, with our own transports, transactions and dialogs** | Chosen. A user agent server needs little of RFC 3261, and all four workarounds are deleted |
 
+The cost: with [the floor proxy](floor-proxy.md), the gateway grew from 4,611 to 5,924 lines outside tests, most of it this package.
+
 Reading against the RFCs found more, all fixed:
 
 | Area | Fault |

@@ -162,8 +162,10 @@ func (m *model) deliverFrame(frame []byte) {
 	request := m.frames[index]
 	// A withdrawal does not end a hold in progress.
 	isWithdrawnInHold := request.isWithdrawn && m.press.priority == client.PriorityEmergency
-	if m.isDelivered[index] || index <= request.lastDelivered || m.press.priority != request.getPriority() && !isWithdrawnInHold {
-		m.t.Fatalf("frame %d of %+v is repeated, out of order or in the wrong press %d", index, request, m.press.priority)
+	if m.isDelivered[index] || index <= request.lastDelivered || m.press.priority != request.getPriority() &&
+		!isWithdrawnInHold {
+		m.t.Fatalf("frame %d of %+v is repeated, out of order or in the wrong press %d", index, request,
+			m.press.priority)
 	}
 	m.isDelivered[index], request.lastDelivered = true, index
 }
@@ -232,7 +234,8 @@ func (m *model) speak(frameCount int) {
 func (m *model) tick() {
 	m.proxy.Tick()
 	isWaiting := m.open != nil && m.open.priority == client.PriorityEmergency ||
-		slices.ContainsFunc(m.proxy.ListBursts(), func(queued Burst) bool { return queued.Priority == client.PriorityEmergency })
+		slices.ContainsFunc(m.proxy.ListBursts(),
+			func(queued Burst) bool { return queued.Priority == client.PriorityEmergency })
 	if !isWaiting || m.press == nil || m.press.priority == client.PriorityEmergency {
 		m.emergencyWaitTicks = 0
 	} else if m.emergencyWaitTicks++; m.emergencyWaitTicks > maxEmergencyWaitTicks {
@@ -269,7 +272,8 @@ func (m *model) runStep() {
 	case choice < 37:
 		m.grantPress()
 	case choice < 42 && m.press != nil && m.press.isHolding:
-		m.endPress([]client.Reason{client.ReasonPreempted, client.ReasonLeaseExpired, client.ReasonRevoked}[m.random.IntN(3)])
+		m.endPress([]client.Reason{client.ReasonPreempted, client.ReasonLeaseExpired,
+			client.ReasonRevoked}[m.random.IntN(3)])
 	case choice < 42:
 		m.endPress(refusals[m.random.IntN(len(refusals))])
 	case choice < 44:

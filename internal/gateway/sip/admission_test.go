@@ -38,8 +38,9 @@ func TestRequestsOutsideCalls(t *testing.T) {
 	phone := newCaller(t, startIsolatedGateway(t), testGroup)
 	phone.signalling.sendDatagram(t, phone.gateway, []byte("INVITE sip:north@127.0.0.1 SIP/2.0\r\n\r\n"))
 	for method, expected := range map[sip.RequestMethod]int{
-		sip.OPTIONS: sip.StatusServiceUnavailable, sip.INVITE: sip.StatusUnauthorized, sip.REGISTER: sip.StatusUnauthorized,
-		sip.BYE: sip.StatusCallTransactionDoesNotExists, sip.INFO: sip.StatusCallTransactionDoesNotExists,
+		sip.OPTIONS: sip.StatusServiceUnavailable, sip.INVITE: sip.StatusUnauthorized,
+		sip.REGISTER: sip.StatusUnauthorized,
+		sip.BYE:      sip.StatusCallTransactionDoesNotExists, sip.INFO: sip.StatusCallTransactionDoesNotExists,
 		sip.SUBSCRIBE: sip.StatusMethodNotAllowed,
 	} {
 		require.Equal(t, expected, phone.sendRequest(method, "").StatusCode, method)
@@ -81,7 +82,8 @@ func TestCancelEndsPendingInvite(t *testing.T) {
 func TestNonceIsBoundToAddressAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		verifier := newAuthenticator(map[string]string{testUser: testPassword})
-		challenge, err := digest.ParseChallenge(verifier.buildChallenge(netip.MustParseAddr("127.0.0.2"), false).Value())
+		challenge, err :=
+			digest.ParseChallenge(verifier.buildChallenge(netip.MustParseAddr("127.0.0.2"), false).Value())
 		require.NoError(t, err)
 		verifyAnswer := func(source, username, password string) error {
 			credentials, err := digest.Digest(challenge, digest.Options{Method: "INVITE", Username: username, Password: password})

@@ -78,8 +78,9 @@ type caller struct {
 
 func newCaller(t *testing.T, gateway *Gateway, group string) *caller {
 	c := &caller{
-		t: t, gateway: gateway.Address(), group: group, password: testPassword, callID: rand.Text(), contactUser: testUser,
-		signalling: openTestSocket(t), audio: openTestSocket(t), control: openTestSocket(t),
+		t: t, gateway: gateway.Address(), group: group, password: testPassword, callID: rand.Text(),
+		contactUser: testUser,
+		signalling:  openTestSocket(t), audio: openTestSocket(t), control: openTestSocket(t),
 	}
 	// The call must end before its ports are released, or its RTP and BYE could reach another test.
 	t.Cleanup(func() {

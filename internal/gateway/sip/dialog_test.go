@@ -26,7 +26,8 @@ func (c *caller) answerRequest(method sip.RequestMethod, status int) *sip.Reques
 	message, err := sip.ParseMessage(c.signalling.waitForPrefix(c.t, method.String()))
 	require.NoError(c.t, err)
 	request := message.(*sip.Request)
-	c.signalling.sendDatagram(c.t, c.gateway, []byte(sip.NewResponseFromRequest(request, status, "Status", nil).String()))
+	c.signalling.sendDatagram(c.t, c.gateway,
+		[]byte(sip.NewResponseFromRequest(request, status, "Status", nil).String()))
 	return request
 }
 
@@ -92,7 +93,8 @@ func TestSessionRefreshKeepsTheDescriptionAndUpdateChangesIt(t *testing.T) {
 	require.Equal(t, []int{sip.StatusOK, 0}, []int{refreshed.StatusCode, len(refreshed.Body())})
 	held := phone.sendRequest(sip.UPDATE, "a=sendonly\r\n"+phone.buildOffer())
 	require.Regexp(t, `(?s)o=- \d+ 2 .*a=recvonly`, string(held.Body()))
-	require.Equal(t, sip.StatusBadExtension, phone.sendRequest(sip.INVITE, phone.buildOffer(), "Require: timer").StatusCode)
+	require.Equal(t, sip.StatusBadExtension,
+		phone.sendRequest(sip.INVITE, phone.buildOffer(), "Require: timer").StatusCode)
 	require.Equal(t, sip.StatusUnsupportedMediaType, phone.sendRequest(sip.INVITE, "x", "c: text/plain").StatusCode)
 
 	phone.sequence, phone.branch = phone.sequence+1, rand.Text()
@@ -107,7 +109,8 @@ func TestRepeatedRequestsGetTheirFirstResponse(t *testing.T) {
 	require.Equal(t, sip.StatusOK, phone.sendRequest(sip.INVITE, phone.buildOffer(), authorization).StatusCode)
 	toTag := phone.toTag
 	phone.toTag, phone.sequence = "", phone.sequence-1
-	require.Equal(t, sip.StatusLoopDetected, phone.sendRequest(sip.INVITE, phone.buildOffer(), authorization).StatusCode)
+	require.Equal(t, sip.StatusLoopDetected,
+		phone.sendRequest(sip.INVITE, phone.buildOffer(), authorization).StatusCode)
 	phone.toTag = toTag
 	require.Equal(t, sip.StatusOK, phone.sendRequest(sip.BYE, "").StatusCode)
 	require.Eventually(t, func() bool { return !endCalls(gateway, phone.callID) }, testTimeout, time.Millisecond)
@@ -130,15 +133,18 @@ func TestDigestVariantsAreAccepted(t *testing.T) {
 			return credentials.String()
 		}},
 		"other realm first": {testUser, []string{"auth"}, func(credentials *digest.Credentials) string {
-			return `Digest username="a", realm="other", nonce="1", response="0"` + "\r\nAuthorization: " + credentials.String()
+			return `Digest username="a", realm="other", nonce="1", response="0"` + "\r\nAuthorization: " +
+				credentials.String()
 		}},
 	} {
 		for password, expected := range map[string]int{testPassword: sip.StatusOK, "wrong": sip.StatusForbidden} {
 			phone := newCaller(t, gateway, testGroup)
-			challenge, err := digest.ParseChallenge(phone.sendRequest(sip.REGISTER, "").GetHeader("WWW-Authenticate").Value())
+			challenge, err :=
+				digest.ParseChallenge(phone.sendRequest(sip.REGISTER, "").GetHeader("WWW-Authenticate").Value())
 			require.NoError(t, err)
 			challenge.QOP = test.qop
-			options := digest.Options{Method: "REGISTER", URI: "sip:ringtalk", Username: test.username, Password: password}
+			options := digest.Options{Method: "REGISTER", URI: "sip:ringtalk", Username: test.username,
+				Password: password}
 			credentials, err := digest.Digest(challenge, options)
 			require.NoError(t, err)
 			response := phone.sendRequest(sip.REGISTER, "", "Authorization: "+test.rewrite(credentials))
@@ -211,7 +217,8 @@ func TestCallerMaySendAnyCodecOfItsAnswer(t *testing.T) {
 	}
 	phone.sendPacket(101, []byte{11, 0x80, 3, 0})
 	speechCount := 0
-	for _, frame := range fetchCompleteRecording(t, network, network.native.waitForEvent(t, client.EventBurstStarted).Token) {
+	for _, frame := range fetchCompleteRecording(t, network,
+		network.native.waitForEvent(t, client.EventBurstStarted).Token) {
 		if string(frame) != "\xf8\xff\xfe" {
 			speechCount++
 		}

@@ -192,7 +192,8 @@ func TestBaresipTalksWithDTMFAndListens(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := startNetwork(t)
-			network.requireBaresipCall(t, startBaresip(t, network.gateway.Address().String()+test.parameters, test.codec))
+			network.requireBaresipCall(t,
+				startBaresip(t, network.gateway.Address().String()+test.parameters, test.codec))
 		})
 	}
 }

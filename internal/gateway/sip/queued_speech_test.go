@@ -171,7 +171,8 @@ func TestSpeechThatIsRestoredDuringACallIsSentInThatCall(t *testing.T) {
 	console.acquireFloor()
 	frames, account := createFrames("emergency", 20), network.gateway.handsets[testUser]
 	account.mutex.Lock()
-	account.queuedSpeech[testGroup] = []floorproxy.Burst{{Frames: frames, Priority: client.PriorityNormal}} // As loadSpeech.
+	account.queuedSpeech[testGroup] =
+		[]floorproxy.Burst{{Frames: frames, Priority: client.PriorityNormal}} // As loadSpeech.
 	account.mutex.Unlock()
 	console.sendFrames(createFrames("normal", 75))
 	console.sendFloorMessage(mcptt.FloorRelease)
@@ -302,7 +303,8 @@ func TestSpeechFileOfVersion1IsSentWholeAsAnEmergency(t *testing.T) {
 func TestRestoredBurstsKeepTheirOwnPriorities(t *testing.T) {
 	network := createGatewayWithSpeech(t, nil, false, slog.Default())
 	withdrawn := floorproxy.Burst{Frames: createFrames("withdrawn", 20), Priority: client.PriorityNormal}
-	emergency := floorproxy.Burst{Frames: createFrames("emergency", 20), Priority: client.PriorityEmergency, AlarmID: "lost"}
+	emergency := floorproxy.Burst{Frames: createFrames("emergency", 20), Priority: client.PriorityEmergency,
+		AlarmID: "lost"}
 	content := encodeSpeech(map[string][]floorproxy.Burst{testGroup: {withdrawn, emergency}}, nil)
 	require.NoError(t, network.gateway.handsets[testUser].getSpeechPath().Save(content))
 	runGateway(t, network.gateway)

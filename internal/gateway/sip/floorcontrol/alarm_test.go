@@ -70,7 +70,8 @@ func TestCallerHearsNoStateOfAnotherGroupsAlarm(t *testing.T) {
 	other := client.Alarm{ID: "b", Group: "south", Sequence: 2, State: client.AlarmAcknowledged}
 	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &other})
 	f.advanceTime(10 * time.Second)
-	require.Equal(t, []floorproxy.Tone{floorproxy.AlarmTones[client.AlarmStored], floorproxy.AlarmTones[client.AlarmStored]}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.AlarmTones[client.AlarmStored],
+		floorproxy.AlarmTones[client.AlarmStored]}, f.tones)
 }
 
 func TestAcknowledgementDuringCallHoldIsAnnouncedAfterIt(t *testing.T) {

@@ -40,11 +40,14 @@ func TestCallerHearsTheOutcomeOfItsBurst(t *testing.T) {
 		"stored":        {5, []client.Event{stored}, nil},
 		"empty":         {0, nil, nil},
 		"recording off": {5, []client.Event{newFailure(client.ReasonRecordingOff)}, nil},
-		"late":          {5, []client.Event{{Type: client.EventLiveLost, Token: ownToken}, stored}, []floorproxy.Tone{floorproxy.ToneNotLive}},
-		"unconfirmed":   {5, nil, []floorproxy.Tone{floorproxy.ToneNotStored}},
-		"refused":       {5, []client.Event{newFailure(client.ReasonUploadRefused)}, []floorproxy.Tone{floorproxy.ToneNotStored}},
-		"stored later":  {5, []client.Event{diskFull, diskFull, stored}, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.ToneStored}},
-		"backlog lost":  {200, []client.Event{stored}, []floorproxy.Tone{floorproxy.ToneNotStored}},
+		"late": {5, []client.Event{{Type: client.EventLiveLost, Token: ownToken}, stored},
+			[]floorproxy.Tone{floorproxy.ToneNotLive}},
+		"unconfirmed": {5, nil, []floorproxy.Tone{floorproxy.ToneNotStored}},
+		"refused": {5, []client.Event{newFailure(client.ReasonUploadRefused)},
+			[]floorproxy.Tone{floorproxy.ToneNotStored}},
+		"stored later": {5, []client.Event{diskFull, diskFull, stored},
+			[]floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.ToneStored}},
+		"backlog lost": {200, []client.Event{stored}, []floorproxy.Tone{floorproxy.ToneNotStored}},
 	} {
 		f := newReleasedFixture(test.packetCount)
 		for _, event := range test.events {
@@ -65,5 +68,6 @@ func TestNoticeWaitsForATalkerAndIsRepeatedIfInterrupted(t *testing.T) {
 	f.advanceTime(alarmToneDelay - floorproxy.ToneNotStored.Duration()/2)
 	f.HandleEvent(client.Event{Type: client.EventBurstEnded, Token: otherBurst.Token})
 	f.advanceTime(time.Minute)
-	require.Equal(t, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.AlarmTones[client.AlarmShown], floorproxy.ToneNotStored}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.AlarmTones[client.AlarmShown],
+		floorproxy.ToneNotStored}, f.tones)
 }

@@ -13,10 +13,11 @@ import (
 
 func TestFurtherEmergencyDuringPressRaisesAlarm(t *testing.T) {
 	for name, event := range map[string]client.Event{
-		"granted":      {Type: client.EventGranted, Request: 1},
-		"queued":       {Type: client.EventQueued, Request: 1, Position: 1},
-		"acknowledged": {Type: client.EventAlarmChanged, Alarm: &client.Alarm{ID: "a", State: client.AlarmAcknowledged}},
-		"withdrawn":    {Type: client.EventAlarmChanged, Alarm: &client.Alarm{ID: "a", IsWithdrawn: true}},
+		"granted": {Type: client.EventGranted, Request: 1},
+		"queued":  {Type: client.EventQueued, Request: 1, Position: 1},
+		"acknowledged": {Type: client.EventAlarmChanged,
+			Alarm: &client.Alarm{ID: "a", State: client.AlarmAcknowledged}},
+		"withdrawn": {Type: client.EventAlarmChanged, Alarm: &client.Alarm{ID: "a", IsWithdrawn: true}},
 	} {
 		f := newFixture(consoleSession)
 		f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)

@@ -26,7 +26,8 @@ func runStall(packetDuration, stallDuration time.Duration) (frameCounts []int, s
 	f, sampleCount, sentCount := newHolder(media.PCMU), int(packetDuration*8000/time.Second), 0
 	for now := time.Duration(0); now < duration+time.Second; now += client.FrameDuration {
 		isStalled := now >= stallStart && now < stallStart+stallDuration
-		for ; !isStalled && time.Duration(sentCount)*packetDuration < min(now+client.FrameDuration, duration); sentCount++ {
+		for ; !isStalled &&
+			time.Duration(sentCount)*packetDuration < min(now+client.FrameDuration, duration); sentCount++ {
 			header := rtp.Header{SequenceNumber: uint16(sentCount), Timestamp: uint32(sentCount * sampleCount)}
 			f.HandleAudio(&rtp.Packet{Header: header, Payload: bytes.Repeat([]byte{0x10, 0x90}, sampleCount/2)})
 		}
@@ -42,7 +43,8 @@ func runStall(packetDuration, stallDuration time.Duration) (frameCounts []int, s
 
 func TestHoldRecoversFromAStallWithAnyPacketLength(t *testing.T) {
 	const handsetWindowTicks, handsetFrameLimit, maxJitterFrames = 20, 32, 4
-	for _, packetDuration := range []time.Duration{10 * time.Millisecond, client.FrameDuration, 120 * time.Millisecond} {
+	for _, packetDuration := range []time.Duration{10 * time.Millisecond, client.FrameDuration,
+		120 * time.Millisecond} {
 		t.Run(packetDuration.String(), func(t *testing.T) {
 			frameCounts, speechCount, waitingCount := runStall(packetDuration, 460*time.Millisecond)
 			require.Equal(t, 300, speechCount)
@@ -79,7 +81,8 @@ func TestSuppressedSilenceIsRestored(t *testing.T) {
 				f.HandleAudio(&rtp.Packet{Header: header, Payload: bytes.Repeat([]byte{0xf8}, 160)})
 				f.Tick()
 			}
-			require.Equal(t, []int{20, test.expectedSilence}, []int{f.frameCount, f.silenceCount}, "%s, %s", name, codec.Name)
+			require.Equal(t, []int{20, test.expectedSilence}, []int{f.frameCount, f.silenceCount}, "%s, %s", name,
+				codec.Name)
 		}
 	}
 }

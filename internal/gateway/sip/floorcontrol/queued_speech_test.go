@@ -62,7 +62,8 @@ func TestCallerLearnsOfAnOutageAndOfTheStorageOfItsQueuedSpeech(t *testing.T) {
 	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 4, Token: 7, Reason: client.ReasonReleased, FrameCount: 20})
 	f.HandleEvent(client.Event{Type: client.EventBurstStored, Token: 7})
 	f.advanceTime(2 * floorproxy.ConfirmationTimeout)
-	require.Equal(t, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.ToneRefused, floorproxy.ToneStored}, f.tones)
+	require.Equal(t, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.ToneRefused, floorproxy.ToneStored},
+		f.tones)
 }
 
 func TestQueuedSpeechOfAConsoleWithoutQueueingWaitsForAnotherEmergency(t *testing.T) {
@@ -353,7 +354,8 @@ func TestHolderIsToldOfAudioThatCannotBeDecoded(t *testing.T) {
 			f.HandleAudio(&packet)
 			f.Tick()
 		}
-		require.Equal(t, []floorproxy.Tone{floorproxy.ToneGranted, floorproxy.ToneNotStored, floorproxy.ToneRevoked}, f.tones, name)
+		require.Equal(t, []floorproxy.Tone{floorproxy.ToneGranted, floorproxy.ToneNotStored, floorproxy.ToneRevoked},
+			f.tones, name)
 		require.EqualValues(t, floorproxy.MediaTimeout/client.FrameDuration, f.discardedCount, name)
 	}
 }
@@ -370,7 +372,8 @@ func TestWithdrawnSpeechKeepsNormalPriorityAfterAnotherEmergency(t *testing.T) {
 func TestResumedEmergencySpeechBeyondTheUploadLimitTakesAnotherHold(t *testing.T) {
 	frameLimit := int((time.Minute + floorproxy.MaxBufferingTime) / media.FrameDuration)
 	f := newFixture(phoneSession)
-	f.AddBursts([]floorproxy.Burst{{Frames: slices.Repeat([][]byte{{0xf8, 1, 2}}, frameLimit+5), Priority: client.PriorityEmergency}})
+	f.AddBursts([]floorproxy.Burst{{Frames: slices.Repeat([][]byte{{0xf8, 1, 2}}, frameLimit+5),
+		Priority: client.PriorityEmergency}})
 	f.reportPress(client.EventGranted, "")
 	require.Equal(t, frameLimit, f.backlogLength)
 	require.Len(t, joinFrames(f.ListBursts()), 5)

@@ -56,8 +56,9 @@ func TestTsharkDecodesEveryMessageWithoutWarnings(t *testing.T) {
 		"Floor Granted.*Duration: 30.*Priority: 255.*Emergency call",
 	}
 	for reason, cause := range map[client.Reason]string{
-		floorproxy.ReasonFloorTaken: "Another MCPTT client", client.ReasonReceiveOnly: "Receive only", client.ReasonQueueFull: "Queue full",
-		client.ReasonNoQuorum: "No resources", client.ReasonNotMember: "Other reason",
+		floorproxy.ReasonFloorTaken: "Another MCPTT client", client.ReasonReceiveOnly: "Receive only",
+		client.ReasonQueueFull: "Queue full",
+		client.ReasonNoQuorum:  "No resources", client.ReasonNotMember: "Other reason",
 	} {
 		f.messages.NotifyRefused(reason)
 		expected = append(expected, fmt.Sprintf("Floor Deny.*%s.*Phrase: %s", cause, reason))

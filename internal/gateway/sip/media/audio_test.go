@@ -79,7 +79,8 @@ func TestUplinkSplitsLongOpusPacket(t *testing.T) {
 	encoder, err := opus.NewEncoder()
 	require.NoError(t, err)
 	payload := make([]byte, 1000)
-	size, err := encoder.EncodeSILK(floorproxy.Tone{500}.SynthesizeSamples(narrowbandRate), opus.BandwidthNarrowband, payload)
+	size, err := encoder.EncodeSILK(floorproxy.Tone{500}.SynthesizeSamples(narrowbandRate), opus.BandwidthNarrowband,
+		payload)
 	require.NoError(t, err)
 	uplink, log := newLoggedUplink()
 	uplink.PushPacket(createPacket(96, 0, payload[:size]...), Opus.Name)
@@ -144,7 +145,8 @@ func TestParseDTMFRelay(t *testing.T) {
 // FuzzPayloads passes two consecutive payloads to everything that reads one from a caller or a talker.
 func FuzzPayloads(f *testing.F) {
 	f.Add(floorproxy.SilenceFrame, []byte("Signal=10"))
-	speech := newTranscoder(opus.BandwidthNarrowband).encodeFrame(Opus, floorproxy.Tone{500}.SynthesizeSamples(narrowbandRate)[:narrowbandFrameSamples])
+	speech := newTranscoder(opus.BandwidthNarrowband).encodeFrame(Opus,
+		floorproxy.Tone{500}.SynthesizeSamples(narrowbandRate)[:narrowbandFrameSamples])
 	f.Add(speech, slices.Repeat(speech, 4))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		for _, codec := range []*Codec{Opus, PCMU} {
@@ -171,7 +173,8 @@ func TestRestartedStreamKeepsTheQueuedAudio(t *testing.T) {
 		uplink, log := newLoggedUplink()
 		payload := slices.Repeat([]byte{0x10, 0x90}, 80)
 		for _, sequence := range []uint16{1000, 1001, 1002, 1004, 1006} {
-			uplink.PushPacket(&rtp.Packet{Header: rtp.Header{SSRC: 1, SequenceNumber: sequence}, Payload: payload}, PCMU.Name)
+			uplink.PushPacket(&rtp.Packet{Header: rtp.Header{SSRC: 1, SequenceNumber: sequence}, Payload: payload},
+				PCMU.Name)
 		}
 		uplink.PushPacket(&rtp.Packet{Header: restarted, Payload: payload}, PCMU.Name)
 		require.Len(t, log.frames, 6)

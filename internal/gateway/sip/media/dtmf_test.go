@@ -37,15 +37,19 @@ func TestEventsOfRFC4733(t *testing.T) {
 			{3, 100 + 65535, false, []byte{9, 0, 3, 0}}, {80, 100 + 2*65535, false, []byte{9, 0x80, 3, 0}},
 		}, "9"},
 		"timestamp in each packet": {[]event{
-			{1, 0, true, []byte{9, 0, 0, 160}}, {2, 160, false, []byte{9, 0, 1, 64}}, {3, 320, false, []byte{9, 0x80, 1, 224}},
+			{1, 0, true, []byte{9, 0, 0, 160}}, {2, 160, false, []byte{9, 0, 1, 64}},
+			{3, 320, false, []byte{9, 0x80, 1, 224}},
 		}, "9"},
-		"repeated without its end":    {[]event{{1, 0, true, []byte{9, 0, 0, 160}}, {9, 1600, true, []byte{9, 0, 0, 160}}}, "99"},
-		"repeated without its marker": {[]event{{1, 0, true, []byte{9, 0x80, 3, 0}}, {9, 1600, false, []byte{9, 0, 1, 0}}}, "99"},
+		"repeated without its end": {[]event{{1, 0, true, []byte{9, 0, 0, 160}},
+			{9, 1600, true, []byte{9, 0, 0, 160}}}, "99"},
+		"repeated without its marker": {[]event{{1, 0, true, []byte{9, 0x80, 3, 0}},
+			{9, 1600, false, []byte{9, 0, 1, 0}}}, "99"},
 		"packed": {[]event{
 			{1, 0, true, []byte{10, 0x80, 3, 0, 9, 0x80, 3, 0}}, {2, 0, false, []byte{10, 0x80, 3, 0, 9, 0x80, 3, 0}},
 		}, "*9"},
-		"padded":                 {[]event{{1, 0, true, []byte{10, 0, 3, 0, 0, 0, 0, 0}}}, "*"},
-		"equal after 15 minutes": {[]event{{1, 0, true, []byte{9, 0x80, 3, 0}}, {45000, 0, true, []byte{9, 0, 0, 160}}}, "99"},
+		"padded": {[]event{{1, 0, true, []byte{10, 0, 3, 0, 0, 0, 0, 0}}}, "*"},
+		"equal after 15 minutes": {[]event{{1, 0, true, []byte{9, 0x80, 3, 0}}, {45000, 0, true, []byte{9, 0, 0, 160}}},
+			"99"},
 	} {
 		var detector KeyDetector
 		var keys []byte

@@ -28,9 +28,11 @@ func TestAnswerPrefersOpusAndKeepsStreamOrder(t *testing.T) {
 		Codec: Opus, PayloadType: 96, CallerSends: true, CallerReceives: true, SupportsQueueing: true,
 		MaxFloorPriority: 5,
 		UplinkEncodings: map[uint8]string{
-			0: PCMU.Name, 8: PCMA.Name, 13: "cn/8000", 96: Opus.Name, 101: "telephone-event/8000", 102: "telephone-event/48000",
+			0: PCMU.Name, 8: PCMA.Name, 13: "cn/8000", 96: Opus.Name, 101: "telephone-event/8000",
+			102: "telephone-event/48000",
 		},
-		AudioAddress: netip.MustParseAddrPort("127.0.0.2:4000"), FloorAddress: netip.MustParseAddrPort("127.0.0.3:4002"),
+		AudioAddress: netip.MustParseAddrPort("127.0.0.2:4000"),
+		FloorAddress: netip.MustParseAddrPort("127.0.0.3:4002"),
 	}, offer.Session)
 	require.Regexp(t, `(?s)m=video 0 RTP/AVP 31\r\nm=audio 20000 RTP/AVP 96 102\r\n.*a=sendrecv\r\n`+
 		`m=application 20001 udp MCPTT\r\na=fmtp:MCPTT mc_queueing;mc_priority=5\r\n$`, string(offer.BuildAnswer(testOrigin)))

@@ -46,7 +46,8 @@ func (r *fakeResolver) LookupNetIP(ctx context.Context, _, host string) ([]netip
 	if r.isFailing.Load() || ctx.Err() != nil {
 		return nil, &net.DNSError{Name: host, IsTemporary: true}
 	}
-	return []netip.Addr{map[string]netip.AddrPort{"proxy.example": proxyAddress, "other.example.": otherAddress}[host].Addr()}, nil
+	return []netip.Addr{map[string]netip.AddrPort{"proxy.example": proxyAddress,
+		"other.example.": otherAddress}[host].Addr()}, nil
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -154,7 +155,8 @@ func TestResponseFollowsVia(t *testing.T) {
 		"127.0.0.2:5062;RPORT":  {"127.0.0.2:5062;rport=4000;received=127.0.0.2", "127.0.0.2:4000"},
 		"127.0.0.9:5062;rport=": {"127.0.0.9:5062;rport=4000;received=127.0.0.2", "127.0.0.2:4000"},
 	} {
-		content := strings.Replace(string(formatRequest(sip.OPTIONS, phoneAddress)), "127.0.0.2:5060;BRANCH=z9hG4bK1", via, 1)
+		content := strings.Replace(string(formatRequest(sip.OPTIONS, phoneAddress)), "127.0.0.2:5060;BRANCH=z9hG4bK1",
+			via, 1)
 		message, err := sip.ParseMessage([]byte(content))
 		require.NoError(t, err)
 		var request *Request
@@ -173,9 +175,11 @@ func TestRequestsFollowTheRouteSetAndTheLatestTarget(t *testing.T) {
 		fmt.Sprintf("<%s>, <%s>", first, second):       {first, second, target},
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
-			dialog, err := NewDialog(f.receiveInvite(proxyAddress, "m: <sip:old@127.0.0.2>", "Record-Route: "+recordRoute))
+			dialog, err :=
+				NewDialog(f.receiveInvite(proxyAddress, "m: <sip:old@127.0.0.2>", "Record-Route: "+recordRoute))
 			require.NoError(t, err)
-			dialog.RefreshTarget(f.receiveInvite(proxyAddress, "m: <"+target+">", "Record-Route: <sip:ignored.example;lr>"))
+			dialog.RefreshTarget(f.receiveInvite(proxyAddress, "m: <"+target+">",
+				"Record-Route: <sip:ignored.example;lr>"))
 			bye, delay := f.exchangeBye(dialog, otherAddress)
 			actual := []string{bye.Recipient.String()}
 			for _, route := range bye.GetHeaders("Route") {
@@ -201,11 +205,13 @@ func TestRequestReachesItsPeerWithoutRoutes(t *testing.T) {
 
 func TestRequestsOutlastFailuresOfTheResolver(t *testing.T) {
 	for route, expected := range map[string]netip.AddrPort{
-		"proxy.example:5060": proxyAddress, "proxy.example": otherAddress, "absent.example;maddr=127.0.0.3": proxyAddress,
+		"proxy.example:5060": proxyAddress, "proxy.example": otherAddress,
+		"absent.example;maddr=127.0.0.3": proxyAddress,
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.resolver.isFailing.Store(true)
-			dialog, err := NewDialog(f.receiveInvite(phoneAddress, "m: <sip:a@b>", "Record-Route: <sip:"+route+";transport=TCP;lr>"))
+			dialog, err :=
+				NewDialog(f.receiveInvite(phoneAddress, "m: <sip:a@b>", "Record-Route: <sip:"+route+";transport=TCP;lr>"))
 			require.NoError(t, err)
 			if !strings.Contains(route, "maddr") {
 				_, delay := f.exchangeBye(dialog, phoneAddress)
