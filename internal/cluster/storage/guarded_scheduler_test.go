@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -60,5 +61,20 @@ func TestCompactionOfADamagedTableIsNotRepeated(t *testing.T) {
 	require.Eventually(t, func() bool { return database.Metrics().Compact.NumInProgress == 0 }, 20*time.Second, 10*time.Millisecond)
 	time.Sleep(3 * exhaustionRetryInterval)
 	require.EqualValues(t, 1, database.Metrics().Compact.FailedCount)
+	require.NoError(t, awaitResult(t, database.Close))
+}
+
+func TestCompactionsKeepUpWithoutATimer(t *testing.T) {
+	options := &pebble.Options{L0CompactionThreshold: 1, L0StopWritesThreshold: 2}
+	database, err := OpenDatabase(vfs.NewMem(), "store", options, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	// A write blocks while two flushes await their compaction.
+	require.NoError(t, awaitResult(t, func() (err error) {
+		for index := 0; index < 300 && err == nil; index++ {
+			err = errors.Join(database.Set([]byte("a"), []byte{byte(index)}, pebble.NoSync), database.Flush())
+		}
+		return err
+	}))
+	require.Greater(t, database.Metrics().Compact.Count, int64(100))
 	require.NoError(t, awaitResult(t, database.Close))
 }

@@ -124,11 +124,7 @@ func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pe
 	// With small memtables, the default of 2 blocks writes whenever one flush is slow.
 	options.MemTableStopWritesThreshold = 16
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
-	// The default scheduler wakes the process ten times per second, only to notice a change of the
-	// concurrency limit. The limit is constant here, so the end of a compaction can start the next.
-	options.Experimental.CompactionScheduler = guardedScheduler{
-		pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), f,
-	}
+	options.Experimental.CompactionScheduler = &guardedScheduler{fileSystem: f}
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", directory, err)
@@ -150,14 +146,12 @@ func (d *PebbleDisk) ReadAtStartup(read func() error) error {
 }
 
 func (d *PebbleDisk) visitAll(visit func(key, value []byte) error) error {
-	iterator, err := d.database.NewIter(&pebble.IterOptions{UpperBound: []byte(lineageKey)})
-	if err != nil {
-		return err
-	}
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		err = visit(iterator.Key(), iterator.Value())
-	}
-	return errors.Join(err, iterator.Close())
+	var visitErr error
+	scanErr := ScanDatabase(d.database, Bounds{Upper: []byte(lineageKey)}, func(key, value []byte) bool {
+		visitErr = visit(key, value)
+		return visitErr == nil
+	})
+	return errors.Join(visitErr, scanErr)
 }
 
 // Commit implements Disk.

@@ -42,10 +42,15 @@ func (d *PebbleDisk) Get(key []byte) ([]byte, error) {
 
 // Scan implements Table.
 func (d *PebbleDisk) Scan(bounds Bounds, visit func(key, value []byte) bool) error {
+	return ScanDatabase(d.database, bounds, visit)
+}
+
+// ScanDatabase is Table.Scan for any Pebble store. It visits no pair whose value could not be read.
+func ScanDatabase(database pebble.Reader, bounds Bounds, visit func(key, value []byte) bool) error {
 	if bytes.Compare(bounds.Lower, bounds.Upper) >= 0 {
 		return nil
 	}
-	iterator, err := d.database.NewIter(&pebble.IterOptions{LowerBound: bounds.Lower, UpperBound: bounds.Upper})
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: bounds.Lower, UpperBound: bounds.Upper})
 	if err != nil {
 		return err
 	}
@@ -53,8 +58,11 @@ func (d *PebbleDisk) Scan(bounds Bounds, visit func(key, value []byte) bool) err
 	if bounds.IsDescending {
 		seekStart, advance = iterator.Last, iterator.Prev
 	}
-	for isValid := seekStart(); isValid && visit(iterator.Key(), iterator.Value()); {
-		isValid = advance()
+	for isValid := seekStart(); isValid; isValid = advance() {
+		// Close returns the error.
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
 	}
 	return iterator.Close()
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -306,21 +305,8 @@ func (v *DiskVolume) Scan(lower, upper []byte, order Order, visit func(key, valu
 	if err != nil {
 		return err
 	}
-	if bytes.Compare(lower, upper) >= 0 {
-		return nil
-	}
-	iterator, err := index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	start, step := iterator.First, iterator.Next
-	if order == Descending {
-		start, step = iterator.Last, iterator.Prev
-	}
-	for isValid := start(); isValid && visit(iterator.Key(), iterator.Value()); {
-		isValid = step()
-	}
-	return iterator.Close()
+	bounds := storage.Bounds{Lower: lower, Upper: upper, IsDescending: order == Descending}
+	return storage.ScanDatabase(index, bounds, visit)
 }
 
 // Commit implements Volume.
