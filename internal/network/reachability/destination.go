@@ -43,6 +43,8 @@ type destination struct {
 	tunnelOpenedAt clock.Time
 	// isTunneled means that tunnel has answered. Until then datagrams also go to path.
 	isTunneled bool
+	// tunnelLostAt is when a tunnel in use ended, or zero once the server has answered again.
+	tunnelLostAt clock.Time
 	// replacement gets only probes. It becomes tunnel when it answers, or when tunnel ends.
 	replacement         Tunnel
 	replacementOpenedAt clock.Time
@@ -69,7 +71,9 @@ func (d *destination) recordSend(now clock.Time, datagram []byte) {
 	}
 }
 
-func (d *destination) recordAnswer() { d.unansweredCount, d.hasAnswered, d.handshake = 0, true, nil }
+func (d *destination) recordAnswer() {
+	d.unansweredCount, d.hasAnswered, d.handshake, d.tunnelLostAt = 0, true, nil, 0
+}
 
 func (d *destination) closeTunnel() {
 	if d.tunnel != nil {
@@ -130,9 +134,17 @@ func (s *Selector) updateAll() {
 		if d.isTunneled {
 			s.probePaths(d, maxRetryInterval)
 		}
-		if isWaiting || d.tunnel != nil {
+		s.reopenLostTunnel(d)
+		if isWaiting || d.tunnel != nil || d.tunnelLostAt != 0 {
 			s.updateTimer.ResetIfEarlier(s.scheduler.Now().Add(updateInterval))
 		}
+	}
+}
+
+// reopenLostTunnel does not wait for unanswered datagrams: a listener sends none for seconds, and would miss a burst.
+func (s *Selector) reopenLostTunnel(d *destination) {
+	if d.tunnelLostAt != 0 && d.tunnel == nil && d.url != "" && s.scheduler.Now() >= d.nextTunnelAt {
+		d.tunnel, d.tunnelOpenedAt = s.openTunnel(d, min(s.scheduler.Since(d.tunnelLostAt)/4, maxRetryInterval))
 	}
 }
 

@@ -152,6 +152,10 @@ func (s *Selector) HandleTunnelDatagram(address netip.AddrPort, tunnel Tunnel) {
 // HandleTunnelEnd reports that tunnel has failed or was closed.
 func (s *Selector) HandleTunnelEnd(address netip.AddrPort, tunnel Tunnel) {
 	if d := s.findDestination(address); d != nil && d.tunnel == tunnel {
+		if d.isTunneled {
+			d.tunnelLostAt = s.scheduler.Now()
+			s.updateTimer.ResetAfter(0)
+		}
 		d.closeTunnel()
 	} else if d != nil && d.replacement == tunnel {
 		d.closeReplacement()

@@ -157,6 +157,29 @@ func TestSilentTunnelIsReplaced(t *testing.T) {
 	require.True(t, f.tunnels[0].isClosed)
 }
 
+func TestClosedTunnelOfAnIdleHandsetIsReopened(t *testing.T) {
+	f := newFixture()
+	f.sendRequests(5*time.Second, firstServer)
+	f.sendRequests(6 * time.Second)
+	f.HandleTunnelEnd(firstServer, f.tunnels[0])
+	f.sendRequests(10 * time.Millisecond)
+	require.True(t, f.UsesTunnel())
+
+	// The next attempts fail, as while a proxy restarts.
+	openTunnel := f.config.OpenTunnel
+	f.config.OpenTunnel = func(address netip.AddrPort, _ string) Tunnel {
+		failed := &testTunnel{fixture: f, isBroken: true}
+		f.scheduler.AfterFunc(time.Millisecond, func() { f.HandleTunnelEnd(address, failed) })
+		return failed
+	}
+	f.HandleTunnelEnd(firstServer, f.tunnels[1])
+	f.sendRequests(3 * time.Second)
+	require.False(t, f.UsesTunnel())
+	f.config.OpenTunnel = openTunnel
+	f.sendRequests(1500 * time.Millisecond)
+	require.True(t, f.UsesTunnel())
+}
+
 func TestTunnelStartsIfOnlyInboundUDPIsBlocked(t *testing.T) {
 	f := newFixture(firstServer)
 	f.sendRequests(time.Second, firstServer)
