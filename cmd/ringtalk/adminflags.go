@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -110,9 +109,9 @@ func (s *adminSession) printResult(value any, printText func(w io.Writer)) error
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(value)
 	}
-	table := tabwriter.NewWriter(s.command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	printText(table)
-	return table.Flush()
+	var text strings.Builder
+	printText(&text)
+	return writeAligned(s.command.OutOrStdout(), text.String())
 }
 
 // printResponse is printResult for the value of a request, unless that failed with err.
