@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -16,13 +18,14 @@ import (
 func TestHandsetThatStartsWithoutNameServiceDeliversItsAlarmLater(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
 	lookupErrors := make(chan error)
-	*client.ResolveUDPAddress = func(_, address string) (*net.UDPAddr, error) {
-		if address == "lost.invalid:7400" {
+	original := *client.LookupHost
+	*client.LookupHost = func(_ context.Context, host string) ([]netip.Addr, error) {
+		if host == "lost.invalid" {
 			return nil, &net.DNSError{IsNotFound: true}
 		}
-		return net.UDPAddrFromAddrPort(cluster.Servers()[0].Address), <-lookupErrors
+		return []netip.Addr{cluster.Servers()[0].Address.Addr()}, <-lookupErrors
 	}
-	t.Cleanup(func() { *client.ResolveUDPAddress = net.ResolveUDPAddr })
+	t.Cleanup(func() { *client.LookupHost = original })
 	credentials, err := cluster.IssueHandset("alice", identity.RoleCrew)
 	require.NoError(t, err)
 	_, port, _ := net.SplitHostPort(cluster.ListAddressStrings()[0])

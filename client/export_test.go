@@ -2,8 +2,8 @@ package client
 
 import "time"
 
-// ResolveUDPAddress lets a test replace the name service.
-var ResolveUDPAddress = &resolveUDPAddress
+// LookupHost lets a test replace the name service.
+var LookupHost = &lookupHost
 
 // SaveRenewed is the default RenewalConfig.Save.
 var SaveRenewed = saveRenewed

@@ -8,13 +8,11 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
-	"time"
 
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/network/reachability"
+	"ringtalk/internal/network/resolver"
 )
-
-const lookupTimeout = 3 * time.Second
 
 // location has other ways to reach the server at a UDP address. Either field may be empty.
 type location struct {
@@ -71,12 +69,7 @@ func (l *serverLocator) locateURL(address netip.AddrPort, serverURL string) {
 }
 
 // resolveHost returns nil after an error, because the selector repeats its request.
-func (l *serverLocator) resolveHost(host string, port uint16) (resolved []netip.AddrPort) {
-	ctx, cancel := context.WithTimeout(l.ctx, lookupTimeout)
-	defer cancel()
-	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	for _, address := range addresses {
-		resolved = append(resolved, netip.AddrPortFrom(address.Unmap(), port))
-	}
-	return resolved
+func (l *serverLocator) resolveHost(host string, port uint16) []netip.AddrPort {
+	addresses, _ := resolver.Lookup(l.ctx, host)
+	return resolver.JoinPort(addresses, port)
 }

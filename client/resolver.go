@@ -1,11 +1,14 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
 	"sync"
 	"time"
+
+	"ringtalk/internal/network/resolver"
 )
 
 // These limit the lookups of a handset that reaches no server, for a name that has resolved and one that has not.
@@ -14,8 +17,8 @@ const (
 	minUnresolvedInterval = 500 * time.Millisecond
 )
 
-// resolveUDPAddress is replaced only by tests. A lookup can outlast its handset, so it must not read the variable.
-var resolveUDPAddress = net.ResolveUDPAddr
+// lookupHost is replaced only by tests. A lookup can outlast its handset, so it must not read the variable.
+var lookupHost = resolver.Lookup
 
 // serverList has the addresses of Config.Servers. Each name has its own resolver, so that it delays no other.
 type serverList struct {
@@ -29,7 +32,7 @@ func parseServerList(servers []string) (*serverList, error) {
 	if len(servers) == 0 {
 		return nil, fmt.Errorf("%w: the list Servers is empty", ErrInvalidConfig)
 	}
-	list, lookUp := &serverList{}, resolveUDPAddress
+	list, lookUp := &serverList{}, lookupHost
 	for _, server := range servers {
 		host, portName, _ := net.SplitHostPort(server)
 		port, _ := net.LookupPort("udp", portName)
@@ -41,8 +44,12 @@ func parseServerList(servers []string) (*serverList, error) {
 			continue
 		}
 		resolve := func() ([]netip.AddrPort, error) {
-			resolved, err := lookUp("udp", server)
-			return []netip.AddrPort{netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(port))}, err
+			addresses, err := lookUp(context.Background(), host)
+			if err != nil {
+				return nil, err
+			}
+			// The name may be that of several servers. The locator finds their addresses in the other family.
+			return resolver.JoinPort(resolver.SelectPreferred(addresses), uint16(port)), nil
 		}
 		list.resolvers = append(list.resolvers, &serverResolver{
 			resolve: resolve, onResolved: func() { list.onResolved() },
@@ -52,8 +59,8 @@ func parseServerList(servers []string) (*serverList, error) {
 }
 
 func (l *serverList) refreshAddresses() (addresses []netip.AddrPort) {
-	for _, resolver := range l.resolvers {
-		addresses = append(addresses, resolver.refreshAddresses()...)
+	for _, name := range l.resolvers {
+		addresses = append(addresses, name.refreshAddresses()...)
 	}
 	return append(addresses, l.literals...)
 }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -20,12 +19,14 @@ import (
 	"time"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/network/resolver"
 )
 
 const (
 	// RequestTimeout is how long a server works on one request.
 	RequestTimeout = time.Minute
-	dialTimeout    = 3 * time.Second
+	// responseMargin lets the response to a request that has used all of RequestTimeout arrive.
+	responseMargin = 3 * time.Second
 	// Only a range's snapshot exceeds largeBodySize. Each further byte extends the timeouts by timeoutPerByte.
 	largeBodySize       = 32 << 20
 	timeoutPerByte      = 2 * time.Microsecond
@@ -62,8 +63,8 @@ var defaultHTTPClient = &http.Client{Transport: NewTransport()}
 // server so that the next one is tried.
 func NewTransport() *http.Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
-	transport.ResponseHeaderTimeout = RequestTimeout + dialTimeout
+	transport.DialContext = resolver.Dial
+	transport.ResponseHeaderTimeout = RequestTimeout + responseMargin
 	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = idleConnectionTimeout, maxIdleConnectionCount
 	return transport
 }
@@ -134,16 +135,28 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 	var fallback *partialResponse
 	var fallbackIndex int
 	firstIndex, unavailableCount := int(c.preferredIndex.Load()), 0
-	for offset := range c.config.URLs {
-		index := (firstIndex + offset) % len(c.config.URLs)
-		err := c.callServer(ctx, method, c.config.URLs[index], path, operationID, body, output)
-		for retryCount := 0; retryCount < maxSupersededRetries && isSuperseded(err); retryCount++ {
-			err = c.callServer(ctx, method, c.config.URLs[index], path, operationID, body, output)
-		}
+	pending := slices.Concat(c.config.URLs[firstIndex:], c.config.URLs[:firstIndex])
+	for len(pending) > 0 {
+		baseURL := pending[0]
+		pending = pending[1:]
+		index := slices.Index(c.config.URLs, baseURL)
+		err := c.runWhileResponsive(ctx, baseURL, func(ctx context.Context) error {
+			err := c.callServer(ctx, method, baseURL, path, operationID, body, output)
+			for retryCount := 0; retryCount < maxSupersededRetries && isSuperseded(err); retryCount++ {
+				err = c.callServer(ctx, method, baseURL, path, operationID, body, output)
+			}
+			return err
+		})
 		if err == nil || isFinalRefusal(err) {
 			return err
 		}
-		c.preferredIndex.Store(int64(index + 1))
+		if stall, isStall := errors.AsType[*stallError](err); isStall && slices.Contains(pending, stall.responsiveURL) {
+			responsiveIndex := slices.Index(pending, stall.responsiveURL)
+			pending = slices.Concat(pending[responsiveIndex:], pending[:responsiveIndex])
+			c.preferredIndex.Store(int64(slices.Index(c.config.URLs, stall.responsiveURL)))
+		} else {
+			c.preferredIndex.Store(int64(index + 1))
+		}
 		failures = append(failures, err)
 		if partial, isPartial := errors.AsType[*partialResponse](err); isPartial && fallback == nil {
 			fallback, fallbackIndex = partial, index
@@ -171,7 +184,9 @@ func (c *Caller) ListURLs() []string { return slices.Clone(c.config.URLs) }
 
 // CallServer is Call without input, for the one server at baseURL. A partial view is an error.
 func (c *Caller) CallServer(ctx context.Context, baseURL, method, path string, output any) error {
-	return c.callServer(ctx, method, baseURL, path, rand.Text(), nil, output)
+	return c.runWhileResponsive(ctx, baseURL, func(ctx context.Context) error {
+		return c.callServer(ctx, method, baseURL, path, rand.Text(), nil, output)
+	})
 }
 
 func (c *Caller) callServer(

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"ringtalk/internal/network/reachability"
+	"ringtalk/internal/network/resolver"
 )
 
 type dialFunction = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -18,7 +19,7 @@ func addNAT64Fallback(dial dialFunction) dialFunction {
 		if err == nil || !target.Addr().Is4() || target.Addr().IsLoopback() {
 			return connection, err
 		}
-		prefixes, _ := net.DefaultResolver.LookupNetIP(ctx, "ip6", reachability.NAT64DiscoveryName)
+		prefixes, _ := resolver.Lookup(ctx, reachability.NAT64DiscoveryName)
 		for _, discovered := range prefixes {
 			if synthesized, isValid := reachability.SynthesizeNAT64Address(discovered, target.Addr()); isValid {
 				return dial(ctx, network, netip.AddrPortFrom(synthesized, target.Port()).String())
