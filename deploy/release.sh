@@ -40,12 +40,12 @@ print_notices() {
 
 build_package() {
   local archive_directory=$1 architecture=$2 root=$staging_directory/debian-$2
-  local documentation=$root/usr/share/doc/ringtalk
+  local documentation=$root/usr/share/doc/ringtalk unit
   # With a tilde, dpkg sorts 1.2.3~rc.1 before 1.2.3.
   local package_version=${version/-/\~}
   local package=ringtalk_${version}_$architecture.deb
   install -D "$archive_directory/ringtalk" "$root/usr/bin/ringtalk"
-  install -D -m 644 -t "$root/usr/share/ringtalk" deploy/alerts.yml
+  install -D -m 644 -t "$root/usr/share/ringtalk" deploy/{alerts.yml,dashboard.json}
   install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm,postrm}
   install -D -m 644 -t "$root/usr/lib/sysctl.d" deploy/60-ringtalk.conf
   install -D -m 644 deploy/debian/lintian-overrides "$root/usr/share/lintian/overrides/ringtalk"
@@ -55,7 +55,9 @@ build_package() {
   gzip -9n "$documentation"/{changelog,CHANGELOG.md,third-party-notices.txt}
   mkdir -p "$root/usr/lib/systemd/system"
   # Debian policy reserves /usr/local for the administrator.
-  sed 's|/usr/local/bin/|/usr/bin/|' deploy/ringtalk.service >"$root/usr/lib/systemd/system/ringtalk.service"
+  for unit in ringtalk.service ringtalk-sip.service; do
+    sed 's|/usr/local/bin/|/usr/bin/|' "deploy/$unit" >"$root/usr/lib/systemd/system/$unit"
+  done
   (cd "$root" && find usr -type f | LC_ALL=C sort | xargs md5sum) >"$root/DEBIAN/md5sums"
   cat >"$root/DEBIAN/control" <<CONTROL
 Package: ringtalk
@@ -67,7 +69,7 @@ Depends: passwd
 Section: net
 Priority: optional
 Description: push-to-talk network with replicated floor control
- The Ringtalk server, its administration client and its systemd unit.
+ The Ringtalk server, its SIP gateway, its administration client and systemd units.
 CONTROL
   dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/$package" >/dev/null
   artifacts+=("$package")
@@ -79,10 +81,10 @@ for system in linux darwin; do
     directory=$staging_directory/$name
     CGO_ENABLED=0 GOOS=$system GOARCH=$architecture \
       go build -trimpath -ldflags "-s -w -X main.releaseVersion=v$version" -o "$directory/ringtalk" ./cmd/ringtalk
-    install -m 644 deploy/alerts.yml "$directory"
+    install -m 644 deploy/{alerts.yml,dashboard.json} "$directory"
     CGO_ENABLED=0 GOOS=$system GOARCH=$architecture print_notices >"$directory/third-party-notices.txt"
     if [[ $system == linux ]]; then
-      install -m 644 deploy/{ringtalk.service,60-ringtalk.conf} "$directory"
+      install -m 644 deploy/{ringtalk.service,ringtalk-sip.service,60-ringtalk.conf} "$directory"
       build_package "$directory" "$architecture"
     fi
     tar -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" \

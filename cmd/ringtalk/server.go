@@ -25,7 +25,10 @@ func init() {
 			"On SIGTERM or SIGINT they hand over their controllers and subscribers, and then exit.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+			surviveLostOutput()
+			// A blocked log must not keep the supervisor from restarting a server.
+			logger, closeLogger := server.NewLogger(serverconfig.Options{}, command.ErrOrStderr())
+			defer closeLogger()
 			paths, err := listConfigPaths(configPath, logger)
 			if err != nil {
 				return err
@@ -87,7 +90,7 @@ func runServer(command *cobra.Command, configPath string) error {
 	server.ConfigureHeap()
 	logger, closeLogger := server.NewLogger(config.Options, command.ErrOrStderr())
 	defer closeLogger()
-	return server.Run(command.Context(), config, logger)
+	return server.Run(command.Context(), config, getVersion(), logger)
 }
 
 func exitOnStdinClose() {

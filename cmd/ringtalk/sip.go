@@ -12,6 +12,7 @@ func init() {
 	command := &cobra.Command{Use: "sip", Short: "Run the gateway for SIP phones and MCPTT consoles", Args: cobra.NoArgs}
 	configPath := command.Flags().String("config", "sip.yaml", "configuration `file`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		surviveLostOutput()
 		config, err := sip.LoadConfig(*configPath)
 		if err != nil {
 			return err

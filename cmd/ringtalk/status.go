@@ -26,7 +26,7 @@ func init() {
 }
 
 func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
-	fmt.Fprintln(w, "SERVER\tSITE\tADDRESS\tSTATE\tHEALTH\tREPLICAS\tLEADS\tSUBSCRIPTIONS\tPACKETS/S")
+	fmt.Fprintln(w, "SERVER\tSITE\tADDRESS\tSTATE\tHEALTH\tREPLICAS\tLEADS\tSUBSCRIPTIONS\tPACKETS/S\tVERSION")
 	slices.SortFunc(clusterStatus.Servers, func(left, right status.Server) int {
 		return cmp.Or(cmp.Compare(left.Site, right.Site),
 			cmp.Compare(len(left.Name), len(right.Name)), cmp.Compare(left.Name, right.Name))
@@ -37,8 +37,8 @@ func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
 			load = fmt.Sprintf("%d\t%d\t%d\t%d",
 				server.ReplicaCount, server.LeaderCount, server.SubscriptionCount, server.DatagramsPerSecond)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n",
-			server.Name, server.Site, server.Address, server.State, formatHealth(server), load)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			server.Name, server.Site, server.Address, server.State, formatHealth(server), load, cmp.Or(server.Version, "-"))
 	}
 	fmt.Fprintf(w, "\n%d ranges: %d in handoff, %d under-replicated, %d without a majority\n",
 		clusterStatus.RangeCount, len(clusterStatus.Handoffs),

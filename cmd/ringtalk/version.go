@@ -11,14 +11,16 @@ import (
 var releaseVersion string
 
 func init() {
-	if buildInfo, ok := debug.ReadBuildInfo(); ok {
-		rootCommand.Version = formatVersion(releaseVersion, buildInfo)
-	}
+	rootCommand.Version = fmt.Sprintf("%s %s %s/%s", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
-// formatVersion returns the version, the Go version and the target platform. If stampedVersion is
-// empty, the version is the main module's, which Go derives from the Git tag or commit.
-func formatVersion(stampedVersion string, buildInfo *debug.BuildInfo) string {
-	version := cmp.Or(stampedVersion, buildInfo.Main.Version, "(devel)")
-	return fmt.Sprintf("%s %s %s/%s", version, buildInfo.GoVersion, runtime.GOOS, runtime.GOARCH)
+func getVersion() string {
+	buildInfo, _ := debug.ReadBuildInfo()
+	return selectVersion(releaseVersion, cmp.Or(buildInfo, &debug.BuildInfo{}))
+}
+
+// selectVersion returns stampedVersion or, if that is empty, the main module's version, which Go derives from the Git
+// tag or commit.
+func selectVersion(stampedVersion string, buildInfo *debug.BuildInfo) string {
+	return cmp.Or(stampedVersion, buildInfo.Main.Version, "(devel)")
 }

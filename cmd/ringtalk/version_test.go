@@ -13,15 +13,15 @@ import (
 
 const targetPlatform = runtime.GOOS + "/" + runtime.GOARCH
 
-func TestFormatVersion(t *testing.T) {
+func TestSelectVersion(t *testing.T) {
 	const pseudoVersion = "v0.0.0-20270108120000-857a26d00000+dirty"
 	for _, testCase := range []struct{ stampedVersion, moduleVersion, expectedVersion string }{
 		{"v1.2.3", pseudoVersion, "v1.2.3"},
 		{"", pseudoVersion, pseudoVersion},
 		{"", "", "(devel)"},
 	} {
-		buildInfo := &debug.BuildInfo{GoVersion: "go1.26.8", Main: debug.Module{Version: testCase.moduleVersion}}
-		assert.Equal(t, testCase.expectedVersion+" go1.26.8 "+targetPlatform, formatVersion(testCase.stampedVersion, buildInfo))
+		buildInfo := &debug.BuildInfo{Main: debug.Module{Version: testCase.moduleVersion}}
+		assert.Equal(t, testCase.expectedVersion, selectVersion(testCase.stampedVersion, buildInfo))
 	}
 }
 

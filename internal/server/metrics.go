@@ -57,7 +57,8 @@ type nodeCollector struct{ server *server }
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
-	samples := c.server.sampleGateway()
+	samples := append(c.server.sampleGateway(),
+		newSample("build_info", 1, "Has the version of the release as a label.").addLabel("version", c.server.version))
 	var qualityTotals map[string]quality.Counters
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {

@@ -23,6 +23,7 @@ import (
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/node"
 	"ringtalk/internal/server/serverconfig"
+	"ringtalk/internal/server/status"
 )
 
 const (
@@ -36,6 +37,7 @@ const (
 // server holds what the goroutines share. Only the event loop may use node.
 type server struct {
 	config       serverconfig.Config
+	version      string
 	logger       *slog.Logger
 	keys         *keyring
 	loop         *eventloop.Loop
@@ -48,15 +50,17 @@ type server struct {
 	sockets      *wsconn.Acceptor
 	gateway      atomic.Pointer[browser.Gateway]
 	adminHandler atomic.Pointer[admin.Handler]
+	// bootstrapNames has the host:port of each bootstrap server.
+	bootstrapNames []string
 
 	auditMarker, recordingMarker, confirmationsMarker storage.Marker
 }
 
 // Run serves until ctx ends, and then hands over its controllers and subscribers before it returns.
-// After exitTimeout it returns regardless, and the process must then exit.
-func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) error {
+// After exitTimeout it returns regardless, and the process must then exit. version names the release.
+func Run(ctx context.Context, config serverconfig.Config, version string, logger *slog.Logger) error {
 	result, isOverdue := make(chan error, 1), make(chan struct{})
-	go func() { result <- openAndServe(ctx, config, logger) }()
+	go func() { result <- openAndServe(ctx, config, version, logger) }()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(exitTimeout, func() { close(isOverdue) }) })()
 	select {
 	case err := <-result:
@@ -67,12 +71,12 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 	}
 }
 
-func openAndServe(ctx context.Context, config serverconfig.Config, logger *slog.Logger) error {
+func openAndServe(ctx context.Context, config serverconfig.Config, version string, logger *slog.Logger) error {
 	keys, err := loadKeyring(config)
 	if err != nil {
 		return err
 	}
-	s := &server{config: config, keys: keys, logger: logger.With("server", keys.credentials.Name)}
+	s := &server{config: config, version: version, keys: keys, logger: logger.With("server", keys.credentials.Name)}
 	listener, err := net.Listen("tcp", config.HTTP.GetListenAddress())
 	if err != nil {
 		return err
@@ -128,10 +132,11 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	s.node.Authority.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)
 	s.node.Host.SetReplacementTime(s.config.ServersValidFrom)
+	s.node.Status.AddReporter(func(self *status.Server) { self.Version = s.version })
 	s.logRevocation()
 	s.port.Attach(s.node)
 	s.logger.Info("server started", "site", s.config.Site, "address", overlayConfig.Address.String(),
-		"url", s.config.HTTP.URL, "state", overlayConfig.State.String(),
+		"version", s.version, "url", s.config.HTTP.URL, "state", overlayConfig.State.String(),
 		"replica_count", s.node.Host.Stats().ReplicaCount)
 	return nil
 }
@@ -145,6 +150,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, lifetime := errgroup.WithContext(lifetime)
+	address := s.node.Overlay.Self().Address
+	group.Go(func() error { s.refreshAddresses(lifetime, address); return nil })
 	group.Go(s.watchConflict(lifetime))
 	group.Go(func() error { return s.loop.Run(lifetime) })
 	group.Go(func() error { return s.serveHTTP(lifetime, listener, handler) })

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -23,7 +24,8 @@ func TestBinaryOutsideCheckoutRunsDev(t *testing.T) {
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	defer output.Close()
-	command := exec.CommandContext(t.Context(), binary, "dev")
+	firstPort := clustertest.ReservePorts(t, 5).FirstPort
+	command := exec.CommandContext(t.Context(), binary, "dev", "--port", strconv.Itoa(firstPort))
 	command.Dir, command.Env = directory, []string{"TMPDIR=" + directory}
 	command.Stdout, command.Stderr = output, output
 	require.NoError(t, command.Start())
@@ -34,6 +36,12 @@ func TestBinaryOutsideCheckoutRunsDev(t *testing.T) {
 	assert.Contains(t, text, "holds the floor with token")
 	assert.Contains(t, text, "truck-22 has an alarm: stored")
 	fetchPage(t, regexp.MustCompile(`(http://127\.0\.0\.1:\d+/)#code=\w`).FindStringSubmatch(text)[1], http.StatusOK)
+	assert.Regexp(t, fmt.Sprint(`server-5 .* 127\.0\.0\.1:`, firstPort+4), text)
+	for port, expected := range map[int]string{firstPort + 4: "server-1 is not available", 65536: "expected 1 to 65535"} {
+		refusal, err := exec.Command(binary, "dev", "--port", strconv.Itoa(port)).CombinedOutput()
+		assert.Error(t, err)
+		assert.Contains(t, string(refusal), expected)
+	}
 
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	require.NoError(t, command.Wait())

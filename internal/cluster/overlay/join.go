@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -69,9 +68,7 @@ func (o *Overlay) initializeJoin() {
 	o.hasInitialMembers = slices.ContainsFunc(o.ring, func(entry *memberEntry) bool {
 		return entry != o.self && entry.State != StateLeft
 	})
-	isOwn := func(address netip.AddrPort) bool { return address == o.self.Address }
-	o.config.Bootstrap = slices.DeleteFunc(slices.Clone(o.config.Bootstrap), isOwn)
-	o.bootstrapSessions = make([]*transport.Session, len(o.config.Bootstrap))
+	o.SetBootstrap(o.config.Bootstrap)
 	// Only a server that has joined stores other members. If they have all left, it is the whole ring.
 	o.isJoined = !o.hasInitialMembers && (len(o.bootstrapSessions) == 0 || len(o.ring) > 1)
 	o.nextJoinWarningAt = o.env.Scheduler.Now().Add(joinWarningInterval)

@@ -27,6 +27,8 @@ const (
 // Config describes the cluster.
 type Config struct {
 	ServerCount int
+	// FirstPort is that of localcluster.Config.
+	FirstPort int
 	// Directory is kept after the run. Empty means a temporary directory that is removed.
 	Directory string
 }
@@ -79,6 +81,7 @@ func runCluster(ctx context.Context, config Config, output io.Writer) error {
 	defer cancel()
 	cluster, err := localcluster.Start(startContext, localcluster.Config{
 		Directory: config.Directory, ServerCount: config.ServerCount, RangeCount: rangesPerServer * config.ServerCount,
+		FirstPort: config.FirstPort,
 	})
 	if err != nil {
 		return err

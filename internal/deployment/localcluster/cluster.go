@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -35,6 +36,8 @@ type Config struct {
 
 	// The servers are named by FormatServerName, and server i is in site i modulo SiteCount.
 	ServerCount int
+	// FirstPort, if not zero, gives server i the port FirstPort+i instead of any free one.
+	FirstPort int
 	// SiteCount of zero means 3.
 	SiteCount int
 	// RangeCount of zero means the default of deployment.Spec.
@@ -174,7 +177,17 @@ func (c *Cluster) completeSpec(spec deployment.ServerSpec) (deployment.ServerSpe
 	defer c.mutex.Unlock()
 	spec.Name = cmp.Or(spec.Name, FormatServerName(c.nextServerIndex))
 	spec.Site = cmp.Or(spec.Site, FormatSiteName(c.nextServerIndex%cmp.Or(c.config.SiteCount, 3)))
+	port := c.config.FirstPort + c.nextServerIndex
 	c.nextServerIndex++
+	if spec.Address == "" && c.config.FirstPort != 0 {
+		if port < 1 || port > math.MaxUint16 {
+			return spec, fmt.Errorf("the port of %s is %d, expected 1 to %d", spec.Name, port, math.MaxUint16)
+		}
+		spec.Address = formatLoopbackAddress(port)
+		if err := checkAddressIsFree(spec.Address); err != nil {
+			return spec, fmt.Errorf("the port of %s is not available: %w", spec.Name, err)
+		}
+	}
 	if spec.Address == "" {
 		reservation, err := ReservePorts(1)
 		if err != nil {

@@ -71,9 +71,10 @@ func TestRaceSkipsFailedAndSlowCandidatesAndDiscardsLateResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		discarded, start := make(chan string, 1), time.Now()
 		attempt := func(_ context.Context, candidate string) (string, error) {
-			if candidate == "failing" {
+			switch candidate {
+			case "failing":
 				return "", errors.New("refused")
-			} else if candidate == "slow" {
+			case "slow":
 				time.Sleep(time.Minute)
 			}
 			return candidate, nil

@@ -8,37 +8,51 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/network/resolver"
 )
 
-// ResolveAddress resolves a host:port. It prefers IPv4, and avoids the loopback address to which
-// many systems map their own host name.
+// ResolveAddresses returns at least one address for hostPort: all those of the best resolver.Rank, sorted, starting at one
+// of this host. So the order does not depend on that of the name server's answer.
+func ResolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+	host, portText, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil {
+		return nil, fmt.Errorf("the port of %s is not a number up to 65535", hostPort)
+	}
+	addresses, err := resolver.Lookup(ctx, host)
+	if err != nil {
+		return nil, fmt.Errorf("resolve %s: %w", hostPort, err)
+	}
+	addresses = resolver.SelectPreferred(addresses)
+	slices.SortFunc(addresses, netip.Addr.Compare)
+	if len(addresses) > 1 {
+		if index := slices.IndexFunc(addresses, IsLocalAddress); index > 0 {
+			addresses = slices.Concat(addresses[index:], addresses[:index])
+		}
+	}
+	return resolver.JoinPort(addresses, uint16(port)), nil
+}
+
+// ResolveAddress returns the first result of ResolveAddresses.
 func ResolveAddress(ctx context.Context, hostPort string) (netip.AddrPort, error) {
-	host, port, err := net.SplitHostPort(hostPort)
+	addresses, err := ResolveAddresses(ctx, hostPort)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("resolve %s: %w", hostPort, err)
-	}
-	best := slices.MinFunc(addresses, func(left, right netip.Addr) int {
-		return rankAddress(left) - rankAddress(right)
-	})
-	return netip.ParseAddrPort(net.JoinHostPort(best.Unmap().String(), port))
+	return addresses[0], nil
 }
 
-func rankAddress(address netip.Addr) int {
-	rank := 0
-	if address.IsLoopback() || address.IsLinkLocalUnicast() {
-		rank += 2
-	}
-	if !address.Unmap().Is4() {
-		rank++
-	}
-	return rank
+// IsLocalAddress reports whether address belongs to this host.
+func IsLocalAddress(address netip.Addr) bool {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	return err == nil && socket.Close() == nil
 }
 
 // GetListenAddress returns the local address of the UDP socket, given the resolved Address.

@@ -59,6 +59,8 @@ type Server struct {
 	IsDiskStalled bool `json:"is_disk_stalled"`
 	// StoreFaults maps each of StoreNames that takes no writes to the reason.
 	StoreFaults map[string]string `json:"store_faults,omitempty"`
+	// Version names the release. The previous release omits it.
+	Version string `json:"version,omitempty"`
 	// ProtocolVersion is the highest version that the server supports.
 	ProtocolVersion wire.ProtocolVersion `json:"protocol_version,omitempty"`
 	// IsDrained means that a drain has finished and shutdown is safe.
