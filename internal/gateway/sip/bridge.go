@@ -37,8 +37,8 @@ type bridge struct {
 	// handset and listener are set while the bridge is running.
 	handset  *callHandset
 	listener *groupListener
-	// needsTalkGroup means that an emergency has yet to be moved if its group is receive-only.
-	needsTalkGroup bool
+	// hasEmergency means that this call, and not only another of its account, has raised an alarm.
+	hasEmergency bool
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
@@ -178,7 +178,7 @@ func (b *bridge) handleEvent(event client.Event) {
 		if event.Type != client.EventBurstStarted || event.Group == b.proxy.Group {
 			b.proxy.HandleEvent(event)
 		}
-		b.leaveReceiveOnlyGroup()
+		b.continueEmergency()
 	})
 }
 

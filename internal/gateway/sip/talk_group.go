@@ -6,26 +6,43 @@ import (
 	"ringtalk/client"
 )
 
-// leaveReceiveOnlyGroup moves a call with an emergency from a receive-only group to one in which its account may talk.
-// It requires b.mutex, and is repeated after each event until the profile is known and the proxy is idle.
+// beginEmergency precedes each alarm of the call, and returns the group for it.
+func (b *bridge) beginEmergency() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.hasEmergency = true; b.isRunning {
+		b.leaveReceiveOnlyGroup()
+	}
+	return b.proxy.Group
+}
+
+// continueEmergency follows each event, because the profile can arrive after the alarm. It requires b.mutex.
+func (b *bridge) continueEmergency() {
+	if b.hasEmergency && b.hasActiveAlarm() {
+		b.leaveReceiveOnlyGroup()
+	}
+}
+
+func (b *bridge) hasActiveAlarm() bool {
+	return slices.ContainsFunc(b.handset.OwnAlarms(), func(own client.Alarm) bool {
+		return own.Group == b.proxy.Group && !own.IsWithdrawn && own.State != client.AlarmAcknowledged
+	})
+}
+
+// leaveReceiveOnlyGroup moves the call to a group in which its account may talk, if any. It requires b.mutex.
 func (b *bridge) leaveReceiveOnlyGroup() {
-	if !b.needsTalkGroup || b.hasEnded || !b.proxy.IsIdle() {
-		return
-	}
 	profile, previous := b.handset.Profile(), b.proxy.Group
-	if b.needsTalkGroup = profile.Version == 0; !profile.IsReceiveOnly(previous) {
+	if !profile.IsReceiveOnly(previous) || b.hasEnded || !b.proxy.IsIdle() {
 		return
 	}
-	group := b.account.moveListener(b.listener, profile.ListTalkGroups())
+	hasAlarm, group := b.hasActiveAlarm(), b.account.moveListener(b.listener, profile.ListTalkGroups())
 	if group == "" {
 		return
 	}
 	b.account.logger.Info("an emergency moved the call from a receive-only group", "group", group, "previous", previous)
 	b.proxy.SetGroup(group)
 	b.handset.alarmGroups = []string{group}
-	// A dispatcher listens to the group that an alarm names.
-	isActive := func(own client.Alarm) bool { return own.Group == previous && !own.IsWithdrawn && needsRepetition(own) }
-	if slices.ContainsFunc(b.handset.OwnAlarms(), isActive) {
+	if hasAlarm { // A dispatcher listens to the group that an alarm names.
 		b.handset.alarmGroups = append(b.handset.alarmGroups, previous)
 		_, _ = b.handset.RaiseAlarm(group) // It logs its error.
 	}
@@ -46,14 +63,4 @@ func (s *sharedHandset) moveListener(listener *groupListener, groups []string) s
 		}
 	}
 	return ""
-}
-
-// beginEmergency precedes each alarm of the call, and returns the group for it.
-func (b *bridge) beginEmergency() string {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.needsTalkGroup = true; b.isRunning {
-		b.leaveReceiveOnlyGroup()
-	}
-	return b.proxy.Group
 }

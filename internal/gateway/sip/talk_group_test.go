@@ -36,6 +36,7 @@ func TestEmergencyMovesACallFromAReceiveOnlyGroup(t *testing.T) {
 	network.requireUplink(t, console)
 	network.requireAlarm(t, testGroup, 1)
 	network.native.acquireFloor(t, client.PriorityNormal)
+	network.native.sendFrames(t, createFrames("reply", 10))
 	console.waitForFloorMessage(mcptt.FloorTaken)
 }
 
