@@ -27,8 +27,9 @@ type SearchQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`   // "group", "handset" or "tag".
 	Words         []string               `protobuf:"bytes,2,rep,name=words,proto3" json:"words,omitempty"` // In lower case. A match contains all of them.
-	After         string                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"` // Selects only greater names.
+	After         string                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"` // Selects only later matches.
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Ranking       *SearchQuery_Ranking   `protobuf:"bytes,5,opt,name=ranking,proto3" json:"ranking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,9 +92,16 @@ func (x *SearchQuery) GetLimit() uint32 {
 	return 0
 }
 
+func (x *SearchQuery) GetRanking() *SearchQuery_Ranking {
+	if x != nil {
+		return x.Ranking
+	}
+	return nil
+}
+
 type SearchAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Matches       []*SearchAnswer_Match  `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"` // Sorted by name.
+	Matches       []*SearchAnswer_Match  `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"` // In the query's order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,18 +143,80 @@ func (x *SearchAnswer) GetMatches() []*SearchAnswer_Match {
 	return nil
 }
 
+// Ranking replaces words, and orders the matches as package textsearch does. From protocol version 4.
+type SearchQuery_Ranking struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Text             string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	AfterDisplayName string                 `protobuf:"bytes,2,opt,name=after_display_name,json=afterDisplayName,proto3" json:"after_display_name,omitempty"` // With after, it locates the end of the previous page.
+	IncludesFormer   bool                   `protobuf:"varint,3,opt,name=includes_former,json=includesFormer,proto3" json:"includes_former,omitempty"`        // Also selects closed groups, and revoked or deleted handsets.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SearchQuery_Ranking) Reset() {
+	*x = SearchQuery_Ranking{}
+	mi := &file_search_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchQuery_Ranking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchQuery_Ranking) ProtoMessage() {}
+
+func (x *SearchQuery_Ranking) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchQuery_Ranking.ProtoReflect.Descriptor instead.
+func (*SearchQuery_Ranking) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *SearchQuery_Ranking) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *SearchQuery_Ranking) GetAfterDisplayName() string {
+	if x != nil {
+		return x.AfterDisplayName
+	}
+	return ""
+}
+
+func (x *SearchQuery_Ranking) GetIncludesFormer() bool {
+	if x != nil {
+		return x.IncludesFormer
+	}
+	return false
+}
+
 type SearchAnswer_Match struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	HandsetCount  uint32                 `protobuf:"varint,2,opt,name=handset_count,json=handsetCount,proto3" json:"handset_count,omitempty"`
 	DisplayName   string                 `protobuf:"bytes,3,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
+	IsFormer      bool                   `protobuf:"varint,4,opt,name=is_former,json=isFormer,proto3" json:"is_former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchAnswer_Match) Reset() {
 	*x = SearchAnswer_Match{}
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +228,7 @@ func (x *SearchAnswer_Match) String() string {
 func (*SearchAnswer_Match) ProtoMessage() {}
 
 func (x *SearchAnswer_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,22 +265,35 @@ func (x *SearchAnswer_Match) GetDisplayName() string {
 	return ""
 }
 
+func (x *SearchAnswer_Match) GetIsFormer() bool {
+	if x != nil {
+		return x.IsFormer
+	}
+	return false
+}
+
 var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\bringtalk\"c\n" +
+	"\fsearch.proto\x12\bringtalk\"\x92\x02\n" +
 	"\vSearchQuery\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05words\x18\x02 \x03(\tR\x05words\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xab\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x127\n" +
+	"\aranking\x18\x05 \x01(\v2\x1d.ringtalk.SearchQuery.RankingR\aranking\x1at\n" +
+	"\aRanking\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12,\n" +
+	"\x12after_display_name\x18\x02 \x01(\tR\x10afterDisplayName\x12'\n" +
+	"\x0fincludes_former\x18\x03 \x01(\bR\x0eincludesFormer\"\xc9\x01\n" +
 	"\fSearchAnswer\x126\n" +
-	"\amatches\x18\x01 \x03(\v2\x1c.ringtalk.SearchAnswer.MatchR\amatches\x1ac\n" +
+	"\amatches\x18\x01 \x03(\v2\x1c.ringtalk.SearchAnswer.MatchR\amatches\x1a\x80\x01\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rhandset_count\x18\x02 \x01(\rR\fhandsetCount\x12!\n" +
-	"\fdisplay_name\x18\x03 \x01(\tR\vdisplayNameB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\fdisplay_name\x18\x03 \x01(\tR\vdisplayName\x12\x1b\n" +
+	"\tis_former\x18\x04 \x01(\bR\bisFormerB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_search_proto_rawDescOnce sync.Once
@@ -224,19 +307,21 @@ func file_search_proto_rawDescGZIP() []byte {
 	return file_search_proto_rawDescData
 }
 
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_search_proto_goTypes = []any{
-	(*SearchQuery)(nil),        // 0: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),       // 1: ringtalk.SearchAnswer
-	(*SearchAnswer_Match)(nil), // 2: ringtalk.SearchAnswer.Match
+	(*SearchQuery)(nil),         // 0: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),        // 1: ringtalk.SearchAnswer
+	(*SearchQuery_Ranking)(nil), // 2: ringtalk.SearchQuery.Ranking
+	(*SearchAnswer_Match)(nil),  // 3: ringtalk.SearchAnswer.Match
 }
 var file_search_proto_depIdxs = []int32{
-	2, // 0: ringtalk.SearchAnswer.matches:type_name -> ringtalk.SearchAnswer.Match
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: ringtalk.SearchQuery.ranking:type_name -> ringtalk.SearchQuery.Ranking
+	3, // 1: ringtalk.SearchAnswer.matches:type_name -> ringtalk.SearchAnswer.Match
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -250,7 +335,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

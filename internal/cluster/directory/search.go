@@ -24,13 +24,14 @@ const (
 	SearchTags     SearchKind = "tag"
 )
 
-// SearchQuery selects the first Limit names greater than After that contain every word of Text,
-// in any case and order.
+// SearchQuery selects the first Limit matches of Text that follow the match with the name After.
 type SearchQuery struct {
 	Kind  SearchKind
 	Text  string
 	After string
 	Limit int
+	// IncludesFormer adds what may still have recordings: closed groups, and revoked or deleted handsets.
+	IncludesFormer bool
 }
 
 // SearchMatch is one group, handset or tag.
@@ -39,19 +40,34 @@ type SearchMatch struct {
 	DisplayName string `json:"display_name,omitempty"`
 	// HandsetCount counts the members of a group, or the handsets with a tag.
 	HandsetCount int `json:"handset_count"`
+	// IsFormer marks a match that only SearchQuery.IncludesFormer selects.
+	IsFormer bool `json:"is_former,omitempty"`
 }
 
-// SearchResult is one page of matches, sorted by name.
+// SearchResult is one page of matches, the closest first.
 type SearchResult struct {
 	Matches []SearchMatch `json:"matches"`
 	HasMore bool          `json:"has_more"`
 	// UnansweredRangeCount counts the ranges whose matches are missing.
 	UnansweredRangeCount int `json:"unanswered_range_count"`
+	// IncludesFormer confirms SearchQuery.IncludesFormer, which has no effect until every server is upgraded.
+	IncludesFormer bool `json:"includes_former,omitempty"`
 }
 
 // DescribeMatch converts a match of a range's answer.
 func DescribeMatch(match *wire.SearchAnswer_Match) SearchMatch {
-	return SearchMatch{Name: match.Name, DisplayName: match.DisplayName, HandsetCount: int(match.HandsetCount)}
+	return SearchMatch{
+		Name: match.Name, DisplayName: match.DisplayName, HandsetCount: int(match.HandsetCount),
+		IsFormer: match.IsFormer,
+	}
+}
+
+// EncodeMatch is the inverse of DescribeMatch.
+func EncodeMatch(match SearchMatch) *wire.SearchAnswer_Match {
+	return &wire.SearchAnswer_Match{
+		Name: match.Name, DisplayName: match.DisplayName, HandsetCount: uint32(match.HandsetCount),
+		IsFormer: match.IsFormer,
+	}
 }
 
 // Encode validates q, and returns the query for each range.

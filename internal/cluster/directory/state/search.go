@@ -6,63 +6,91 @@ import (
 	"strings"
 
 	"ringtalk/internal/base/sliceutil"
+	"ringtalk/internal/base/textsearch"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 )
 
 // search evaluates query in one range.
 func (s *State) search(query *wire.SearchQuery) *wire.SearchAnswer {
-	matches := MatchSet{}
-	offer := func(name, displayName string, handsetCount int) {
-		if name > query.After && containsAllWords(name+" "+displayName, query.Words) {
-			matches.Add(&wire.SearchAnswer_Match{
-				Name: name, DisplayName: displayName, HandsetCount: uint32(handsetCount),
-			})
-		}
-	}
+	matches, includesFormer := NewMatchSet(query), query.Ranking.GetIncludesFormer()
 	switch directory.SearchKind(query.Kind) {
 	case directory.SearchGroups:
 		for _, group := range s.Groups {
 			record := group.encode(false)
-			offer(record.Name, "", int(record.MemberCount))
+			matches.Offer(directory.SearchMatch{Name: record.Name, HandsetCount: int(record.MemberCount)})
+		}
+		for id, incarnations := range s.closedGroups {
+			if includesFormer && s.Groups[id] == nil && len(incarnations) > 0 {
+				matches.Offer(directory.SearchMatch{Name: incarnations[0].Name, IsFormer: true})
+			}
 		}
 	case directory.SearchHandsets:
 		for _, record := range s.Handsets {
-			if isKnown := record.IsDefined || len(directory.ListMemberships(record)) > 0; isKnown && !record.IsRevoked {
-				offer(record.Name, record.DisplayName, 0)
+			isCurrent := !record.IsRevoked && (record.IsDefined || len(directory.ListMemberships(record)) > 0)
+			if isCurrent || includesFormer {
+				matches.Offer(directory.SearchMatch{
+					Name: record.Name, DisplayName: record.DisplayName, IsFormer: !isCurrent,
+				})
 			}
 		}
 	case directory.SearchTags:
 		for _, record := range s.Handsets {
 			for _, tag := range record.Tags {
 				if !record.IsRevoked {
-					offer(tag, "", 1)
+					matches.Offer(directory.SearchMatch{Name: tag, HandsetCount: 1})
 				}
 			}
 		}
 	}
-	return &wire.SearchAnswer{Matches: matches.ListFirst(int(query.Limit))}
+	return &wire.SearchAnswer{Matches: sliceutil.ConvertAll(matches.ListFirst(int(query.Limit)), directory.EncodeMatch)}
 }
 
-func containsAllWords(text string, words []string) bool {
-	text = strings.ToLower(text)
-	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+// MatchSet collects the matches of a query, and sums the handset counts of equal names.
+type MatchSet struct {
+	query    *wire.SearchQuery
+	parsed   textsearch.Query
+	afterKey string
+	matches  map[string]directory.SearchMatch
 }
 
-// MatchSet holds matches by name, and sums the handset counts of equal names.
-type MatchSet map[string]*wire.SearchAnswer_Match
-
-// Add takes ownership of match.
-func (m MatchSet) Add(match *wire.SearchAnswer_Match) {
-	match.HandsetCount += m[match.Name].GetHandsetCount()
-	m[match.Name] = match
+// NewMatchSet returns an empty set.
+func NewMatchSet(query *wire.SearchQuery) *MatchSet {
+	m := &MatchSet{
+		query: query, parsed: textsearch.ParseQuery(query.Ranking.GetText()),
+		matches: map[string]directory.SearchMatch{},
+	}
+	if query.After != "" {
+		// If After no longer matches, the list restarts, which repeats matches and omits none.
+		m.afterKey, _ = m.computeKey(query.After, query.Ranking.GetAfterDisplayName())
+	}
+	return m
 }
 
-// ListFirst returns at most limit matches, sorted by name.
-func (m MatchSet) ListFirst(limit int) []*wire.SearchAnswer_Match {
-	names := slices.Sorted(maps.Keys(m))
-	return sliceutil.ConvertAll(
-		names[:min(len(names), limit)],
-		func(name string) *wire.SearchAnswer_Match { return m[name] },
-	)
+// computeKey returns the string by which a candidate is ordered, and whether it matches.
+func (m *MatchSet) computeKey(name, displayName string) (key string, isMatch bool) {
+	if m.query.Ranking == nil {
+		text := strings.ToLower(name + " " + displayName)
+		return name, !slices.ContainsFunc(m.query.Words, func(word string) bool { return !strings.Contains(text, word) })
+	}
+	rank, isMatch := m.parsed.RankNames(name, displayName)
+	if !isMatch {
+		return "", false
+	}
+	return string(rune(rank)) + textsearch.GetSortKey(name), true
+}
+
+// Offer adds candidate if it matches the query and follows the previous page.
+func (m *MatchSet) Offer(candidate directory.SearchMatch) {
+	if key, isMatch := m.computeKey(candidate.Name, candidate.DisplayName); isMatch && key > m.afterKey {
+		candidate.HandsetCount += m.matches[key].HandsetCount
+		m.matches[key] = candidate
+	}
+}
+
+// ListFirst returns at most limit matches, in the query's order.
+func (m *MatchSet) ListFirst(limit int) []directory.SearchMatch {
+	keys := slices.Sorted(maps.Keys(m.matches))
+	getMatch := func(key string) directory.SearchMatch { return m.matches[key] }
+	return sliceutil.ConvertAll(keys[:min(len(keys), limit)], getMatch)
 }
