@@ -127,6 +127,7 @@ func MergePages(pages []Page, limit int) (merged Page) {
 	merged.Entries = slices.DeleteFunc(merged.Entries, func(entry Entry) bool { return entry.ID < merged.Next })
 	slices.SortFunc(merged.Entries, func(a, b Entry) int { return strings.Compare(string(b.ID), string(a.ID)) })
 	merged.Entries = slices.CompactFunc(merged.Entries, func(a, b Entry) bool { return a.ID == b.ID })
+	merged.Entries = removeRepeatedEvents(merged.Entries)
 	if len(merged.Entries) > limit {
 		merged.Entries, merged.Next = merged.Entries[:limit], merged.Entries[limit-1].ID
 	}

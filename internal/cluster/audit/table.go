@@ -20,6 +20,7 @@ import (
 const (
 	arrivalPrefix = 'a' // Then an arrival number. The value is the record's key.
 	cursorPrefix  = 'c' // Then a server's ID. The value is the last arrival number received from it.
+	eventPrefix   = 'e' // Then the hashes of an event. The value is Entry.getRank. Earlier releases ignore it.
 	lineagePrefix = 'l' // The value is the lineage within which partialPrefix is valid. Earlier releases ignore it.
 	recordPrefix  = 'r' // Then the record's key. The value is the record.
 	targetPrefix  = 't' // Then the hash of the target and the record's key. The value is the record's key.
@@ -106,7 +107,7 @@ func openTable(disk storage.Table) (*table, error) {
 
 // storeRecords commits batch together with the records that are new.
 func (t *table) storeRecords(batch *storage.Batch, records []*wire.AuditRecord, now time.Time) error {
-	arrival, isAdded := t.lastArrival, map[string]bool{}
+	arrival, isAdded, added := t.lastArrival, map[string]bool{}, []Entry(nil)
 	for _, record := range records {
 		key := computeKey(record)
 		stored, err := t.Get(joinKey(recordPrefix, key))
@@ -115,12 +116,15 @@ func (t *table) storeRecords(batch *storage.Batch, records []*wire.AuditRecord, 
 			return err
 		}
 		if stored == nil && !isAdded[string(key)] {
-			isAdded[string(key)] = true
+			isAdded[string(key)], added = true, append(added, describeRecord(key, record))
 			arrival = max(arrival+1, uint64(max(now.UnixMicro(), 0)))
 			batch.Put(joinKey(recordPrefix, key), encoded)
 			batch.Put(joinKey(targetPrefix, hashFields(record.Target), key), key)
 			batch.Put(joinKey(arrivalPrefix, encodeNumber(arrival)), key)
 		}
+	}
+	if err := t.indexEvents(batch, added); err != nil {
+		return err
 	}
 	err := t.commitChanges(batch)
 	if err == nil {
@@ -235,6 +239,10 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 		isSelected = (filter.Actor == "" || entry.hasActor(filter.Actor)) &&
 			entry.Target == cmp.Or(filter.Target, entry.Target) && !t.isAbbreviatedCopy(entry)
 		if isSelected {
+			isRepeated, _ := t.isRepeatedEvent(entry) // After an error, the page keeps entry.
+			isSelected = !isRepeated
+		}
+		if isSelected {
 			page.Entries = append(page.Entries, entry)
 		}
 		return isSelected, len(page.Entries) < filter.Limit
@@ -277,6 +285,9 @@ func (t *table) deleteExpired(cutoff time.Time) (hasDeleted bool, err error) {
 	_, err = t.scanRecords(records, func(entry Entry) (bool, bool) {
 		batch.Delete(joinKey(recordPrefix, entry.ID.decodeKey()))
 		batch.Delete(joinKey(targetPrefix, hashFields(entry.Target), entry.ID.decodeKey()))
+		if key := entry.getEventKey(); key != "" {
+			batch.Delete([]byte(key))
+		}
 		return false, true
 	})
 	arrivalCount := 0
