@@ -18,8 +18,7 @@ const (
 	EventAlarmStoreFailed EventType = "alarm_store_failed"
 )
 
-// ErrUnknownAlarm is returned by MarkAlarmShown and AcknowledgeAlarm for an alarm that
-// TakeAlarmChanges has not returned.
+// ErrUnknownAlarm is returned for an action on an alarm that TakeAlarmChanges has not returned.
 var ErrUnknownAlarm = alarmclient.ErrUnknownAlarm
 
 // AlarmState is the progress of an alarm's latest press.
@@ -58,6 +57,38 @@ type Alarm struct {
 	// AcknowledgedBy and AcknowledgedAt are set in the state AlarmAcknowledged.
 	AcknowledgedBy string    `json:"acknowledgedBy,omitempty"`
 	AcknowledgedAt time.Time `json:"acknowledgedAt,omitzero"`
+	// The remaining fields, and Notes, are set only for watched alarms.
+	// NeedsResolution means that the alarm is acknowledged, and that consoles keep it until it is resolved.
+	// AcknowledgedBy is its owner.
+	NeedsResolution bool `json:"needsResolution,omitempty"`
+	// ResolvedBy and ResolvedAt are empty for an alarm that counts as resolved because an earlier release
+	// acknowledged it.
+	ResolvedBy string    `json:"resolvedBy,omitempty"`
+	ResolvedAt time.Time `json:"resolvedAt,omitzero"`
+	// IsUnconfirmed means that the acknowledgement, the resolution or a note is not yet confirmed by a second site.
+	// The loss of a disk could undo it.
+	IsUnconfirmed bool `json:"isUnconfirmed,omitempty"`
+	// notes is a pointer, so that Alarm is comparable.
+	notes *[]alarm.Note
+}
+
+// Notes returns the dispatchers' notes on a watched alarm, oldest first.
+func (a Alarm) Notes() (notes []AlarmNote) {
+	if a.notes != nil {
+		for _, note := range *a.notes {
+			notes = append(notes, AlarmNote(note))
+		}
+	}
+	return notes
+}
+
+// AlarmNote is a dispatcher's text about an alarm. Dispatcher and ID identify it.
+type AlarmNote struct {
+	Dispatcher string `json:"dispatcher"`
+	ID         string `json:"id"`
+	// Time is that of the note's arrival, on a server's clock.
+	Time time.Time `json:"time"`
+	Text string    `json:"text"`
 }
 
 // Location is a position in degrees of WGS 84.
@@ -138,7 +169,7 @@ func (h *Handset) ResumeAlarm(resumed Alarm) error {
 func (h *Handset) WatchAlarms() error { return h.callInline(h.inline.WatchAlarms) }
 
 // TakeAlarmChanges returns the watched alarms that changed since the previous call. They start with
-// the open alarms and those acknowledged within the last hour.
+// the unresolved alarms and those resolved within the last hour.
 func (h *Handset) TakeAlarmChanges() AlarmChanges {
 	changes := AlarmChanges{Status: WatchConnecting}
 	h.runOnLoop(func() { changes = h.inline.TakeAlarmChanges() })
@@ -156,6 +187,18 @@ func (h *Handset) AcknowledgeAlarm(displayed Alarm) error {
 	return h.callInline(func() error { return h.inline.AcknowledgeAlarm(displayed) })
 }
 
+// ResolveAlarm removes a watched alarm from the consoles, unless it has a press after displayed.Sequence.
+// It also acknowledges the alarm if nobody has, and is repeated like AcknowledgeAlarm.
+func (h *Handset) ResolveAlarm(displayed Alarm) error {
+	return h.callInline(func() error { return h.inline.ResolveAlarm(displayed) })
+}
+
+// AddAlarmNote adds one line of up to 500 bytes to a watched alarm with NeedsResolution, which takes 32 notes.
+// It is repeated like AcknowledgeAlarm. The note is stored once Alarm.Notes returns it.
+func (h *Handset) AddAlarmNote(displayed Alarm, text string) error {
+	return h.callInline(func() error { return h.inline.AddAlarmNote(displayed, text) })
+}
+
 func convertAlarm(info *alarm.Info) *Alarm {
 	if info == nil {
 		return nil
@@ -165,6 +208,11 @@ func convertAlarm(info *alarm.Info) *Alarm {
 		RaisedAt: info.RaisedAt, ReceivedAt: info.ReceivedAt, State: AlarmState(info.State),
 		IsWithdrawn: info.IsWithdrawn, IsWithdrawalStored: info.IsWithdrawalStored,
 		AcknowledgedBy: info.AcknowledgedBy, AcknowledgedAt: info.AcknowledgedAt,
+		NeedsResolution: info.NeedsResolution, ResolvedBy: info.ResolvedBy, ResolvedAt: info.ResolvedAt,
+		IsUnconfirmed: info.IsUnconfirmed,
+	}
+	if len(info.Notes) > 0 {
+		converted.notes = new(info.Notes)
 	}
 	if info.Location != nil {
 		converted.Location = new(Location(*info.Location))

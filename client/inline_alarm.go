@@ -2,6 +2,7 @@ package client
 
 import (
 	"ringtalk/internal/alarm"
+	"ringtalk/internal/handset/alarmclient"
 )
 
 // RaiseAlarm is like Handset.RaiseAlarm, but does not wait for Config.AlarmStore.
@@ -71,18 +72,30 @@ func (h *InlineHandset) TakeAlarmChanges() AlarmChanges {
 
 // MarkAlarmShown is like Handset.MarkAlarmShown.
 func (h *InlineHandset) MarkAlarmShown(shown Alarm) error {
-	console, err := h.core.WatchAlarms()
-	if err != nil {
-		return err
-	}
-	return console.MarkShown(alarm.Key{Handset: shown.Handset, ID: shown.ID}, shown.Sequence)
+	return applyAlarmAction(h, (*alarmclient.Console).MarkShown, shown, shown.Sequence)
 }
 
 // AcknowledgeAlarm is like Handset.AcknowledgeAlarm.
 func (h *InlineHandset) AcknowledgeAlarm(displayed Alarm) error {
+	return applyAlarmAction(h, (*alarmclient.Console).Acknowledge, displayed, displayed.Sequence)
+}
+
+// ResolveAlarm is like Handset.ResolveAlarm.
+func (h *InlineHandset) ResolveAlarm(displayed Alarm) error {
+	return applyAlarmAction(h, (*alarmclient.Console).Resolve, displayed, displayed.Sequence)
+}
+
+// AddAlarmNote is like Handset.AddAlarmNote.
+func (h *InlineHandset) AddAlarmNote(displayed Alarm, text string) error {
+	return applyAlarmAction(h, (*alarmclient.Console).AddNote, displayed, text)
+}
+
+func applyAlarmAction[Argument any](
+	h *InlineHandset, action func(*alarmclient.Console, alarm.Key, Argument) error, target Alarm, argument Argument,
+) error {
 	console, err := h.core.WatchAlarms()
 	if err != nil {
 		return err
 	}
-	return console.Acknowledge(alarm.Key{Handset: displayed.Handset, ID: displayed.ID}, displayed.Sequence)
+	return action(console, alarm.Key{Handset: target.Handset, ID: target.ID}, argument)
 }

@@ -31,6 +31,9 @@ func acknowledgeGroup(s *adminSession, args []string) error {
 		err = fmt.Errorf("%d alarms of group %q stay open because you have not seen them; run `ringtalk group show` first",
 			result.RemainingCount, args[0])
 	}
+	if err == nil && result.IsUnconfirmed {
+		fmt.Fprintln(s.command.ErrOrStderr(), "warning: the acknowledgement is", unconfirmedText)
+	}
 	return s.confirmChange(err, "group", args[0], "acknowledged")
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -73,6 +74,11 @@ func newRecordingListCommand() *cobra.Command {
 		if len(page.UnreachableServers) > 1 {
 			names := strings.Join(page.UnreachableServers, ", ")
 			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may be incomplete: %s did not answer\n", names)
+		}
+		// A list without a start always ends at the retention.
+		if !page.LatestExpiry.IsZero() && (len(page.Recordings) == 0 || !filter.From.IsZero()) {
+			defer fmt.Fprintln(s.command.ErrOrStderr(),
+				"recordings that may have matched have expired, the last at", formatLocalTime(page.LatestExpiry))
 		}
 		return s.printResult(page, func(w io.Writer) {
 			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE\tDISPLAY NAME")
@@ -161,6 +167,7 @@ func printDelivery(s *adminSession, args []string) error {
 		return printDeliveries(s, args[0], token)
 	}
 	delivery, err := s.client.FetchDelivery(s.ctx, args[0], token, args[2])
+	defer warnOfMissingReports(s, delivery)
 	return s.printResponse(err, delivery, func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s\n", delivery.Outcome, formatExplanation(delivery))
 	})
@@ -174,6 +181,7 @@ func printDeliveries(s *adminSession, group string, token uint64) error {
 	if len(list.Deliveries) > 0 && list.Deliveries[0].IsMembershipUnknown {
 		defer fmt.Fprintln(s.command.ErrOrStderr(), "the list may be incomplete: the group's range did not name the members")
 	}
+	defer warnOfMissingReports(s, list.Deliveries...)
 	return s.printResult(list, func(w io.Writer) {
 		fmt.Fprintln(w, "HANDSET\tDISPLAY NAME\tOUTCOME\tEXPLANATION")
 		for _, delivery := range list.Deliveries {
@@ -181,6 +189,12 @@ func printDeliveries(s *adminSession, group string, token uint64) error {
 				delivery.Handset, delivery.DisplayName, delivery.Outcome, formatExplanation(delivery))
 		}
 	})
+}
+
+func warnOfMissingReports(s *adminSession, deliveries ...receipt.Delivery) {
+	if slices.ContainsFunc(deliveries, func(delivery receipt.Delivery) bool { return delivery.MayLackReports }) {
+		fmt.Fprintln(s.command.ErrOrStderr(), "the answer may lack reports: some servers that store them did not answer")
+	}
 }
 
 func formatExplanation(delivery receipt.Delivery) string {

@@ -72,7 +72,18 @@ type Info struct {
 	IsWithdrawalStored bool      `json:"-"`
 	AcknowledgedBy     string    `json:"acknowledged_by,omitempty"`
 	AcknowledgedAt     time.Time `json:"acknowledged_at,omitzero"`
+	NeedsResolution    bool      `json:"needs_resolution,omitempty"`
+	ResolvedBy         string    `json:"resolved_by,omitempty"`
+	ResolvedAt         time.Time `json:"resolved_at,omitzero"`
+	Notes              []Note    `json:"notes,omitempty"`
+	IsUnconfirmed      bool      `json:"is_unconfirmed,omitempty"`
 }
+
+// IsAcknowledged reports whether a dispatcher has acknowledged the latest press.
+func (i Info) IsAcknowledged() bool { return i.State == StateAcknowledged }
+
+// IsResolved reports whether the alarm has left the consoles.
+func (i Info) IsResolved() bool { return i.IsAcknowledged() && !i.NeedsResolution }
 
 // Describe converts a record that a server has.
 func Describe(record *wire.AlarmRecord) Info {
@@ -91,8 +102,14 @@ func Describe(record *wire.AlarmRecord) Info {
 	if acknowledgement := FindAcknowledgement(record, press.Sequence); acknowledgement != nil {
 		info.State = StateAcknowledged
 		info.AcknowledgedBy, info.AcknowledgedAt = acknowledgement.Dispatcher, decodeTime(acknowledgement.TimeMs)
+		resolution := FindResolution(record, press.Sequence)
+		info.ResolvedBy, info.ResolvedAt = resolution.GetDispatcher(), decodeTime(resolution.GetTimeMs())
 	} else if record.ShownSequence >= press.Sequence {
 		info.State = StateShown
+	}
+	info.NeedsResolution, info.IsUnconfirmed = NeedsResolution(record), IsUnconfirmed(record)
+	for _, note := range record.Notes {
+		info.Notes = append(info.Notes, Note{note.Dispatcher, note.Id, decodeTime(note.TimeMs), note.Text})
 	}
 	return info
 }
@@ -118,17 +135,24 @@ func CompareByAge(a, b Info) int {
 }
 
 // FindAcknowledgement returns the earliest valid acknowledgement that covers sequence, or nil.
-func FindAcknowledgement(record *wire.AlarmRecord, sequence uint64) (earliest *wire.AlarmAcknowledgement) {
-	for _, candidate := range record.GetAcknowledgements() {
-		isCovering := !candidate.IsVoid && candidate.Sequence >= sequence
-		if isCovering && (earliest == nil || candidate.TimeMs < earliest.TimeMs) {
+func FindAcknowledgement(record *wire.AlarmRecord, sequence uint64) *wire.AlarmAcknowledgement {
+	return findEarliestCovering(record.GetAcknowledgements(), sequence)
+}
+
+func isCovering(action *wire.AlarmAcknowledgement, sequence uint64) bool {
+	return !action.IsVoid && action.Sequence >= sequence
+}
+
+func findEarliestCovering(actions []*wire.AlarmAcknowledgement, sequence uint64) (earliest *wire.AlarmAcknowledgement) {
+	for _, candidate := range actions {
+		if isCovering(candidate, sequence) && (earliest == nil || candidate.TimeMs < earliest.TimeMs) {
 			earliest = candidate
 		}
 	}
 	return earliest
 }
 
-// GetAcknowledgementTime returns the Unix milliseconds at which record was closed, or 0 if it is open.
+// GetAcknowledgementTime returns the Unix milliseconds at which record was acknowledged, or 0 if it is open.
 func GetAcknowledgementTime(record *wire.AlarmRecord) int64 {
 	return FindAcknowledgement(record, record.Press.Sequence).GetTimeMs()
 }

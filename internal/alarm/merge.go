@@ -24,6 +24,8 @@ func Merge(known, update *wire.AlarmRecord) (merged *wire.AlarmRecord, isChanged
 		ShownSequence:     max(known.ShownSequence, update.ShownSequence),
 		Acknowledgements:  mergeByDispatcher(known.Acknowledgements, update.Acknowledgements, compareAcknowledgements),
 		Views:             mergeByDispatcher(known.Views, update.Views, compareViews),
+		Resolutions:       mergeByDispatcher(known.Resolutions, update.Resolutions, compareAcknowledgements),
+		Notes:             mergeNotes(known.Notes, update.Notes),
 	}
 	return merged, !proto.Equal(merged, known)
 }
@@ -70,14 +72,40 @@ func compareViews(a, b *wire.AlarmView) int { return cmp.Compare(a.Sequence, b.S
 
 // compareAcknowledgements ranks one made with a newer certificate above one that may be void.
 func compareAcknowledgements(a, b *wire.AlarmAcknowledgement) int {
-	order := cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.IssuedAtMs, b.IssuedAtMs),
-		cmp.Compare(a.TimeMs, b.TimeMs))
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.IssuedAtMs, b.IssuedAtMs),
+		cmp.Compare(a.TimeMs, b.TimeMs), compareFlags(a.IsVoid, b.IsVoid),
+		compareFlags(a.NeedsResolution, b.NeedsResolution), cmp.Compare(a.VoidCount, b.VoidCount),
+		compareCopies(a.Copies, b.Copies))
+}
+
+func compareCopies(a, b *wire.AlarmCopies) int {
+	return cmp.Or(compareFlags(a.GetIsConfirmed(), b.GetIsConfirmed()),
+		cmp.Compare(a.GetSite(), b.GetSite()), cmp.Compare(a.GetServer(), b.GetServer()))
+}
+
+func compareFlags(a, b bool) int {
 	switch {
-	case order != 0 || a.IsVoid == b.IsVoid:
-		return order
-	case a.IsVoid:
+	case a == b:
+		return 0
+	case a:
 		return 1
 	default:
 		return -1
 	}
+}
+
+// mergeNotes keeps the earliest copy of each note, oldest first.
+func mergeNotes(a, b []*wire.AlarmNote) []*wire.AlarmNote {
+	notes := slices.Concat(a, b)
+	slices.SortFunc(notes, func(a, b *wire.AlarmNote) int {
+		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.Dispatcher, b.Dispatcher),
+			cmp.Compare(a.Id, b.Id), cmp.Compare(a.Text, b.Text), compareCopies(b.Copies, a.Copies))
+	})
+	merged := &wire.AlarmRecord{}
+	for _, note := range notes {
+		if len(merged.Notes) < maxMergedNoteCount && !HasNote(merged, note.Dispatcher, note.Id) {
+			merged.Notes = append(merged.Notes, note)
+		}
+	}
+	return merged.Notes
 }

@@ -3,6 +3,7 @@ package alarm
 import (
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,10 +26,24 @@ func sampleRecord(random *rand.Rand) *wire.AlarmRecord {
 		record.Views = append(record.Views, &wire.AlarmView{Dispatcher: dispatcher, Sequence: random.Uint64N(3)})
 		record.Acknowledgements = append(record.Acknowledgements, &wire.AlarmAcknowledgement{
 			Dispatcher: dispatcher, Sequence: random.Uint64N(3), TimeMs: random.Int64N(2), IssuedAtMs: random.Int64N(2),
-			IsVoid: random.IntN(2) == 0,
+			IsVoid: random.IntN(2) == 0, NeedsResolution: random.IntN(2) == 0, Copies: sampleCopies(random),
 		})
+		record.Resolutions = append(record.Resolutions, &wire.AlarmAcknowledgement{
+			Dispatcher: dispatcher, Sequence: 1, VoidCount: random.Uint32N(2), Copies: sampleCopies(random),
+		})
+		// These exceed maxMergedNoteCount in a merge.
+		for range maxMergedNoteCount / 2 * random.IntN(2) {
+			record.Notes = append(record.Notes, &wire.AlarmNote{
+				Dispatcher: dispatcher, Id: strconv.Itoa(random.IntN(maxMergedNoteCount)), TimeMs: random.Int64N(3),
+				Copies: sampleCopies(random),
+			})
+		}
 	}
 	return record
+}
+
+func sampleCopies(random *rand.Rand) *wire.AlarmCopies {
+	return []*wire.AlarmCopies{nil, {Site: "east"}, {Site: "west"}, {IsConfirmed: true}}[random.IntN(4)]
 }
 
 func TestMergeDoesNotDependOnOrderOrRepetition(t *testing.T) {

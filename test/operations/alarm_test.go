@@ -142,15 +142,24 @@ func TestNoAlarmIsLostThroughPartitionLostMajorityAndRestartOfEveryServer(t *tes
 	}
 }
 
-func TestBackupKeepsOpenAlarms(t *testing.T) {
+func TestBackupKeepsUnresolvedAlarms(t *testing.T) {
 	source, ctx := startClusterWithGroup(t, localcluster.Config{ServerCount: 1}), newContext(t)
 	sender := connectAlarmHandset(t, source, "truck-9", identity.RoleCrew, ignoreEvent)
 	require.NoError(t, sender.SetLocation(&client.Location{Latitude: 47.5, Longitude: -122.25}))
 	_, err := sender.RaiseAlarm(groupName)
 	require.NoError(t, err)
 	waitUntil(t, "the alarm is stored", func() bool { return sender.OwnAlarms()[0].State == client.AlarmStored })
-	expected, err := source.Servers()[0].Admin.ListAlarms(ctx, false)
+	owned := `[{"handset": "truck-8", "id": "1", "sequence": 1}]`
+	require.NoError(t, source.Servers()[0].Admin.ImportAlarms(ctx, []byte(owned)))
+	_, err = source.Servers()[0].Admin.AcknowledgeAlarm(ctx,
+		admin.AlarmReference{Handset: "truck-8", ID: "1", Sequence: 1})
 	require.NoError(t, err)
+	_, err = source.Servers()[0].Admin.AddAlarmNote(ctx,
+		admin.AlarmNote{Handset: "truck-8", ID: "1", Text: "Help is coming"})
+	require.NoError(t, err)
+	expected, err := source.Servers()[0].Admin.ListUnresolvedAlarms(ctx)
+	require.NoError(t, err)
+	require.Len(t, expected, 2)
 	var file bytes.Buffer
 	_, err = backup.Write(ctx, source.Servers()[0].Admin, &file)
 	require.NoError(t, err)
@@ -161,13 +170,15 @@ func TestBackupKeepsOpenAlarms(t *testing.T) {
 	restoreAndList := func() []alarm.Info {
 		_, err := saved.Restore(ctx, target, backup.RestoreOptions{Overwrites: true})
 		require.NoError(t, err)
-		restored, err := target.ListAlarms(ctx, false)
+		restored, err := target.ListUnresolvedAlarms(ctx)
 		require.NoError(t, err)
 		return restored
 	}
 	require.Equal(t, expected, restoreAndList())
-	_, err = target.AcknowledgeAlarm(ctx, admin.AlarmReference{Handset: "truck-9", ID: expected[0].ID, Sequence: 1})
-	require.NoError(t, err)
+	for _, info := range expected {
+		_, err = target.ResolveAlarm(ctx, admin.AlarmReference{Handset: info.Handset, ID: info.ID, Sequence: 1})
+		require.NoError(t, err)
+	}
 	require.Empty(t, restoreAndList())
 	require.ErrorContains(t, target.ImportAlarms(ctx, []byte(`[{"handset": "truck-9", "id": "?", "sequence": 1}]`)), "index 0")
 }
@@ -208,7 +219,12 @@ func TestAlarmCommandsMetricsAndAudit(t *testing.T) {
 	require.Contains(t, runCommand(0, "alarm acknowledge truck-9 "+id+" 2"), "acknowledged by")
 	require.NotContains(t, runCommand(0, "alarm list"), id)
 	require.Contains(t, runCommand(0, "alarm list --all --json"), `"state": "acknowledged"`)
-	for _, action := range []string{"raise", "withdraw", "acknowledge"} {
+	require.Contains(t, runCommand(0, "alarm note truck-9 "+id+" Called"), ": Called")
+	require.Contains(t, runCommand(2, "alarm resolve truck-9 "+id+" 1"), "has pressed again")
+	waitForOutput("alarm list --unresolved", id+` .*, unresolved\n.*: Called`)
+	require.Contains(t, runCommand(0, "alarm resolve truck-9 "+id+" 2"), "resolved by")
+	require.NotContains(t, runCommand(0, "alarm list --unresolved"), id)
+	for _, action := range []string{"raise", "withdraw", "acknowledge", "resolve"} {
 		waitForOutput("audit --target truck-9", `alarm\.`+action+` +truck-9 +alarm `+id+`, sequence 2`)
 	}
 

@@ -4,16 +4,17 @@ import { checkLayout, Fixture } from "./fixture";
 const fixture = new Fixture(3);
 const { cluster } = fixture;
 
-function listAlarms() {
+function listAlarms(...flags: string[]) {
   return cluster.runCommand<{ handset: string; id: string; sequence: number; state: string }[]>(
     "alarm",
     "list",
+    ...flags,
   );
 }
 
 afterEach(async () => {
-  for (const { handset, id, sequence } of await listAlarms())
-    await cluster.runCommand("alarm", "acknowledge", handset, id, String(sequence));
+  for (const { handset, id, sequence } of await listAlarms("--unresolved"))
+    await cluster.runCommand("alarm", "resolve", handset, id, String(sequence));
 });
 
 test("a panel that throws stops neither alarms nor audio, and recovers by itself", async () => {
@@ -22,16 +23,19 @@ test("a panel that throws stops neither alarms nor audio, and recovers by itself
     fixture.signIn("Dispatch 1", { role: "dispatcher" }),
     fixture.signIn("Truck 1"),
   ]);
-  const restoreParser = await dispatcher.page.evaluateHandle(() => {
-    const parse = JSON.parse;
-    JSON.parse = (text): unknown => parse(text, (key, value: unknown) => (key === "sites" ? null : value));
-    return () => void (JSON.parse = parse);
+  // Only the diagram of the ring calls this function.
+  const restoreFunction = await dispatcher.page.evaluateHandle(() => {
+    const { cos } = Math;
+    Math.cos = () => {
+      throw new Error("injected failure");
+    };
+    return () => void (Math.cos = cos);
   });
   await dispatcher.waitForText(".aside", "Network cannot be shown");
   await sender.holdButton("Emergency");
   await dispatcher.waitUntilOnScreen(".alarm-row:has-text('Truck 1')");
   expect(await dispatcher.listAudibleGroups()).toEqual(["Harbor"]);
-  await restoreParser.evaluate((restore) => restore());
+  await restoreFunction.evaluate((restore) => restore());
   await dispatcher.waitForText(".ring", "3 / 3");
 });
 
@@ -112,14 +116,14 @@ test("a press after a reload joins the open alarm, and no double tap withdraws i
   await sender.waitForText(".notice", "Alarm sent");
   await sender.page.reload();
   await sender.pressButton("Emergency");
-  await expect.poll(listAlarms).toMatchObject([{ sequence: 2 }]);
+  await expect.poll(() => listAlarms()).toMatchObject([{ sequence: 2 }]);
   await sender.page.mouse.up();
   await sender.page.getByRole("button", { name: "Withdraw" }).dblclick({ delay: 50 });
   await checkLayout(sender.page, "handset-withdrawal");
   await sender.clickButton("Cancel");
   await sender.waitForText(".notice", "Alarm sent");
   await sender.clickAndConfirm("Withdraw");
-  await expect.poll(listAlarms).toMatchObject([{ sequence: 2, is_withdrawn: true }]);
+  await expect.poll(() => listAlarms()).toMatchObject([{ sequence: 2, is_withdrawn: true }]);
 });
 
 test("an alarm that moves under the pointer cannot be acknowledged at once", async () => {

@@ -22,26 +22,14 @@ test("a console removes an alarm whose acknowledgement is too old for the gatewa
   await dispatcher.waitForText(".alarms", "Early sender");
   await dispatcher.setCoverage(false);
   await dispatcher.waitForText(".connection", "Offline");
-  const alarms = await cluster.runCommand<{ handset: string; id: string; sequence: number }[]>(
-    "alarm",
-    "list",
-  );
-  for (const { handset, id, sequence } of alarms)
-    await cluster.runCommand("alarm", "acknowledge", handset, id, String(sequence));
-  // The first list of each connection becomes empty, as it does an hour after the acknowledgement.
-  await dispatcher.page.evaluate(() => {
-    window.WebSocket = class extends WebSocket {
-      private hasListed = false;
-
-      override dispatchEvent(event: MessageEvent<unknown>): boolean {
-        if (this.hasListed || !String(event.data).includes('"type":"alarms"'))
-          return super.dispatchEvent(event);
-        this.hasListed = true;
-        const data = JSON.stringify({ type: "alarms", alarms: [], isCurrent: true });
-        return super.dispatchEvent(new MessageEvent("message", { data }));
-      }
-    };
-  });
+  // This resolves it as of three days ago.
+  const acknowledgement = {
+    state: "acknowledged",
+    acknowledged_by: "Earlier dispatcher",
+    acknowledged_at: new Date(Date.now() - 3 * 86_400_000),
+  };
+  const [alarm] = await cluster.runCommand<object[]>("alarm", "list");
+  await cluster.callApi("POST", "/v1/alarms/import", [{ ...alarm, ...acknowledgement }]);
   await dispatcher.setCoverage(true);
   await dispatcher.page.locator(".alarms", { hasText: "Early sender" }).waitFor({ state: "detached" });
 });

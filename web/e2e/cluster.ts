@@ -130,10 +130,18 @@ export class Cluster {
   }
 
   /** Cuts a server off from all others, or ends that. Pages still reach it. */
-  async setIsolation(name: string, isIsolated: boolean): Promise<void> {
+  setIsolation(name: string, isIsolated: boolean): Promise<void> {
+    return this.callApi("PUT", "/v1/isolation", { is_isolated: isIsolated }, name);
+  }
+
+  /** Sends a request to the admin API of server as the operator. */
+  async callApi(method: string, apiPath: string, body: unknown, server?: string): Promise<void> {
     const headers = { Authorization: `Bearer ${(await this.runAsOperator("token")).trim()}` };
-    const body = JSON.stringify({ is_isolated: isIsolated });
-    const response = await fetch(`${this.getUrl(name)}/v1/isolation`, { method: "PUT", headers, body });
+    const response = await fetch(this.getUrl(server) + apiPath, {
+      method,
+      headers,
+      body: JSON.stringify(body),
+    });
     if (!response.ok) throw new Error(await response.text());
   }
 

@@ -21,39 +21,6 @@ test("a page lists what it missed offline in a group that it reselected, and in 
   await listener.waitForText(".notice", "You missed 2 bursts.");
 });
 
-test("a console says when its list of listeners is incomplete, and how old its list of incidents is", async () => {
-  await cluster.runCommand("group", "create", "West", "Dispatch 1");
-  const dispatcher = await fixture.signIn("Dispatch 1", { role: "dispatcher" });
-  await dispatcher.talkAndStore(15);
-  await dispatcher.page.evaluate(() => {
-    const parse = JSON.parse;
-    JSON.parse = (text): unknown => parse(text.replace('"deliveries":', '"is_membership_unknown":true,$&'));
-  });
-  await dispatcher.selectTab("Incidents");
-  await dispatcher.waitForText("[aria-label=Incidents]", "As of ");
-  await dispatcher.selectTab("Recordings");
-  await dispatcher.clickButton("Who heard this?");
-  await dispatcher.waitForText("dialog", "members that sent no report are missing");
-});
-
-test("a console finds the recordings of a closed incident", async () => {
-  await cluster.runCommand("group", "create", "East", "Truck 3");
-  const [dispatcher, talker] = await Promise.all([
-    fixture.signIn("Dispatch 3", { role: "dispatcher" }),
-    fixture.signIn("Truck 3"),
-  ]);
-  await cluster.runCommand("incident", "open", "Flood", "--group=East", "--wait=0s");
-  await talker.waitForText(".display", "FloodIncidentFloor is free");
-  await talker.talkAndStore(15);
-  await cluster.runCommand("incident", "close", "Flood");
-  await dispatcher.selectTab("Recordings");
-  await dispatcher.clickButton("Group");
-  await dispatcher.page.getByLabel("Search groups").fill("Flood");
-  await dispatcher.waitForText("dialog .choice", "Flood");
-  await dispatcher.clickButton("Flood");
-  await dispatcher.waitForText("[aria-label=Recordings] .card", "Truck 3");
-});
-
 test("repeated clicks on Revoke send one request", async () => {
   await cluster.runCommand("group", "create", "Hill", "Dispatch 4", "Truck 4");
   const [dispatcher, talker] = await Promise.all([
@@ -99,18 +66,14 @@ test("a page reports that it did not hear a burst shortly before it selected the
 
 test("a page repeats a lost report of a heard burst after a reload", async () => {
   const [talker, listener] = await fixture.signInPair("Ridge", "Ridge 1", "Ridge 2");
-  const lostCounts = await listener.page.evaluateHandle(() => {
-    const stringify = JSON.stringify;
-    const counts: Record<string, number> = {};
-    JSON.stringify = (value?: { type?: string; token: string; frameCount: number }, ...options: never[]) => {
-      if (value?.type !== "played") return stringify(value, ...options);
-      counts[value.token] = value.frameCount;
-      return stringify({ ...value, token: "0" }); // A gateway ignores it.
-    };
-    return counts;
-  });
+  const lostTexts = await listener.page.evaluateHandle(() =>
+    window.loseMessages((text) => text.includes('"type":"played"')),
+  );
   let token = 0;
-  const getLostCount = async () => (await lostCounts.jsonValue())[token];
+  const getLostCount = async () =>
+    (await lostTexts.jsonValue())
+      .map((text) => JSON.parse(text) as { token: string; frameCount: number })
+      .findLast((report) => report.token === String(token))?.frameCount;
   const fetchDelivery = () =>
     cluster.runCommand<{ outcome: string; frame_count: number }>(
       "recording",

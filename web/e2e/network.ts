@@ -10,6 +10,8 @@ declare global {
     changeNetwork(): void;
     /** Makes all WebSockets, open or new, lose everything. */
     setCoverage(hasCoverage: boolean): void;
+    /** Loses the text messages of either direction that isLost selects, and returns the growing list of them. */
+    loseMessages(isLost: (text: string) => boolean): string[];
   }
 }
 
@@ -20,10 +22,17 @@ export function installNetworkFaults(): void {
   let networkNumber = 0;
   let isCovered = true;
   let bytesPerMs = Infinity;
+  let loseMessage: ((text: string) => boolean) | undefined;
+  window.loseMessages = (isLost) => {
+    const lostTexts: string[] = [];
+    loseMessage = (text) => isLost(text) && lostTexts.push(text) > 0;
+    return lostTexts;
+  };
   const createLink = () => {
     const queue: (() => void)[] = [];
     let idleAt = 0;
     return (data: unknown, action: () => void) => {
+      if (typeof data === "string" && loseMessage?.(data)) return;
       const size = typeof data === "string" ? data.length : (data as ArrayBuffer).byteLength;
       const now = performance.now();
       idleAt = Math.max(idleAt, now) + size / bytesPerMs;

@@ -46,11 +46,9 @@ test("the bursts before the only one that was reported are listed after a reconn
   const [talker, listener] = await fixture.signInPair("West", "Truck 5", "Truck 6");
   await listener.enterDeadZone();
   for (let count = 0; count < 3; count++) await talker.talkAndStore(15);
-  await listener.page.evaluate(() => {
-    const parse = JSON.parse;
-    const isLost = (text: string) => text.includes('"burst_missed"') && !text.includes('"token":"3"');
-    JSON.parse = (text): unknown => parse(isLost(text) ? '{"type":"keepalive"}' : text);
-  });
+  await listener.page.evaluate(() =>
+    window.loseMessages((text) => text.includes('"burst_missed"') && !text.includes('"token":"3"')),
+  );
   await listener.setCoverage(true);
   await listener.waitForText(".notice", "You missed 1 burst.");
   await listener.page.reload();

@@ -23,8 +23,12 @@ func (s *Service) initializeStoreCalls() {
 	})
 }
 
+// recordBuilder returns the records of a commit for the server that is to store them.
+type recordBuilder func(server wire.ID) []*wire.AlarmRecord
+
 // commitRecords merges records only once they are on a disk: this server's, or else another's.
-func (s *Service) commitRecords(records []*wire.AlarmRecord, done func(error)) {
+func (s *Service) commitRecords(buildRecords recordBuilder, done func(error)) {
+	records := buildRecords(s.ring.SelfID())
 	if len(records) == 0 {
 		done(nil)
 		return
@@ -34,7 +38,7 @@ func (s *Service) commitRecords(records []*wire.AlarmRecord, done func(error)) {
 			done(nil)
 			return
 		}
-		s.commitRemotely(s.listSubstitutes(maxSubstituteCount), records, done)
+		s.commitRemotely(s.listSubstitutes(maxSubstituteCount), buildRecords, done)
 	})
 }
 
@@ -46,22 +50,21 @@ func (s *Service) listSubstitutes(maxCount int) (substitutes []wire.ID) {
 }
 
 func (s *Service) canSubstitute(server wire.ID) bool {
-	member, _ := s.ring.GetMember(server)
-	isHealthy := s.ring.IsAlive(server) && !s.ring.IsDiskStalled(server)
-	return isHealthy && server != s.ring.SelfID() && member.ProtocolVersion() >= wire.ProtocolVersion2
+	return s.ring.IsAlive(server) && !s.ring.IsDiskStalled(server) && server != s.ring.SelfID()
 }
 
-func (s *Service) commitRemotely(servers []wire.ID, records []*wire.AlarmRecord, done func(error)) {
+func (s *Service) commitRemotely(servers []wire.ID, buildRecords recordBuilder, done func(error)) {
 	if len(servers) == 0 {
 		done(errNotStored)
 		return
 	}
+	records := buildRecords(servers[0])
 	call := rpc.Call[*wire.AlarmUpdate, *wire.AlarmReceipt]{
 		Server: servers[0], Request: &wire.AlarmUpdate{Records: records}, Timeout: 2 * commitTimeout,
 	}
 	s.storeCalls.Start(call, func(receipt *wire.AlarmReceipt, _ error) {
 		if receipt.GetRunId() == 0 {
-			s.commitRemotely(servers[1:], records, done)
+			s.commitRemotely(servers[1:], buildRecords, done)
 			return
 		}
 		for _, record := range records {

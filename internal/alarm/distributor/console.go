@@ -193,18 +193,16 @@ func (t *consoleTable) handleAction(session *transport.Session, action *wire.Ala
 		return
 	}
 	switch {
-	case !action.IsAcknowledgement:
+	case !action.IsAcknowledgement && action.Note == nil:
 		s.MarkShown(key, action.Sequence)
-	case s.precedesReadmission(session, action):
+	case s.precedesReadmission(session, action) || s.checkAction(session.Peer(), key, action) != nil:
 		session.SendProto(wire.KindAlarmAction, action)
-	case !target.isAcknowledging:
-		target.isAcknowledging = true
-		s.AcknowledgeAlarm(session.Peer(), key, action.Sequence, func(alarm.Info, error) {
-			target.isAcknowledging = false
-		})
+	case !target.isCommitting:
+		target.isCommitting = true
+		s.ApplyAction(session.Peer(), action, func(alarm.Info, error) { target.isCommitting = false })
 	}
-	// The feed omits an alarm that was acknowledged long before the console's subscription.
-	if s.isAcknowledgedBefore(target.record, backlogAge) {
+	// The feed omits an alarm that was resolved long before the console's subscription.
+	if s.isResolvedBefore(target.record, backlogAge) {
 		session.SendProto(wire.KindAlarmUpdate, &wire.AlarmUpdate{Records: []*wire.AlarmRecord{target.record}})
 	}
 }

@@ -17,8 +17,8 @@ const (
 	recordOverheadBytes = 3
 	// maxFlightCount bounds the unconfirmed updates. The backlog may use half, so that it delays no change.
 	maxFlightCount = 32
-	// backlogAge is how long after its acknowledgement an alarm is still sent to a new peer.
-	// For that long after a server has learned of the acknowledgement, or has started, its date may be maxClockError older.
+	// backlogAge is how long after its resolution an alarm is still sent to a new peer.
+	// For that long after a server has learned of the resolution, or has started, its date may be maxClockError older.
 	backlogAge    = time.Hour
 	maxClockError = clock.Day
 	// immediateInterval is the least time between two transmissions of changes.
@@ -216,7 +216,7 @@ func (s *Service) isInBacklog(candidate change) bool {
 	if s.env.Scheduler.Since(max(candidate.mergedAt, s.startedAt)) < backlogAge {
 		maxAge += maxClockError
 	}
-	return !s.isAcknowledgedBefore(candidate.entry.record, maxAge)
+	return !s.isResolvedBefore(candidate.entry.record, maxAge)
 }
 
 func (f *feed) startFlight(span flight, records []*wire.AlarmRecord) {

@@ -65,7 +65,8 @@ func (s *Service) sendUncopied() {
 		records = append(records, s.table.entries[key].record)
 	}
 	h.isSending = true
-	s.commitRemotely(s.listSubstitutes(len(s.ring.Members())), records, func(err error) {
+	getRecords := func(wire.ID) []*wire.AlarmRecord { return records }
+	s.commitRemotely(s.listSubstitutes(len(s.ring.Members())), getRecords, func(err error) {
 		if h.isSending = false; err != nil {
 			h.timer.ResetAfter(writeRetryDelay)
 			return

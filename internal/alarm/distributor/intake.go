@@ -1,15 +1,12 @@
 package distributor
 
 import (
-	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
 
 	"ringtalk/internal/alarm"
-	"ringtalk/internal/base/apierror"
-	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
@@ -73,22 +70,6 @@ func (s *Service) takeChangeToken(handset string) bool {
 	return true
 }
 
-// ImportAlarms stores and adds the open alarms of a backup, or none if one is malformed.
-func (s *Service) ImportAlarms(alarms []alarm.Info, done func(error)) {
-	records := make([]*wire.AlarmRecord, len(alarms))
-	for index, info := range alarms {
-		if err := cmp.Or(identity.ValidateName(info.Handset), alarm.Validate(info.EncodeReport())); err != nil {
-			done(&apierror.Error{
-				Code: apierror.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err),
-			})
-			return
-		}
-		records[index] = alarm.ExtractReport(info.Handset, info.EncodeReport())
-		records[index].Press.ReceivedAtMs = min(max(info.ReceivedAt.UnixMilli(), 1), s.getWallMillis())
-	}
-	s.commitRecords(records, done)
-}
-
 // sendStatus tells the alarm's handset, if it reported to this server.
 func (s *Service) sendStatus(e *entry) {
 	if e.reporter != nil && e.reporter.IsClosed() {
@@ -97,7 +78,7 @@ func (s *Service) sendStatus(e *entry) {
 	if e.reporter == nil {
 		return
 	}
-	status := &wire.AlarmStatus{Record: e.record, IsStored: e.isStored()}
+	status := &wire.AlarmStatus{Record: alarm.OmitNotes(e.record), IsStored: e.isStored()}
 	if alarm.IsOpen(e.record) {
 		// These are the hubs of an overlay without failures. They may be alive on the other side of a partition.
 		hubs := s.listAlternates(func(wire.ID) bool { return true })

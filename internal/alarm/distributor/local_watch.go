@@ -29,7 +29,7 @@ func (t *consoleTable) hasPrimaryWatcher() bool {
 }
 
 // ListChanges returns up to maxCount alarms that have changed after afterIndex, and the index from which to
-// continue. Zero selects the open alarms and those acknowledged within backlogAge.
+// continue. Zero selects the unresolved alarms and those resolved within backlogAge.
 func (s *Service) ListChanges(afterIndex uint64, maxCount int) (alarms []alarm.Info, lastIndex uint64) {
 	for _, next := range s.table.listChanges(afterIndex, s.table.lastIndex) {
 		isRecent := next.mergedAt != 0 && afterIndex != 0 || s.isInBacklog(next)

@@ -230,9 +230,9 @@ func (m *mesh) handleUpdate(session *transport.Session, update *wire.AlarmUpdate
 			s.endpoint.CountDrop(transport.DropMalformed)
 			continue
 		}
-		// No backlog would tell the sender of an old acknowledgement.
+		// No backlog would tell the sender of an old resolution.
 		merged := s.mergeRecord(record, source).getRecord()
-		if alarm.IsOpen(record) && s.isAcknowledgedBefore(merged, backlogAge) {
+		if !alarm.IsResolved(record) && s.isResolvedBefore(merged, backlogAge) {
 			session.SendProto(wire.KindAlarmUpdate, &wire.AlarmUpdate{
 				RunId: s.runID, Records: []*wire.AlarmRecord{merged},
 			})

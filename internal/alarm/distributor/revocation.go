@@ -12,10 +12,18 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// listVoidAcknowledgements returns, marked as void, the acknowledgements of record that were made after
-// their certificate was revoked or lost its role. A server that had not heard of that accepted them.
-func (s *Service) listVoidAcknowledgements(record *wire.AlarmRecord) (voided []*wire.AlarmAcknowledgement) {
-	for _, acknowledgement := range record.Acknowledgements {
+// listVoidActions returns, marked as void, the acknowledgements and resolutions of record that were made after their
+// certificate was revoked or lost its role, or nil. A server that had not heard of that accepted them.
+func (s *Service) listVoidActions(record *wire.AlarmRecord) *wire.AlarmRecord {
+	acknowledgements, resolutions := s.markVoid(record.Acknowledgements), s.markVoid(record.Resolutions)
+	if len(acknowledgements)+len(resolutions) == 0 {
+		return nil
+	}
+	return &wire.AlarmRecord{Acknowledgements: acknowledgements, Resolutions: resolutions}
+}
+
+func (s *Service) markVoid(actions []*wire.AlarmAcknowledgement) (voided []*wire.AlarmAcknowledgement) {
+	for _, acknowledgement := range actions {
 		dispatcher := identity.Identity{
 			ID: wire.HandsetID(acknowledgement.Dispatcher), Name: acknowledgement.Dispatcher,
 			Kind: identity.KindHandset,
@@ -46,11 +54,11 @@ func (s *Service) IsReadmittedSince(dispatcher identity.Identity, actionAge time
 	return wasRefused(actionAge) && !wasRefused(0)
 }
 
-// applyRevocations opens the alarms whose acknowledgements the revocation list makes void.
+// applyRevocations marks the actions that the revocation list makes void.
 func (s *Service) applyRevocations() {
 	var affected []*entry
 	for _, candidate := range s.table.entries {
-		if len(s.listVoidAcknowledgements(candidate.record)) > 0 {
+		if s.listVoidActions(candidate.record) != nil {
 			affected = append(affected, candidate)
 		}
 	}

@@ -71,7 +71,7 @@ func New(
 		bucketsFullAt: map[string]clock.Time{},
 	}
 	s.store, s.mesh, s.consoles = newStore(s, disk), newMesh(s), newConsoleTable(s)
-	s.table.expiryTimer = env.Scheduler.NewTimer(s.removeExpired)
+	s.table.expiryTimer = env.Scheduler.NewTimer(s.sweepRecords)
 	if err := s.store.loadRecords(); err != nil {
 		return nil, err
 	}
@@ -139,14 +139,15 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 		isRestored = known != nil
 	}
 	merged, isChanged := alarm.Merge(known.getRecord(), update)
-	if voided := s.listVoidAcknowledgements(merged); len(voided) > 0 {
-		merged, isChanged = alarm.Merge(merged, &wire.AlarmRecord{Acknowledgements: voided})
+	if voided := s.listVoidActions(merged); voided != nil {
+		merged, isChanged = alarm.Merge(merged, voided)
 		source = wire.ID{}
 	}
 	if !isChanged && !isRestored {
 		return known
 	}
-	if source.IsZero() {
+	// The source may crash before it has stored its entry, so hubs record the change too.
+	if source.IsZero() || s.mesh.isHub && s.keepsResolutions() {
 		s.auditChange(known.getRecord(), merged)
 	}
 	changed := s.putRecord(merged, s.env.Scheduler.Now())
@@ -155,7 +156,8 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 		changed.source = source
 	}
 	if !proto.Equal(changed.stored, merged) {
-		s.store.scheduleWrite(alarm.GetKey(merged), source.IsZero())
+		isAwaited := source.IsZero() || s.mesh.isHub && s.listConfirmable(merged) != nil
+		s.store.scheduleWrite(alarm.GetKey(merged), isAwaited)
 	}
 	if source.IsZero() {
 		s.addToHandover(alarm.GetKey(merged))

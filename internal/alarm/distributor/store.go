@@ -131,6 +131,11 @@ func (s *store) startWrite() {
 		for _, finished := range commits {
 			s.finishCommit(finished, err == nil)
 		}
+		for _, key := range keys {
+			if written := s.service.table.entries[key]; written != nil && s.service.mesh.isHub {
+				s.service.confirmStoredActions(written)
+			}
+		}
 	})
 }
 

@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// An acknowledged alarm is kept for retention, or until there are maxAcknowledgedCount newer ones, and
-	// then leaves a tombstone. An open alarm is never removed.
-	retention            = 7 * 24 * time.Hour
-	maxAcknowledgedCount = 16384
-	expiryInterval       = time.Minute
+	// A resolved alarm is kept for retention, or until there are maxResolvedCount newer ones, and
+	// then leaves a tombstone. An unresolved alarm is never removed.
+	retention        = 7 * 24 * time.Hour
+	maxResolvedCount = 16384
+	expiryInterval   = time.Minute
 )
 
 // entry is one alarm on this server.
@@ -31,8 +31,8 @@ type entry struct {
 	stored *wire.AlarmRecord
 	// reporter is the session on which the alarm's handset last reported it, or nil.
 	reporter *transport.Session
-	// isAcknowledging is set while a console's acknowledgement is being stored.
-	isAcknowledging bool
+	// isCommitting is set while a console's action is being stored.
+	isCommitting bool
 }
 
 // getRecord returns nil for a nil entry.
@@ -62,7 +62,7 @@ type table struct {
 	// changes is ordered by index.
 	changes   []change
 	lastIndex uint64
-	// removedUpToMs is the latest acknowledgement time of a record that was removed for lack of capacity.
+	// removedUpToMs is the latest resolution time of a record that was removed for lack of capacity.
 	removedUpToMs int64
 	expiryTimer   *clock.Timer
 }
@@ -119,27 +119,42 @@ func (t *table) setOpen(key alarm.Key, target *entry, isOpen bool) {
 	}
 }
 
-// isAcknowledgedBefore reports whether record was closed more than age ago.
-func (s *Service) isAcknowledgedBefore(record *wire.AlarmRecord, age time.Duration) bool {
-	return !alarm.IsOpen(record) && alarm.GetAcknowledgementTime(record) < s.getWallMillis()-age.Milliseconds()
+// isResolvedBefore reports whether record was resolved more than age ago.
+func (s *Service) isResolvedBefore(record *wire.AlarmRecord, age time.Duration) bool {
+	return alarm.IsResolved(record) && alarm.GetResolutionTime(record) < s.getWallMillis()-age.Milliseconds()
 }
 
 func (s *Service) isExpired(record *wire.AlarmRecord) bool {
-	isDisplaced := !alarm.IsOpen(record) && alarm.GetAcknowledgementTime(record) <= s.table.removedUpToMs
-	return isDisplaced || s.isAcknowledgedBefore(record, retention)
+	isDisplaced := alarm.IsResolved(record) && alarm.GetResolutionTime(record) <= s.table.removedUpToMs
+	return isDisplaced || s.isResolvedBefore(record, retention)
+}
+
+// sweepRecords removes the expired records, and confirms the actions that no hub has confirmed.
+func (s *Service) sweepRecords() {
+	var unconfirmed []*entry
+	for _, candidate := range s.table.entries {
+		if alarm.IsUnconfirmed(candidate.record) {
+			unconfirmed = append(unconfirmed, candidate)
+		}
+	}
+	slices.SortFunc(unconfirmed, compareEntries)
+	for _, target := range unconfirmed {
+		s.confirmStoredActions(target)
+	}
+	s.removeExpired()
 }
 
 func (s *Service) removeExpired() {
 	t, now := &s.table, s.env.Scheduler.Now()
 	maps.DeleteFunc(s.bucketsFullAt, func(_ string, fullAt clock.Time) bool { return fullAt <= now })
-	if excessCount := len(t.entries) - len(t.open) - maxAcknowledgedCount; excessCount > 0 {
+	if len(t.entries)-len(t.open) > maxResolvedCount {
 		var times []int64
 		for _, candidate := range t.entries {
-			times = append(times, alarm.GetAcknowledgementTime(candidate.record))
+			times = append(times, alarm.GetResolutionTime(candidate.record))
 		}
+		// The unresolved alarms come first, with time 0.
 		slices.Sort(times)
-		// The open alarms come first, with time 0.
-		t.removedUpToMs = times[len(t.open)+excessCount-1]
+		t.removedUpToMs = max(t.removedUpToMs, times[len(times)-maxResolvedCount-1])
 	}
 	for key, candidate := range t.entries {
 		if s.isExpired(candidate.record) {

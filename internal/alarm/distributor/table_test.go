@@ -18,7 +18,8 @@ import (
 func loadService(t *testing.T, disk *storage.MemoryDisk, now time.Time) *Service {
 	scheduler := clock.NewScheduler(1)
 	disk.Attach(scheduler, func() time.Duration { return 0 })
-	s := &Service{env: machine.Environment{Scheduler: scheduler, WallClock: func() time.Time { return now }}, table: newTable()}
+	env := machine.Environment{Scheduler: scheduler, WallClock: func() time.Time { return now }}
+	s := &Service{env: env, table: newTable(), mesh: &mesh{}}
 	s.store, s.table.expiryTimer = newStore(s, disk), scheduler.NewTimer(s.removeExpired)
 	require.NoError(t, s.store.loadRecords())
 	return s
@@ -35,9 +36,9 @@ func TestAcknowledgedAlarmsAreBoundedAndOpenOnesStay(t *testing.T) {
 	disk, start := storage.NewMemoryDisk(), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	s := loadService(t, disk, start)
 	var records []*wire.AlarmRecord
-	for index := range excessCount + maxAcknowledgedCount + openCount {
+	for index := range excessCount + maxResolvedCount + openCount {
 		record := &wire.AlarmRecord{Handset: fmt.Sprint("crew-", index), Id: "1", Press: &wire.AlarmPress{Sequence: 1}}
-		if index < excessCount+maxAcknowledgedCount {
+		if index < excessCount+maxResolvedCount {
 			record.Acknowledgements = []*wire.AlarmAcknowledgement{{Sequence: 1, TimeMs: start.UnixMilli() + int64(index)}}
 		}
 		records = append(records, record)
@@ -45,11 +46,11 @@ func TestAcknowledgedAlarmsAreBoundedAndOpenOnesStay(t *testing.T) {
 		s.store.scheduleWrite(alarm.GetKey(record), false)
 	}
 	runFor(s, 2*expiryInterval)
-	require.Len(t, s.ListAlarms(true), maxAcknowledgedCount+openCount)
+	require.Len(t, s.ListAlarms(true), maxResolvedCount+openCount)
 	require.Nil(t, s.mergeRecord(records[excessCount-1], wire.ServerID("other")), "a removed record does not return")
 
 	s = loadService(t, disk, start.Add(retention+time.Hour))
-	require.Len(t, s.ListAlarms(true), maxAcknowledgedCount+openCount)
+	require.Len(t, s.ListAlarms(true), maxResolvedCount+openCount)
 	runFor(s, 2*expiryInterval)
 	require.Len(t, s.table.changes, openCount)
 	require.Len(t, loadService(t, disk, start).ListAlarms(true), openCount)

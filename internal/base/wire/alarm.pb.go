@@ -70,7 +70,7 @@ func (x AlarmUpdate_Subscription) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AlarmUpdate_Subscription.Descriptor instead.
 func (AlarmUpdate_Subscription) EnumDescriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{6, 0}
+	return file_alarm_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type AlarmLocation struct {
@@ -220,7 +220,70 @@ func (x *AlarmPress) GetReceivedAtMs() int64 {
 	return 0
 }
 
-// AlarmAcknowledgement covers the presses up to sequence.
+// AlarmCopies says where a dispatcher's action is on disk. From protocol version 4.
+type AlarmCopies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site that stored the action first, or in an overlay with one site the server's name.
+	Site   string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Server string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	// Another has stored it too. The other fields are then empty.
+	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmCopies) Reset() {
+	*x = AlarmCopies{}
+	mi := &file_alarm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmCopies) ProtoMessage() {}
+
+func (x *AlarmCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_alarm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmCopies.ProtoReflect.Descriptor instead.
+func (*AlarmCopies) Descriptor() ([]byte, []int) {
+	return file_alarm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AlarmCopies) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *AlarmCopies) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *AlarmCopies) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+// AlarmAcknowledgement covers the presses up to sequence. A resolution has the same form.
 type AlarmAcknowledgement struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Dispatcher string                 `protobuf:"bytes,1,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
@@ -232,13 +295,19 @@ type AlarmAcknowledgement struct {
 	IsVoid bool `protobuf:"varint,5,opt,name=is_void,json=isVoid,proto3" json:"is_void,omitempty"`
 	// The version of the dispatcher's entry in the revocation list of the accepting server.
 	AccessVersion uint64 `protobuf:"varint,6,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	// The alarm stays on the consoles until it has a resolution. Earlier releases do not set this.
+	NeedsResolution bool `protobuf:"varint,7,opt,name=needs_resolution,json=needsResolution,proto3" json:"needs_resolution,omitempty"`
+	// Absent if an earlier release stored the action, or the overlay has one server.
+	Copies *AlarmCopies `protobuf:"bytes,8,opt,name=copies,proto3" json:"copies,omitempty"`
+	// The number of void actions of this dispatcher that this one follows.
+	VoidCount     uint32 `protobuf:"varint,9,opt,name=void_count,json=voidCount,proto3" json:"void_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmAcknowledgement) Reset() {
 	*x = AlarmAcknowledgement{}
-	mi := &file_alarm_proto_msgTypes[2]
+	mi := &file_alarm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +319,7 @@ func (x *AlarmAcknowledgement) String() string {
 func (*AlarmAcknowledgement) ProtoMessage() {}
 
 func (x *AlarmAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[2]
+	mi := &file_alarm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +332,7 @@ func (x *AlarmAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmAcknowledgement.ProtoReflect.Descriptor instead.
 func (*AlarmAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{2}
+	return file_alarm_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AlarmAcknowledgement) GetDispatcher() string {
@@ -308,6 +377,104 @@ func (x *AlarmAcknowledgement) GetAccessVersion() uint64 {
 	return 0
 }
 
+func (x *AlarmAcknowledgement) GetNeedsResolution() bool {
+	if x != nil {
+		return x.NeedsResolution
+	}
+	return false
+}
+
+func (x *AlarmAcknowledgement) GetCopies() *AlarmCopies {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *AlarmAcknowledgement) GetVoidCount() uint32 {
+	if x != nil {
+		return x.VoidCount
+	}
+	return 0
+}
+
+// AlarmNote is a dispatcher's text about an alarm. Dispatcher and id identify it.
+type AlarmNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dispatcher    string                 `protobuf:"bytes,1,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Copies        *AlarmCopies           `protobuf:"bytes,5,opt,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmNote) Reset() {
+	*x = AlarmNote{}
+	mi := &file_alarm_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmNote) ProtoMessage() {}
+
+func (x *AlarmNote) ProtoReflect() protoreflect.Message {
+	mi := &file_alarm_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmNote.ProtoReflect.Descriptor instead.
+func (*AlarmNote) Descriptor() ([]byte, []int) {
+	return file_alarm_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AlarmNote) GetDispatcher() string {
+	if x != nil {
+		return x.Dispatcher
+	}
+	return ""
+}
+
+func (x *AlarmNote) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AlarmNote) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *AlarmNote) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *AlarmNote) GetCopies() *AlarmCopies {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 // AlarmView says that a group status with the presses up to sequence was returned to a dispatcher.
 type AlarmView struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -319,7 +486,7 @@ type AlarmView struct {
 
 func (x *AlarmView) Reset() {
 	*x = AlarmView{}
-	mi := &file_alarm_proto_msgTypes[3]
+	mi := &file_alarm_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +498,7 @@ func (x *AlarmView) String() string {
 func (*AlarmView) ProtoMessage() {}
 
 func (x *AlarmView) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[3]
+	mi := &file_alarm_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +511,7 @@ func (x *AlarmView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmView.ProtoReflect.Descriptor instead.
 func (*AlarmView) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{3}
+	return file_alarm_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AlarmView) GetDispatcher() string {
@@ -375,14 +542,19 @@ type AlarmRecord struct {
 	Acknowledgements []*AlarmAcknowledgement `protobuf:"bytes,7,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	Views            []*AlarmView            `protobuf:"bytes,8,rep,name=views,proto3" json:"views,omitempty"`
 	// Only on a server's disk: the alarm has expired, and this is what remains of it.
-	IsTombstone   bool `protobuf:"varint,9,opt,name=is_tombstone,json=isTombstone,proto3" json:"is_tombstone,omitempty"`
+	IsTombstone bool `protobuf:"varint,9,opt,name=is_tombstone,json=isTombstone,proto3" json:"is_tombstone,omitempty"`
+	// These two are from protocol version 4, and only for servers and consoles.
+	// The latest resolution of each dispatcher, sorted by dispatcher.
+	Resolutions []*AlarmAcknowledgement `protobuf:"bytes,10,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// Oldest first.
+	Notes         []*AlarmNote `protobuf:"bytes,11,rep,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmRecord) Reset() {
 	*x = AlarmRecord{}
-	mi := &file_alarm_proto_msgTypes[4]
+	mi := &file_alarm_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +566,7 @@ func (x *AlarmRecord) String() string {
 func (*AlarmRecord) ProtoMessage() {}
 
 func (x *AlarmRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[4]
+	mi := &file_alarm_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +579,7 @@ func (x *AlarmRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmRecord.ProtoReflect.Descriptor instead.
 func (*AlarmRecord) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{4}
+	return file_alarm_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AlarmRecord) GetHandset() string {
@@ -473,6 +645,20 @@ func (x *AlarmRecord) GetIsTombstone() bool {
 	return false
 }
 
+func (x *AlarmRecord) GetResolutions() []*AlarmAcknowledgement {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *AlarmRecord) GetNotes() []*AlarmNote {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
 // AlarmStatus answers a handset's report, and follows each change of the record.
 type AlarmStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +675,7 @@ type AlarmStatus struct {
 
 func (x *AlarmStatus) Reset() {
 	*x = AlarmStatus{}
-	mi := &file_alarm_proto_msgTypes[5]
+	mi := &file_alarm_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +687,7 @@ func (x *AlarmStatus) String() string {
 func (*AlarmStatus) ProtoMessage() {}
 
 func (x *AlarmStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[5]
+	mi := &file_alarm_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +700,7 @@ func (x *AlarmStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmStatus.ProtoReflect.Descriptor instead.
 func (*AlarmStatus) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{5}
+	return file_alarm_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AlarmStatus) GetRecord() *AlarmRecord {
@@ -560,7 +746,7 @@ type AlarmUpdate struct {
 
 func (x *AlarmUpdate) Reset() {
 	*x = AlarmUpdate{}
-	mi := &file_alarm_proto_msgTypes[6]
+	mi := &file_alarm_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +758,7 @@ func (x *AlarmUpdate) String() string {
 func (*AlarmUpdate) ProtoMessage() {}
 
 func (x *AlarmUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[6]
+	mi := &file_alarm_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +771,7 @@ func (x *AlarmUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmUpdate.ProtoReflect.Descriptor instead.
 func (*AlarmUpdate) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{6}
+	return file_alarm_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AlarmUpdate) GetRunId() uint64 {
@@ -626,7 +812,7 @@ type AlarmReceipt struct {
 
 func (x *AlarmReceipt) Reset() {
 	*x = AlarmReceipt{}
-	mi := &file_alarm_proto_msgTypes[7]
+	mi := &file_alarm_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +824,7 @@ func (x *AlarmReceipt) String() string {
 func (*AlarmReceipt) ProtoMessage() {}
 
 func (x *AlarmReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[7]
+	mi := &file_alarm_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +837,7 @@ func (x *AlarmReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmReceipt.ProtoReflect.Descriptor instead.
 func (*AlarmReceipt) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{7}
+	return file_alarm_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AlarmReceipt) GetRunId() uint64 {
@@ -676,14 +862,20 @@ type AlarmAction struct {
 	Sequence          uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	IsAcknowledgement bool                   `protobuf:"varint,4,opt,name=is_acknowledgement,json=isAcknowledgement,proto3" json:"is_acknowledgement,omitempty"`
 	// The console's monotonic time of an acknowledgement, or zero. A server returns one that was made without access.
-	MadeAt        int64 `protobuf:"varint,5,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
+	MadeAt int64 `protobuf:"varint,5,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
+	// With is_acknowledgement: the console keeps the alarm until it is resolved. Earlier releases do not set this.
+	NeedsResolution bool `protobuf:"varint,6,opt,name=needs_resolution,json=needsResolution,proto3" json:"needs_resolution,omitempty"`
+	// With is_acknowledgement: the dispatcher also resolves the alarm.
+	IsResolution bool `protobuf:"varint,7,opt,name=is_resolution,json=isResolution,proto3" json:"is_resolution,omitempty"`
+	// A note to add, with only its id and text.
+	Note          *AlarmNote `protobuf:"bytes,8,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmAction) Reset() {
 	*x = AlarmAction{}
-	mi := &file_alarm_proto_msgTypes[8]
+	mi := &file_alarm_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +887,7 @@ func (x *AlarmAction) String() string {
 func (*AlarmAction) ProtoMessage() {}
 
 func (x *AlarmAction) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[8]
+	mi := &file_alarm_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +900,7 @@ func (x *AlarmAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmAction.ProtoReflect.Descriptor instead.
 func (*AlarmAction) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{8}
+	return file_alarm_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AlarmAction) GetHandset() string {
@@ -746,6 +938,27 @@ func (x *AlarmAction) GetMadeAt() int64 {
 	return 0
 }
 
+func (x *AlarmAction) GetNeedsResolution() bool {
+	if x != nil {
+		return x.NeedsResolution
+	}
+	return false
+}
+
+func (x *AlarmAction) GetIsResolution() bool {
+	if x != nil {
+		return x.IsResolution
+	}
+	return false
+}
+
+func (x *AlarmAction) GetNote() *AlarmNote {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
 // AlarmWatch starts or refreshes a console's subscription.
 type AlarmWatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -759,7 +972,7 @@ type AlarmWatch struct {
 
 func (x *AlarmWatch) Reset() {
 	*x = AlarmWatch{}
-	mi := &file_alarm_proto_msgTypes[9]
+	mi := &file_alarm_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +984,7 @@ func (x *AlarmWatch) String() string {
 func (*AlarmWatch) ProtoMessage() {}
 
 func (x *AlarmWatch) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[9]
+	mi := &file_alarm_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +997,7 @@ func (x *AlarmWatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmWatch.ProtoReflect.Descriptor instead.
 func (*AlarmWatch) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{9}
+	return file_alarm_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AlarmWatch) GetNeedsAlternates() bool {
@@ -812,7 +1025,7 @@ type AlarmServer struct {
 
 func (x *AlarmServer) Reset() {
 	*x = AlarmServer{}
-	mi := &file_alarm_proto_msgTypes[10]
+	mi := &file_alarm_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1037,7 @@ func (x *AlarmServer) String() string {
 func (*AlarmServer) ProtoMessage() {}
 
 func (x *AlarmServer) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[10]
+	mi := &file_alarm_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1050,7 @@ func (x *AlarmServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmServer.ProtoReflect.Descriptor instead.
 func (*AlarmServer) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{10}
+	return file_alarm_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AlarmServer) GetId() []byte {
@@ -882,7 +1095,7 @@ type AlarmWatchStatus struct {
 
 func (x *AlarmWatchStatus) Reset() {
 	*x = AlarmWatchStatus{}
-	mi := &file_alarm_proto_msgTypes[11]
+	mi := &file_alarm_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1107,7 @@ func (x *AlarmWatchStatus) String() string {
 func (*AlarmWatchStatus) ProtoMessage() {}
 
 func (x *AlarmWatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[11]
+	mi := &file_alarm_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1120,7 @@ func (x *AlarmWatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmWatchStatus.ProtoReflect.Descriptor instead.
 func (*AlarmWatchStatus) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{11}
+	return file_alarm_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AlarmWatchStatus) GetIsRefused() bool {
@@ -973,7 +1186,7 @@ type SavedAlarms struct {
 
 func (x *SavedAlarms) Reset() {
 	*x = SavedAlarms{}
-	mi := &file_alarm_proto_msgTypes[12]
+	mi := &file_alarm_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1198,7 @@ func (x *SavedAlarms) String() string {
 func (*SavedAlarms) ProtoMessage() {}
 
 func (x *SavedAlarms) ProtoReflect() protoreflect.Message {
-	mi := &file_alarm_proto_msgTypes[12]
+	mi := &file_alarm_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1211,7 @@ func (x *SavedAlarms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedAlarms.ProtoReflect.Descriptor instead.
 func (*SavedAlarms) Descriptor() ([]byte, []int) {
-	return file_alarm_proto_rawDescGZIP(), []int{12}
+	return file_alarm_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedAlarms) GetFormatVersion() uint32 {
@@ -1046,7 +1259,11 @@ const file_alarm_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12 \n" +
 	"\fraised_at_ms\x18\x04 \x01(\x03R\n" +
 	"raisedAtMs\x12$\n" +
-	"\x0ereceived_at_ms\x18\x05 \x01(\x03R\freceivedAtMs\"\xcd\x01\n" +
+	"\x0ereceived_at_ms\x18\x05 \x01(\x03R\freceivedAtMs\"\\\n" +
+	"\vAlarmCopies\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x12!\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"\xc6\x02\n" +
 	"\x14AlarmAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"dispatcher\x18\x01 \x01(\tR\n" +
@@ -1056,12 +1273,24 @@ const file_alarm_proto_rawDesc = "" +
 	"\fissued_at_ms\x18\x04 \x01(\x03R\n" +
 	"issuedAtMs\x12\x17\n" +
 	"\ais_void\x18\x05 \x01(\bR\x06isVoid\x12%\n" +
-	"\x0eaccess_version\x18\x06 \x01(\x04R\raccessVersion\"G\n" +
+	"\x0eaccess_version\x18\x06 \x01(\x04R\raccessVersion\x12)\n" +
+	"\x10needs_resolution\x18\a \x01(\bR\x0fneedsResolution\x12-\n" +
+	"\x06copies\x18\b \x01(\v2\x15.ringtalk.AlarmCopiesR\x06copies\x12\x1d\n" +
+	"\n" +
+	"void_count\x18\t \x01(\rR\tvoidCount\"\x97\x01\n" +
+	"\tAlarmNote\x12\x1e\n" +
+	"\n" +
+	"dispatcher\x18\x01 \x01(\tR\n" +
+	"dispatcher\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\x12-\n" +
+	"\x06copies\x18\x05 \x01(\v2\x15.ringtalk.AlarmCopiesR\x06copies\"G\n" +
 	"\tAlarmView\x12\x1e\n" +
 	"\n" +
 	"dispatcher\x18\x01 \x01(\tR\n" +
 	"dispatcher\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x88\x03\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf5\x03\n" +
 	"\vAlarmRecord\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
@@ -1071,7 +1300,10 @@ const file_alarm_proto_rawDesc = "" +
 	"\x0eshown_sequence\x18\x06 \x01(\x04R\rshownSequence\x12J\n" +
 	"\x10acknowledgements\x18\a \x03(\v2\x1e.ringtalk.AlarmAcknowledgementR\x10acknowledgements\x12)\n" +
 	"\x05views\x18\b \x03(\v2\x13.ringtalk.AlarmViewR\x05views\x12!\n" +
-	"\fis_tombstone\x18\t \x01(\bR\visTombstone\"\xa2\x01\n" +
+	"\fis_tombstone\x18\t \x01(\bR\visTombstone\x12@\n" +
+	"\vresolutions\x18\n" +
+	" \x03(\v2\x1e.ringtalk.AlarmAcknowledgementR\vresolutions\x12)\n" +
+	"\x05notes\x18\v \x03(\v2\x13.ringtalk.AlarmNoteR\x05notes\"\xa2\x01\n" +
 	"\vAlarmStatus\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.ringtalk.AlarmRecordR\x06record\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStored\x12)\n" +
@@ -1089,13 +1321,16 @@ const file_alarm_proto_rawDesc = "" +
 	"\x16SUBSCRIPTION_IMMEDIATE\x10\x02\"B\n" +
 	"\fAlarmReceipt\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
-	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\"\x9b\x01\n" +
+	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\"\x94\x02\n" +
 	"\vAlarmAction\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12-\n" +
 	"\x12is_acknowledgement\x18\x04 \x01(\bR\x11isAcknowledgement\x12\x17\n" +
-	"\amade_at\x18\x05 \x01(\x03R\x06madeAt\"V\n" +
+	"\amade_at\x18\x05 \x01(\x03R\x06madeAt\x12)\n" +
+	"\x10needs_resolution\x18\x06 \x01(\bR\x0fneedsResolution\x12#\n" +
+	"\ris_resolution\x18\a \x01(\bR\fisResolution\x12'\n" +
+	"\x04note\x18\b \x01(\v2\x13.ringtalk.AlarmNoteR\x04note\"V\n" +
 	"\n" +
 	"AlarmWatch\x12)\n" +
 	"\x10needs_alternates\x18\x01 \x01(\bR\x0fneedsAlternates\x12\x1d\n" +
@@ -1137,41 +1372,48 @@ func file_alarm_proto_rawDescGZIP() []byte {
 }
 
 var file_alarm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_alarm_proto_goTypes = []any{
 	(AlarmUpdate_Subscription)(0), // 0: ringtalk.AlarmUpdate.Subscription
 	(*AlarmLocation)(nil),         // 1: ringtalk.AlarmLocation
 	(*AlarmPress)(nil),            // 2: ringtalk.AlarmPress
-	(*AlarmAcknowledgement)(nil),  // 3: ringtalk.AlarmAcknowledgement
-	(*AlarmView)(nil),             // 4: ringtalk.AlarmView
-	(*AlarmRecord)(nil),           // 5: ringtalk.AlarmRecord
-	(*AlarmStatus)(nil),           // 6: ringtalk.AlarmStatus
-	(*AlarmUpdate)(nil),           // 7: ringtalk.AlarmUpdate
-	(*AlarmReceipt)(nil),          // 8: ringtalk.AlarmReceipt
-	(*AlarmAction)(nil),           // 9: ringtalk.AlarmAction
-	(*AlarmWatch)(nil),            // 10: ringtalk.AlarmWatch
-	(*AlarmServer)(nil),           // 11: ringtalk.AlarmServer
-	(*AlarmWatchStatus)(nil),      // 12: ringtalk.AlarmWatchStatus
-	(*SavedAlarms)(nil),           // 13: ringtalk.SavedAlarms
+	(*AlarmCopies)(nil),           // 3: ringtalk.AlarmCopies
+	(*AlarmAcknowledgement)(nil),  // 4: ringtalk.AlarmAcknowledgement
+	(*AlarmNote)(nil),             // 5: ringtalk.AlarmNote
+	(*AlarmView)(nil),             // 6: ringtalk.AlarmView
+	(*AlarmRecord)(nil),           // 7: ringtalk.AlarmRecord
+	(*AlarmStatus)(nil),           // 8: ringtalk.AlarmStatus
+	(*AlarmUpdate)(nil),           // 9: ringtalk.AlarmUpdate
+	(*AlarmReceipt)(nil),          // 10: ringtalk.AlarmReceipt
+	(*AlarmAction)(nil),           // 11: ringtalk.AlarmAction
+	(*AlarmWatch)(nil),            // 12: ringtalk.AlarmWatch
+	(*AlarmServer)(nil),           // 13: ringtalk.AlarmServer
+	(*AlarmWatchStatus)(nil),      // 14: ringtalk.AlarmWatchStatus
+	(*SavedAlarms)(nil),           // 15: ringtalk.SavedAlarms
 }
 var file_alarm_proto_depIdxs = []int32{
-	2,  // 0: ringtalk.AlarmRecord.press:type_name -> ringtalk.AlarmPress
-	1,  // 1: ringtalk.AlarmRecord.location:type_name -> ringtalk.AlarmLocation
-	3,  // 2: ringtalk.AlarmRecord.acknowledgements:type_name -> ringtalk.AlarmAcknowledgement
-	4,  // 3: ringtalk.AlarmRecord.views:type_name -> ringtalk.AlarmView
-	5,  // 4: ringtalk.AlarmStatus.record:type_name -> ringtalk.AlarmRecord
-	11, // 5: ringtalk.AlarmStatus.hubs:type_name -> ringtalk.AlarmServer
-	0,  // 6: ringtalk.AlarmUpdate.subscription:type_name -> ringtalk.AlarmUpdate.Subscription
-	5,  // 7: ringtalk.AlarmUpdate.records:type_name -> ringtalk.AlarmRecord
-	11, // 8: ringtalk.AlarmWatchStatus.alternates:type_name -> ringtalk.AlarmServer
-	11, // 9: ringtalk.AlarmWatchStatus.unreachable_servers:type_name -> ringtalk.AlarmServer
-	5,  // 10: ringtalk.SavedAlarms.records:type_name -> ringtalk.AlarmRecord
-	5,  // 11: ringtalk.SavedAlarms.acknowledged_records:type_name -> ringtalk.AlarmRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: ringtalk.AlarmAcknowledgement.copies:type_name -> ringtalk.AlarmCopies
+	3,  // 1: ringtalk.AlarmNote.copies:type_name -> ringtalk.AlarmCopies
+	2,  // 2: ringtalk.AlarmRecord.press:type_name -> ringtalk.AlarmPress
+	1,  // 3: ringtalk.AlarmRecord.location:type_name -> ringtalk.AlarmLocation
+	4,  // 4: ringtalk.AlarmRecord.acknowledgements:type_name -> ringtalk.AlarmAcknowledgement
+	6,  // 5: ringtalk.AlarmRecord.views:type_name -> ringtalk.AlarmView
+	4,  // 6: ringtalk.AlarmRecord.resolutions:type_name -> ringtalk.AlarmAcknowledgement
+	5,  // 7: ringtalk.AlarmRecord.notes:type_name -> ringtalk.AlarmNote
+	7,  // 8: ringtalk.AlarmStatus.record:type_name -> ringtalk.AlarmRecord
+	13, // 9: ringtalk.AlarmStatus.hubs:type_name -> ringtalk.AlarmServer
+	0,  // 10: ringtalk.AlarmUpdate.subscription:type_name -> ringtalk.AlarmUpdate.Subscription
+	7,  // 11: ringtalk.AlarmUpdate.records:type_name -> ringtalk.AlarmRecord
+	5,  // 12: ringtalk.AlarmAction.note:type_name -> ringtalk.AlarmNote
+	13, // 13: ringtalk.AlarmWatchStatus.alternates:type_name -> ringtalk.AlarmServer
+	13, // 14: ringtalk.AlarmWatchStatus.unreachable_servers:type_name -> ringtalk.AlarmServer
+	7,  // 15: ringtalk.SavedAlarms.records:type_name -> ringtalk.AlarmRecord
+	7,  // 16: ringtalk.SavedAlarms.acknowledged_records:type_name -> ringtalk.AlarmRecord
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_alarm_proto_init() }
@@ -1185,7 +1427,7 @@ func file_alarm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_alarm_proto_rawDesc), len(file_alarm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

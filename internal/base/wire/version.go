@@ -17,6 +17,8 @@ const (
 	// ProtocolVersion4 adds:
 	//
 	//   - the refusal of peers below ProtocolVersion3.
+	//   - the resolutions, notes and confirmations of alarms.
+	//   - SearchQuery.ranking.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

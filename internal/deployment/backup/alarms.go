@@ -8,11 +8,11 @@ import (
 	"ringtalk/internal/server/admin"
 )
 
-// alarmsName is the entry with the unacknowledged alarms, as a JSON array.
+// alarmsName is the entry with the unresolved alarms, as a JSON array.
 const alarmsName = "alarms.json"
 
 func (m *Manifest) addAlarms(ctx context.Context, client *admin.Client, file *fileWriter) error {
-	alarms, err := client.ListAlarms(ctx, false)
+	alarms, err := client.ListUnresolvedAlarms(ctx)
 	if httpapi.IsPartialView(err) {
 		m.addPartialView("no server can confirm that there is no open alarm")
 		return nil

@@ -12,6 +12,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 )
 
@@ -68,6 +69,8 @@ type alarmAction struct {
 	sequence uint64
 	// acknowledger is nil if the action only marks the alarm as shown.
 	acknowledger *session
+	// needsResolution is false for the page of an earlier release, whose acknowledgement also resolves the alarm.
+	needsResolution bool
 	// querier is set if the action only asks whether the alarm is acknowledged, which a page does with sequence zero.
 	querier *console
 }
@@ -121,7 +124,7 @@ func (b *alarmBoard) addAction(s *session, message pageMessage) {
 	if dispatcher := watcher.dispatcher.Load(); dispatcher != nil {
 		action := alarmAction{key: alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}, sequence: message.Alarm.Sequence}
 		if message.Type == "acknowledge_alarm" {
-			action.acknowledger = s
+			action.acknowledger, action.needsResolution = s, message.Alarm.NeedsResolution
 		} else if action.sequence == 0 {
 			action.querier = watcher
 		}
@@ -238,7 +241,11 @@ func (b *alarmBoard) applyAction(action alarmAction, origin actionOrigin) {
 		refused := client.Alarm{Handset: action.key.Handset, ID: action.key.ID, Sequence: action.sequence}
 		action.acknowledger.page.sendMessage(gatewayMessage{"type": "acknowledgement_refused", "alarm": refused})
 	default:
-		config.Alarms.AcknowledgeAlarm(dispatcher, action.key, action.sequence, func(_ alarm.Info, err error) {
+		acknowledgement := &wire.AlarmAction{
+			Handset: action.key.Handset, Id: action.key.ID, Sequence: action.sequence,
+			IsAcknowledgement: true, NeedsResolution: action.needsResolution,
+		}
+		config.Alarms.ApplyAction(dispatcher, acknowledgement, func(_ alarm.Info, err error) {
 			if err != nil {
 				time.AfterFunc(maxAlarmInterval, func() { b.queueAction(action, origin) })
 			}
@@ -290,7 +297,7 @@ func (c *console) sendPreview(update *alarmUpdate) {
 }
 
 func encodeAlarms(infos []alarm.Info, isCurrent bool) (*encodedMessage, error) {
-	alarms := make([]client.Alarm, 0, len(infos))
+	alarms := make([]watchedAlarm, 0, len(infos))
 	for _, info := range infos {
 		alarms = append(alarms, describeAlarm(info))
 	}
@@ -324,12 +331,20 @@ func (c *console) sendFirstOpenAlarm(update *alarmUpdate) {
 	}
 }
 
-func describeAlarm(info alarm.Info) client.Alarm {
-	return client.Alarm{
+// watchedAlarm is an alarm in a console's list.
+type watchedAlarm struct {
+	client.Alarm
+	Notes []alarm.Note `json:"notes,omitempty"`
+}
+
+func describeAlarm(info alarm.Info) watchedAlarm {
+	return watchedAlarm{Notes: info.Notes, Alarm: client.Alarm{
 		Handset: info.Handset, ID: info.ID, Sequence: info.Sequence, PressCount: info.PressCount, Group: info.Group,
 		RaisedAt: info.RaisedAt, ReceivedAt: info.ReceivedAt, Location: (*client.Location)(info.Location),
 		State:       client.AlarmState(info.State),
 		IsWithdrawn: info.IsWithdrawn, IsWithdrawalStored: info.IsWithdrawalStored,
 		AcknowledgedBy: info.AcknowledgedBy, AcknowledgedAt: info.AcknowledgedAt,
-	}
+		NeedsResolution: info.NeedsResolution, ResolvedBy: info.ResolvedBy, ResolvedAt: info.ResolvedAt,
+		IsUnconfirmed: info.IsUnconfirmed,
+	}}
 }

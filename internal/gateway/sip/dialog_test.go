@@ -201,8 +201,7 @@ func TestOptionsReportWhetherAServerAnswers(t *testing.T) {
 func TestCallerMaySendAnyCodecOfItsAnswer(t *testing.T) {
 	network := startNetwork(t)
 	phone := newCaller(t, network.gateway, testGroup)
-	phone.ackBody = fmt.Sprintf("v=0\r\nc=IN IP4 127.0.0.1\r\nm=audio %d RTP/AVP 8 0 97\r\n"+
-		"a=rtpmap:97 telephone-event/8000\r\n",
+	phone.ackBody = fmt.Sprintf("v=0\r\nc=IN IP4 127.0.0.1\r\nm=audio %d RTP/AVP 8 0 97\r\na=rtpmap:97 telephone-event/8000\r\n",
 		getLocalPort(phone.audio.UDPConn))
 	require.Equal(t, sip.StatusOK, phone.sendAuthenticated(sip.INVITE, "").StatusCode)
 	phone.waitForAudio()

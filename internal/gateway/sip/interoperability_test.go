@@ -236,8 +236,7 @@ func startKamailio(t *testing.T, destinations ...string) string {
 	t.Cleanup(func() { _ = command.Wait() })
 	probe := openTestSocket(t)
 	require.Eventually(t, func() bool {
-		request := fmt.Sprintf("OPTIONS sip:%[1]s SIP/2.0\r\nv: SIP/2.0/UDP %[2]s;branch=z9hG4bK%[3]s\r\n"+
-			"f: <sip:a@%[1]s>;tag=1\r\n"+
+		request := fmt.Sprintf("OPTIONS sip:%[1]s SIP/2.0\r\nv: SIP/2.0/UDP %[2]s;branch=z9hG4bK%[3]s\r\nf: <sip:a@%[1]s>;tag=1\r\n"+
 			"t: <sip:%[1]s>\r\ni: %[3]s\r\nCSeq: 1 OPTIONS\r\nl: 0\r\n\r\n", address, probe.LocalAddr(), rand.Text())
 		probe.sendDatagram(t, netip.MustParseAddrPort(address), []byte(request))
 		return len(probe.datagrams) > 0 && bytes.HasPrefix(<-probe.datagrams, []byte("SIP/2.0 200"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringtalk/internal/alarm"
@@ -16,7 +17,7 @@ import (
 // actionSpacing separates the first attempts of actions, so that many of them do not fill a link's queue.
 const actionSpacing = 500 * time.Microsecond
 
-// maxCopyDuration is how long a console repeats an acknowledgement that only one server has reported.
+// maxCopyDuration is how long a console repeats a change that only one server has reported.
 const maxCopyDuration = 10 * time.Minute
 
 var actionPolicy = exchange.Policy{
@@ -30,17 +31,22 @@ var errConsoleRefused = errors.New("the servers refuse the console's certificate
 
 type actionKey struct {
 	alarm.Key
-	isAcknowledgement bool
+	isAcknowledgement, isResolution bool
+	noteID                          string
 }
 
 func getActionKey(action *wire.AlarmAction) actionKey {
-	return actionKey{alarm.Key{Handset: action.Handset, ID: action.Id}, action.IsAcknowledgement}
+	key := alarm.Key{Handset: action.Handset, ID: action.Id}
+	return actionKey{key, action.IsAcknowledgement, action.IsResolution, action.Note.GetId()}
 }
+
+// isChange reports whether a dispatcher has made action, as opposed to the console's own report that it is shown.
+func isChange(action *wire.AlarmAction) bool { return action.IsAcknowledgement || action.Note != nil }
 
 type pendingAction struct {
 	*wire.AlarmAction
 	exchange *exchange.Exchange
-	// firstConfirmer is the first server that has reported an acknowledgement. isCopied says that another has too.
+	// firstConfirmer is the first server that has reported a change. isCopied says that another has too.
 	firstConfirmer wire.ID
 	isCopied       bool
 }
@@ -52,13 +58,45 @@ func (c *Console) MarkShown(key alarm.Key, sequence uint64) error {
 
 // Acknowledge acknowledges the alarm's presses up to sequence.
 func (c *Console) Acknowledge(key alarm.Key, sequence uint64) error {
-	return c.addAction(&wire.AlarmAction{Handset: key.Handset, Id: key.ID, Sequence: sequence, IsAcknowledgement: true})
+	return c.addAction(&wire.AlarmAction{
+		Handset: key.Handset, Id: key.ID, Sequence: sequence, IsAcknowledgement: true, NeedsResolution: true,
+	})
 }
 
-// IsSending reports whether an acknowledgement awaits a server's confirmation.
+// Resolve resolves the alarm's presses up to sequence, and acknowledges them if nobody has.
+func (c *Console) Resolve(key alarm.Key, sequence uint64) error {
+	return c.addAction(&wire.AlarmAction{
+		Handset: key.Handset, Id: key.ID, Sequence: sequence, IsAcknowledgement: true, NeedsResolution: true,
+		IsResolution: true,
+	})
+}
+
+// AddNote adds a note to an alarm that needs a resolution.
+func (c *Console) AddNote(key alarm.Key, text string) error {
+	record, note := c.records[key], &wire.AlarmNote{Id: alarm.GenerateID(c.env.Random), Text: text}
+	noteCount := len(record.GetNotes())
+	for _, pending := range c.actions {
+		if pending.Note != nil && c.findRecord(pending.AlarmAction) == record && !c.isApplied(pending) {
+			noteCount++
+		}
+	}
+	if noteCount >= alarm.MaxNoteCount {
+		return fmt.Errorf("%w, %d", alarm.ErrTooManyNotes, alarm.MaxNoteCount)
+	}
+	if record != nil && !alarm.NeedsResolution(record) {
+		return fmt.Errorf("alarm %q is open or resolved, expected an acknowledged one", key.ID)
+	}
+	if err := alarm.ValidateNote(note.Id, text); err != nil {
+		return err
+	}
+	sequence := record.GetPress().GetSequence()
+	return c.addAction(&wire.AlarmAction{Handset: key.Handset, Id: key.ID, Sequence: sequence, Note: note})
+}
+
+// IsSending reports whether a change awaits a server's confirmation.
 func (c *Console) IsSending() bool {
 	for _, action := range c.actions {
-		if action.IsAcknowledgement && !c.isApplied(action) {
+		if isChange(action.AlarmAction) && !c.isApplied(action) {
 			return true
 		}
 	}
@@ -74,7 +112,7 @@ func (c *Console) addAction(action *wire.AlarmAction) error {
 		return fmt.Errorf("%w: handset %q, ID %q, sequence %d",
 			ErrUnknownAlarm, action.Handset, action.Id, action.Sequence)
 	}
-	if action.IsAcknowledgement && c.isRefused() {
+	if isChange(action) && c.isRefused() {
 		return errConsoleRefused
 	}
 	pending := c.actions[getActionKey(action)]
@@ -83,7 +121,7 @@ func (c *Console) addAction(action *wire.AlarmAction) error {
 		pending.exchange = c.exchanges.NewExchange(func() { c.sendAction(pending) })
 	}
 	now := c.env.Scheduler.Now()
-	if action.IsAcknowledgement {
+	if isChange(action) {
 		action.MadeAt = int64(now)
 	}
 	if action.Sequence == pending.GetSequence() {
@@ -101,20 +139,40 @@ func (c *Console) addAction(action *wire.AlarmAction) error {
 
 func (c *Console) isApplied(action *pendingAction) bool {
 	record := c.findRecord(action.AlarmAction)
-	isShown := !action.IsAcknowledgement && record.GetShownSequence() >= action.Sequence
-	return record == nil || isShown || alarm.FindAcknowledgement(record, action.Sequence) != nil
+	return record == nil || hasEffect(record, action.AlarmAction)
 }
 
-// observeConfirmation counts the servers that have reported the pending acknowledgement of record.
-func (c *Console) observeConfirmation(server wire.ID, record *wire.AlarmRecord) {
-	action := c.actions[actionKey{alarm.GetKey(record), true}]
-	if action != nil && c.isApplied(action) && alarm.FindAcknowledgement(record, action.Sequence) != nil {
-		action.firstConfirmer = cmp.Or(action.firstConfirmer, server)
-		action.isCopied = action.isCopied || server != action.firstConfirmer
+// hasEffect reports whether action would leave record unchanged.
+func hasEffect(record *wire.AlarmRecord, action *wire.AlarmAction) bool {
+	isAcknowledged := alarm.FindAcknowledgement(record, action.Sequence) != nil
+	switch {
+	case action.Note != nil:
+		return slices.ContainsFunc(record.Notes, func(note *wire.AlarmNote) bool { return note.Id == action.Note.Id })
+	case action.IsResolution:
+		isOvertaken := record.Press.Sequence > action.Sequence
+		return isAcknowledged && (isOvertaken || alarm.IsResolved(record))
+	default:
+		return isAcknowledged || !action.IsAcknowledgement && record.ShownSequence >= action.Sequence
 	}
 }
 
-// isFinished is false for an acknowledgement that only one server has, which may be cut off and lose its disk.
+// observeConfirmation counts the servers that have reported the pending changes of record.
+func (c *Console) observeConfirmation(server wire.ID, record *wire.AlarmRecord) {
+	key := alarm.GetKey(record)
+	keys := []actionKey{{Key: key, isAcknowledgement: true}, {Key: key, isAcknowledgement: true, isResolution: true}}
+	for _, note := range record.Notes {
+		keys = append(keys, actionKey{Key: key, noteID: note.Id})
+	}
+	for _, candidate := range keys {
+		action := c.actions[candidate]
+		if action != nil && c.isApplied(action) && hasEffect(record, action.AlarmAction) {
+			action.firstConfirmer = cmp.Or(action.firstConfirmer, server)
+			action.isCopied = action.isCopied || server != action.firstConfirmer
+		}
+	}
+}
+
+// isFinished is false for a change that only one server has, which may be cut off and lose its disk.
 func (c *Console) isFinished(action *pendingAction) bool {
 	if action.firstConfirmer.IsZero() {
 		return c.isApplied(action)
@@ -128,7 +186,7 @@ func (c *Console) removeAction(action *pendingAction) {
 	delete(c.actions, getActionKey(action.AlarmAction))
 }
 
-// handleRefusedAction discards an acknowledgement that was made without access, unless the dispatcher has repeated it.
+// handleRefusedAction discards a change that a server has refused, unless the dispatcher has repeated it.
 func (c *Console) handleRefusedAction(_ *transport.Session, refused *wire.AlarmAction) {
 	if pending := c.actions[getActionKey(refused)]; pending != nil && pending.MadeAt == refused.MadeAt {
 		c.removeAction(pending)

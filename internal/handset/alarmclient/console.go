@@ -23,7 +23,7 @@ const (
 	WatchRefused    WatchStatus = "refused"
 )
 
-// Console keeps a dispatcher's copy of all alarms. It removes no alarm that is open, so a server that
+// Console keeps a dispatcher's copy of all alarms. It removes no alarm that is unresolved, so a server that
 // lacks one cannot hide it.
 type Console struct {
 	env       machine.Environment
@@ -53,7 +53,7 @@ type Console struct {
 	changed    map[alarm.Key]struct{}
 	isNotified bool
 
-	// actions has those whose effect no server has reported yet, at most two per alarm.
+	// actions has those whose effect no server has reported yet.
 	actions map[actionKey]*pendingAction
 	// nextActionAt is the earliest first attempt of a further action.
 	nextActionAt clock.Time
@@ -90,26 +90,26 @@ func (c *Console) TakeChanges() (alarms []alarm.Info, status WatchStatus) {
 	}
 	slices.SortFunc(alarms, alarm.CompareByAge)
 	c.changed, c.isNotified = map[alarm.Key]struct{}{}, false
-	c.removeAcknowledged()
+	c.removeResolved()
 	return alarms, c.status
 }
 
-// removeAcknowledged bounds the acknowledged alarms. The newer half stays, so that a delayed update
+// removeResolved bounds the resolved alarms. The newer half stays, so that a delayed update
 // cannot open one again.
-func (c *Console) removeAcknowledged() {
-	const maxAcknowledgedCount = 16384
-	if len(c.records) <= maxAcknowledgedCount {
+func (c *Console) removeResolved() {
+	const maxResolvedCount = 16384
+	if len(c.records) <= maxResolvedCount {
 		return
 	}
 	var times []int64
 	for _, record := range c.records {
-		if !alarm.IsOpen(record) {
-			times = append(times, alarm.GetAcknowledgementTime(record))
+		if alarm.IsResolved(record) {
+			times = append(times, alarm.GetResolutionTime(record))
 		}
 	}
-	if slices.Sort(times); len(times) > maxAcknowledgedCount {
+	if slices.Sort(times); len(times) > maxResolvedCount {
 		maps.DeleteFunc(c.records, func(_ alarm.Key, record *wire.AlarmRecord) bool {
-			return !alarm.IsOpen(record) && alarm.GetAcknowledgementTime(record) <= times[len(times)/2]
+			return alarm.IsResolved(record) && alarm.GetResolutionTime(record) <= times[len(times)/2]
 		})
 	}
 }
@@ -144,7 +144,8 @@ func (c *Console) handleUpdate(session *transport.Session, update *wire.AlarmUpd
 		key := alarm.GetKey(record)
 		known := c.records[key]
 		c.records[key], _ = alarm.Merge(known, record)
-		c.scheduleCheck(record, known != nil && !alarm.IsOpen(known))
+		wasAcknowledged := known != nil && !alarm.IsOpen(known)
+		c.scheduleCheck(record, wasAcknowledged && alarm.IsResolved(known) == alarm.IsResolved(c.records[key]))
 		c.observeConfirmation(session.Peer().ID, record)
 		if known == nil || !alarm.Describe(known).Equal(alarm.Describe(c.records[key])) {
 			c.changed[key] = struct{}{}

@@ -105,6 +105,8 @@ func (a *ownAlarm) adoptAcknowledgement(resumed alarm.Info) {
 
 func (a *ownAlarm) describe() alarm.Info {
 	info := alarm.Describe(a.record)
+	// For the sender, the acknowledgement is the last change.
+	info.NeedsResolution, info.ResolvedBy, info.ResolvedAt, info.IsUnconfirmed = false, "", time.Time{}, false
 	if a.confirmed.GetPress().GetSequence() < info.Sequence {
 		info.State = alarm.StateNotSent
 	}

@@ -169,7 +169,7 @@ func (c *Console) updateStatus() {
 	// A server dates an action by its arrival, so one that outlasted a refusal would count as made with access.
 	if c.isRefused() {
 		for _, action := range c.actions {
-			if action.IsAcknowledgement {
+			if isChange(action.AlarmAction) {
 				c.removeAction(action)
 			}
 		}

@@ -1,19 +1,26 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/status"
 )
 
 const (
 	alarmsPath           = "/v1/alarms"
 	acknowledgeAlarmPath = alarmsPath + "/acknowledge"
+	resolveAlarmPath     = alarmsPath + "/resolve"
+	alarmNotesPath       = alarmsPath + "/notes"
 	importAlarmsPath     = alarmsPath + "/import"
 )
 
@@ -24,19 +31,37 @@ type AlarmReference struct {
 	Sequence uint64 `json:"sequence"`
 }
 
+// AlarmNote is a request to add Text to an alarm.
+type AlarmNote struct {
+	Handset string `json:"handset"`
+	ID      string `json:"id"`
+	Text    string `json:"text"`
+	// NoteID makes the request idempotent. If it is empty, the server generates one.
+	NoteID string `json:"note_id,omitempty"`
+}
+
 // GroupAcknowledgement is the result of acknowledging a group's emergencies.
 type GroupAcknowledgement struct {
 	// RemainingCount counts the group's alarms that stay open because the caller has not seen them.
 	RemainingCount int `json:"remaining_count"`
+	// IsUnconfirmed means that an acknowledgement is not yet confirmed by a second site.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
 
 func (h *Handler) addAlarmRoutes() {
 	const role = identity.RoleDispatcher
 	h.route("GET "+alarmsPath, role, withConfirmedView(h.config.Node.Status.ConfirmAlarms, h.listAlarms))
 	h.route("POST "+acknowledgeAlarmPath, role, withBody(func(r *request, seen AlarmReference) (any, error) {
-		return await(r, func(done func(alarm.Info, error)) {
-			key := alarm.Key{Handset: seen.Handset, ID: seen.ID}
-			h.config.Node.Alarms.AcknowledgeAlarm(r.caller, key, seen.Sequence, done)
+		return h.applyAlarmAction(r, seen.encodeAction(false))
+	}))
+	h.route("POST "+resolveAlarmPath, role, withBody(func(r *request, seen AlarmReference) (any, error) {
+		return h.applyAlarmAction(r, seen.encodeAction(true))
+	}))
+	h.route("POST "+alarmNotesPath, role, withBody(func(r *request, note AlarmNote) (any, error) {
+		// Every alarm has a press with a sequence of at least 1.
+		return h.applyAlarmAction(r, &wire.AlarmAction{
+			Handset: note.Handset, Id: note.ID, Sequence: 1,
+			Note: &wire.AlarmNote{Id: cmp.Or(note.NoteID, generateNoteID()), Text: note.Text},
 		})
 	}))
 	h.route("POST "+
@@ -48,6 +73,32 @@ func (h *Handler) addAlarmRoutes() {
 	h.route("POST "+groupsPath+"/{name}/acknowledge-emergency", role, h.acknowledgeGroup)
 }
 
+func (a AlarmReference) encodeAction(isResolution bool) *wire.AlarmAction {
+	return &wire.AlarmAction{
+		Handset: a.Handset, Id: a.ID, Sequence: a.Sequence, IsAcknowledgement: true, NeedsResolution: true,
+		IsResolution: isResolution,
+	}
+}
+
+func generateNoteID() string { return strings.ToLower(rand.Text()) }
+
+// applyAlarmAction returns the alarm once a second site has confirmed action, or else with IsUnconfirmed.
+func (h *Handler) applyAlarmAction(r *request, action *wire.AlarmAction) (any, error) {
+	alarms, key := h.config.Node.Alarms, alarm.Key{Handset: action.Handset, ID: action.Id}
+	return await(r, func(done func(alarm.Info, error)) {
+		alarms.ApplyAction(r.caller, action, func(stored alarm.Info, err error) {
+			if err != nil {
+				done(stored, err)
+				return
+			}
+			alarms.WaitForConfirmation([]alarm.Key{key}, func(isConfirmed bool) {
+				stored.IsUnconfirmed = !isConfirmed
+				done(stored, nil)
+			})
+		})
+	})
+}
+
 // addGroupAlarms sets status.Emergencies, and records that the caller has seen them.
 func (h *Handler) addGroupAlarms(r *request, groupStatus *status.Group) {
 	groupStatus.Emergencies = append([]string{}, h.config.Node.Alarms.ViewGroup(r.caller.Name, r.PathValue("name"))...)
@@ -55,11 +106,14 @@ func (h *Handler) addGroupAlarms(r *request, groupStatus *status.Group) {
 
 // acknowledgeGroup needs neither the group nor a majority if the group has an alarm.
 func (h *Handler) acknowledgeGroup(r *request) (any, error) {
-	name, layers, hadAlarm := r.PathValue("name"), h.config.Node, false
+	name, alarms, hadAlarm := r.PathValue("name"), h.config.Node.Alarms, false
 	result, err := await(r, func(done func(GroupAcknowledgement, error)) {
-		hadAlarm = len(layers.Alarms.ListGroupHandsets(name)) > 0
-		layers.Alarms.AcknowledgeGroup(r.caller, name, func(remainingCount int, err error) {
-			done(GroupAcknowledgement{RemainingCount: remainingCount}, err)
+		keys := alarms.ListGroupAlarms(name)
+		hadAlarm = len(keys) > 0
+		alarms.AcknowledgeGroup(r.caller, name, func(remainingCount int, err error) {
+			alarms.WaitForConfirmation(keys, func(isConfirmed bool) {
+				done(GroupAcknowledgement{RemainingCount: remainingCount, IsUnconfirmed: !isConfirmed}, err)
+			})
 		})
 	})
 	if err == nil && !hadAlarm {
@@ -71,13 +125,17 @@ func (h *Handler) acknowledgeGroup(r *request) (any, error) {
 // listAlarms returns the alarms that this server knows even from a partial view, but never states from
 // one that there are none.
 func (h *Handler) listAlarms(r *request) (any, error) {
-	includesAcknowledged, err := parseParameter(r, "all", strconv.ParseBool)
-	if err != nil {
+	includesAll, allErr := parseParameter(r, "all", strconv.ParseBool)
+	includesUnresolved, unresolvedErr := parseParameter(r, "unresolved", strconv.ParseBool)
+	if err := cmp.Or(allErr, unresolvedErr); err != nil {
 		return nil, err
 	}
 	alarms, err := awaitValue(r, func(done func([]alarm.Info)) {
-		done(h.config.Node.Alarms.ListAlarms(includesAcknowledged))
+		done(h.config.Node.Alarms.ListAlarms(includesAll || includesUnresolved))
 	})
+	if !includesAll {
+		alarms = slices.DeleteFunc(alarms, alarm.Info.IsResolved)
+	}
 	if err == nil && len(alarms) == 0 {
 		err = r.viewErr
 	}
@@ -87,6 +145,17 @@ func (h *Handler) listAlarms(r *request) (any, error) {
 // AcknowledgeAlarm acknowledges the presses that seen names. The result is still open after a later press.
 func (c *Client) AcknowledgeAlarm(ctx context.Context, seen AlarmReference) (alarm.Info, error) {
 	return callForResult[alarm.Info](ctx, c, http.MethodPost, acknowledgeAlarmPath, seen)
+}
+
+// ResolveAlarm resolves the presses that seen names, and acknowledges them if nobody has.
+func (c *Client) ResolveAlarm(ctx context.Context, seen AlarmReference) (alarm.Info, error) {
+	return callForResult[alarm.Info](ctx, c, http.MethodPost, resolveAlarmPath, seen)
+}
+
+// AddAlarmNote adds note once, however many servers the request reaches.
+func (c *Client) AddAlarmNote(ctx context.Context, note AlarmNote) (alarm.Info, error) {
+	note.NoteID = cmp.Or(note.NoteID, generateNoteID())
+	return callForResult[alarm.Info](ctx, c, http.MethodPost, alarmNotesPath, note)
 }
 
 // ImportAlarms adds the alarms of an earlier ListAlarms, given as JSON. An acknowledgement that the

@@ -38,7 +38,11 @@ func (h *Handler) addServerRoutes() {
 	const serverPath = serversPath + "/{name}"
 	h.route("GET "+statusPath, identity.RoleDispatcher,
 		withConfirmedView(h.config.Node.Majority.Confirm, func(r *request) (any, error) {
-			return awaitValue(r, h.config.Node.Status.FetchCluster)
+			cluster, err := awaitValue(r, h.config.Node.Status.FetchCluster)
+			if r.viewErr != nil {
+				cluster.PartialView = r.viewErr.Error()
+			}
+			return cluster, err
 		}))
 	h.route("GET "+serverPath, identity.RoleDispatcher, h.getServerStatus)
 	h.route("DELETE "+serverPath, identity.RoleOperator, h.removeServer)

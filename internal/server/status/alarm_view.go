@@ -30,8 +30,9 @@ type alarmVersion struct {
 	Sequence uint64    `json:"sequence"`
 }
 
+// listOpenAlarmVersions includes the alarms that need a resolution.
 func (s *Service) listOpenAlarmVersions(struct{}) (versions []alarmVersion, _ error) {
-	for _, info := range s.Alarms.ListAlarms(false) {
+	for _, info := range slices.DeleteFunc(s.Alarms.ListAlarms(true), alarm.Info.IsResolved) {
 		versions = append(versions, alarmVersion{alarm.Key{Handset: info.Handset, ID: info.ID}, info.Sequence})
 	}
 	return versions, nil

@@ -18,6 +18,8 @@ type Cluster struct {
 	ReportedBy string    `json:"reported_by"`
 	RangeCount int       `json:"range_count"`
 	Sites      []string  `json:"sites"`
+	// PartialView says why other servers may know a different answer. The API sets it, like its header.
+	PartialView string `json:"partial_view,omitempty"`
 	// ClusterVersion is the protocol version that all servers have.
 	ClusterVersion wire.ProtocolVersion `json:"cluster_version,omitempty"`
 	// Servers is ordered by Node-ID, and omits the servers that have left.

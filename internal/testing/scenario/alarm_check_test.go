@@ -20,7 +20,7 @@ func TestConsoleLearnsOfAnAcknowledgementFromItsLongOutage(t *testing.T) {
 	f.requireOpenCount(time.Second, online, 1)
 	f.RunFor(time.Second)
 	outage := f.CutAccess(f.Servers[0], []*sim.Handset{offline.Handset})
-	f.acknowledgeAlarm(online, listAlarms(online)[0])
+	f.resolveAlarm(online, listAlarms(online)[0])
 	f.requireOpenCount(time.Second, online, 0)
 	f.RunFor(61 * time.Minute)
 	outage.End()

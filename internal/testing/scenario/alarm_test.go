@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/alarmclient"
@@ -72,10 +74,6 @@ func TestSenderFollowsAlarmFromNotSentToAcknowledged(t *testing.T) {
 			states = slices.Compact(append(states, event.Alarm.State))
 		}
 	}
-	var actions []string
-	for _, server := range f.Servers {
-		server.Node.Directory.OnAudit(func(entry *wire.AuditRecord) { actions = append(actions, entry.Actor+" "+entry.Action) })
-	}
 	location := &alarm.Location{Latitude: 48.1, Longitude: -122.5, AccuracyMeters: 12}
 	sender.CallAlarms(func(alarms *alarmclient.Sender) { require.NoError(t, alarms.SetLocation(location)) })
 	sender.PressButton(f.group, emergencyPress)
@@ -95,7 +93,19 @@ func TestSenderFollowsAlarmFromNotSentToAcknowledged(t *testing.T) {
 	f.requireOwnState(time.Second, sender, alarm.StateAcknowledged)
 	require.Equal(t, "console", getOwnAlarm(sender).AcknowledgedBy)
 	require.Equal(t, []alarm.State{alarm.StateNotSent, alarm.StateStored, alarm.StateShown, alarm.StateAcknowledged}, states)
-	require.Equal(t, []string{"handset-0 alarm.raise", "handset-0 alarm.withdraw", "console alarm.acknowledge"}, slices.Compact(actions))
+	page, err := awaitCall(f, f.Servers[0].Call, func(done func(audit.Page, error)) {
+		f.Servers[0].Node.Audit.FetchPage(audit.Filter{Target: sender.Name(), Limit: 100}, done)
+	})
+	require.NoError(t, err)
+	var actions []string
+	for _, entry := range page.Entries {
+		if strings.HasPrefix(entry.Action, audit.AlarmActionPrefix) {
+			actions = append(actions, entry.Actor+" "+entry.Action)
+		}
+	}
+	require.ElementsMatch(t, []string{
+		"handset-0 alarm.raise", "handset-0 alarm.locate", "handset-0 alarm.withdraw", "console alarm.acknowledge",
+	}, actions)
 }
 
 func TestAlarmNeedsNoPermission(t *testing.T) {

@@ -79,7 +79,7 @@ func TestReturningConsoleGetsAnAlarmThatWasAcknowledgedBeforeAClockStep(t *testi
 	console := f.addConsole(0)
 	f.members[0].RaiseAlarm("north")
 	f.requireOpenCount(time.Second, console, 1)
-	f.acknowledgeAlarm(console, listAlarms(console)[0])
+	f.resolveAlarm(console, listAlarms(console)[0])
 	f.requireOwnState(time.Second, f.members[0], alarm.StateAcknowledged)
 	f.stepServerClocks(2 * time.Hour)
 	f.RunFor(3 * time.Second)
@@ -87,13 +87,13 @@ func TestReturningConsoleGetsAnAlarmThatWasAcknowledgedBeforeAClockStep(t *testi
 	f.requireWithin(3*time.Second, func() bool { return len(returning.Alarms) == 1 })
 }
 
-func TestServerThatReturnsAfterTheRetentionDoesNotOpenAnAcknowledgedAlarm(t *testing.T) {
+func TestServerThatReturnsAfterTheRetentionDoesNotOpenAResolvedAlarm(t *testing.T) {
 	f := startSmallGroup(t)
 	console, absent, others := f.addConsole(0), f.Servers[2], f.Servers[:2]
 	f.members[0].RaiseAlarm("north")
 	f.RunFor(2 * time.Second)
 	outage := f.InjectServerFault(workload.ActionKill, absent)
-	f.acknowledgeAlarm(console, listAlarms(console)[0])
+	f.resolveAlarm(console, listAlarms(console)[0])
 	f.requireOpenOnServers(2*time.Second, others, 0)
 	f.stepServerClocks(8 * clock.Day)
 	f.RunFor(2 * time.Minute)

@@ -4,9 +4,10 @@ import { countSpareRows } from "../ui/screen";
 import { formatCount } from "../view/text";
 import { AlarmRow } from "./AlarmRow";
 import type { ConsoleContext } from "./context";
+import { OwnedAlarms } from "./OwnedAlarms";
 
 const MAX_PINNED_ALARMS = 3;
-/** The height of EarlierAlarms above the tabs. */
+/** The height of EarlierAlarms or OwnedAlarms above the tabs. */
 const LIST_ROW_COUNT = 3;
 
 function countPinnedAlarms(): number {
@@ -18,13 +19,40 @@ export function canShowEarlierAlarms(): boolean {
   return countSpareRows() >= MAX_PINNED_ALARMS + LIST_ROW_COUNT;
 }
 
-/** Pins the latest alarms of the overlay: neither scrolling, a search nor a dialog hides them. */
+/** Returns whether AlarmPanel includes OwnedAlarms, which is otherwise in the same tab as EarlierAlarms. */
+export function canShowOwnedAlarms({ session }: ConsoleContext): boolean {
+  const { openCount } = session.alarms.board;
+  const openRowCount = openCount > countPinnedAlarms() ? MAX_PINNED_ALARMS + LIST_ROW_COUNT : openCount;
+  return countSpareRows() >= openRowCount + LIST_ROW_COUNT;
+}
+
+/** The open alarms and, below them, the acknowledged ones or their number. */
 export function AlarmPanel(context: ConsoleContext) {
+  const { board } = context.session.alarms;
+  const ownedCount = board.listOwnedAlarms().length;
+  const hasRoomForCount = board.openCount === 0 || countSpareRows() > 0;
+  return (
+    <>
+      <OpenAlarms {...context} />
+      {canShowOwnedAlarms(context) ? (
+        <OwnedAlarms {...context} />
+      ) : (
+        ownedCount > 0 &&
+        hasRoomForCount && (
+          <p class="owned-count warning">{formatCount(ownedCount, "acknowledged alarm")} in the Alarms tab</p>
+        )
+      )}
+    </>
+  );
+}
+
+/** Pins the latest alarms of the overlay: neither scrolling, a search nor a dialog hides them. */
+function OpenAlarms(context: ConsoleContext) {
   const { board } = context.session.alarms;
   if (board.openCount === 0) return null;
   const { pinned, others } = board.splitOpenAlarms(countPinnedAlarms());
   const unshown = others.filter((alarm) => alarm.state === "stored");
-  const pinUnshown = () => unshown.slice(0, pinned.length).forEach((alarm) => board.pinAlarm(alarm));
+  const pinUnshown = () => board.pinAlarms(unshown.slice(0, pinned.length));
   return (
     <section class="alarms" aria-label="Alarms" data-has-earlier={others.length > 0}>
       <div class="section-heading">
@@ -55,8 +83,9 @@ export function EarlierAlarms(context: ConsoleContext) {
     <section class="section" aria-label="Earlier alarms">
       <SearchList
         label="alarms"
+        isTransient
         source={alarms.board.splitOpenAlarms(countPinnedAlarms()).others}
-        getText={(alarm) => `${names.lookUpBoth(alarm.handset)} ${alarm.group}`}
+        getText={({ handset, group }) => [handset, names.lookUp(handset), group]}
         emptyText="No earlier alarm is open."
         noMatchText="No earlier alarm matches. The latest are always shown."
         renderItem={(alarm) => <AlarmRow key={getAlarmKey(alarm)} {...context} alarm={alarm} />}

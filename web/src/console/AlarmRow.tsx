@@ -2,11 +2,11 @@ import type { RefObject } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Alarm, AlarmLocation } from "../core/protocol/protocol";
 import { ErrorBoundary } from "../ui/ErrorBoundary";
-import { useReportOutcome } from "../ui/Toast";
 import { useSettled } from "../ui/settling";
 import { getRejection } from "../view/page_view";
 import { formatTime } from "../view/text";
 import type { ConsoleContext } from "./context";
+import { ListenButton } from "./ListenButton";
 
 /** An alarm is on the screen if this much of its sender's name is. */
 const MIN_VISIBLE_FRACTION = 0.9;
@@ -33,11 +33,10 @@ function useOnScreen(element: RefObject<Element | null>): boolean {
 }
 
 /** Tells the sender that alarm is shown, once the row is on the screen. */
-export function AlarmRow({ session, api, alarm }: ConsoleContext & { alarm: Alarm }) {
-  const reportOutcome = useReportOutcome();
-  const { membership } = session;
+export function AlarmRow({ alarm, ...context }: ConsoleContext & { alarm: Alarm }) {
+  const { session } = context;
   const { board } = session.alarms;
-  const { group, sequence, location } = alarm;
+  const { sequence } = alarm;
   const acknowledgeButton = useRef<HTMLButtonElement>(null);
   const isSettled = useSettled(`${sequence} ${alarm.isWithdrawn ?? false}`, acknowledgeButton);
   const sender = useRef<HTMLElement>(null);
@@ -46,34 +45,14 @@ export function AlarmRow({ session, api, alarm }: ConsoleContext & { alarm: Alar
     if (alarm.state === "stored" && isOnScreen) board.markShown(alarm);
   }, [sequence, alarm.state, isOnScreen, session.pool.primary]);
   const isAcknowledging = board.isAcknowledging(alarm);
-  const isMember = membership.groups.includes(group);
-  const listenToGroup = async () => {
-    if (!isMember) await api.joinGroups([group]);
-    membership.selectGroup(group);
-  };
   return (
     <div class="row alarm-row" role="alert" data-withdrawn={alarm.isWithdrawn}>
       <div class="row-text">
         <strong ref={sender}>{session.names.lookUpBoth(alarm.handset)}</strong>
         {alarm.isWithdrawn && <span class="badge">Withdrawn</span>}
-        <small>
-          {describeTime(alarm)} · {group || "No group"}
-          {alarm.pressCount > 1 && ` · pressed ${alarm.pressCount} times`} ·{" "}
-          <ErrorBoundary name="The location">
-            {location ? <LocationLink location={location} /> : "no location"}
-          </ErrorBoundary>
-        </small>
+        <AlarmOrigin alarm={alarm} />
       </div>
-      {group && (
-        <button
-          class="button"
-          title={`${isMember ? "Select" : "Join and select"} ${group}, to hear it and talk in it`}
-          disabled={!isSettled}
-          onClick={() => reportOutcome(listenToGroup())}
-        >
-          Listen
-        </button>
-      )}
+      <ListenButton {...context} alarm={alarm} isEnabled={isSettled} />
       <button
         ref={acknowledgeButton}
         class="button"
@@ -83,6 +62,19 @@ export function AlarmRow({ session, api, alarm }: ConsoleContext & { alarm: Alar
         {isAcknowledging ? "Acknowledging…" : "Acknowledge"}
       </button>
     </div>
+  );
+}
+
+/** When, where and in which group alarm was raised. */
+export function AlarmOrigin({ alarm }: { alarm: Alarm }) {
+  return (
+    <small>
+      {describeTime(alarm)} · {alarm.group || "No group"}
+      {alarm.pressCount > 1 && ` · pressed ${alarm.pressCount} times`} ·{" "}
+      <ErrorBoundary name="The location">
+        {alarm.location ? <LocationLink location={alarm.location} /> : "no location"}
+      </ErrorBoundary>
+    </small>
   );
 }
 

@@ -1,14 +1,16 @@
-import { useMemo } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Session } from "../core/session";
 import { History } from "../ui/History";
 import { Workspace } from "../ui/Workspace";
-import { AlarmPanel, canShowEarlierAlarms, EarlierAlarms } from "./AlarmPanel";
+import { AlarmPanel, canShowEarlierAlarms, canShowOwnedAlarms, EarlierAlarms } from "./AlarmPanel";
+import type { ConsoleContext, DialogRenderer } from "./context";
 import { GroupDetails } from "./GroupDetails";
 import { GroupGrid } from "./GroupGrid";
 import { IncidentPanel } from "./IncidentPanel";
 import { RecordingPanel } from "./RecordingPanel";
 import { RingPanel } from "./RingPanel";
 import { AdminApi } from "./admin_api";
+import { OwnedAlarms } from "./OwnedAlarms";
 import { usePolling } from "./polling";
 
 const CLUSTER_POLL_INTERVAL_MS = 1500;
@@ -17,7 +19,16 @@ const CLUSTER_POLL_INTERVAL_MS = 1500;
 export function Console({ session }: { session: Session }) {
   const api = useMemo(() => new AdminApi(session), [session]);
   const cluster = usePolling(api.fetchCluster, CLUSTER_POLL_INTERVAL_MS);
-  const context = { session, api };
+  const [dialog, setDialog] = useState<{ render: DialogRenderer }>();
+  const context: ConsoleContext = { session, api, showDialog: (render) => setDialog({ render }) };
+  const listsEarlierAlarms = !canShowEarlierAlarms();
+  const listsOwnedAlarms = !canShowOwnedAlarms(context) && session.alarms.board.listOwnedAlarms().length > 0;
+  const alarmTab = (
+    <>
+      {listsEarlierAlarms && <EarlierAlarms {...context} />}
+      {listsOwnedAlarms && <OwnedAlarms {...context} />}
+    </>
+  );
   const { selected } = session.membership.selection;
   const hasDetailsArea = matchMedia("(min-width: 900px) and (min-height: 640px)").matches;
   const hasAsideArea = matchMedia("(min-width: 1280px)").matches;
@@ -26,12 +37,17 @@ export function Console({ session }: { session: Session }) {
   return (
     <Workspace
       session={session}
-      alarms={<AlarmPanel {...context} />}
+      alarms={
+        <>
+          <AlarmPanel {...context} />
+          {dialog?.render(() => setDialog(undefined))}
+        </>
+      }
       details={hasDetailsArea && details}
       aside={hasAsideArea && network}
       panels={{
         Groups: <GroupGrid {...context} />,
-        ...(!canShowEarlierAlarms() && { Alarms: <EarlierAlarms {...context} /> }),
+        ...((listsEarlierAlarms || listsOwnedAlarms) && { Alarms: alarmTab }),
         ...(!hasDetailsArea && { Details: details }),
         Incidents: <IncidentPanel {...context} />,
         History: <History session={session} />,

@@ -1,59 +1,126 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
+import { sortByName } from "../core/base/search";
 import { formatBothNames } from "../core/group/display_names";
 import type { RecordingInfo } from "../core/protocol/protocol";
 import { Dialog } from "../ui/Dialog";
-import { SearchList, type PageFetcher } from "../ui/SearchList";
-import { formatTime } from "../view/text";
-import type { AdminApi, Delivery } from "./admin_api";
+import { SearchList } from "../ui/SearchList";
+import { describeError, formatCount, formatTime } from "../view/text";
+import type { AdminApi } from "./admin_api";
+import type { Delivery } from "./api_types";
 
-const HEARD_OUTCOMES = ["live", "replayed", "talker"];
+/** From the worst to the best. */
+const CATEGORIES = ["did not hear it whole", "unknown", "replayed it", "heard it live", "talker"] as const;
+const CATEGORY_BY_OUTCOME: Record<string, (typeof CATEGORIES)[number]> = {
+  unknown: "unknown",
+  replayed: "replayed it",
+  live: "heard it live",
+  talker: "talker",
+};
 
 /** Says of each member of a burst whether it heard that. Each request is audited, so it is not polled. */
 export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo; onClose: () => void }) {
   const { api, recording, onClose } = props;
   const [checkCount, setCheckCount] = useState(0);
-  const fetchPage: PageFetcher<Delivery> = async () => {
-    const { deliveries, is_membership_unknown } = await api.listDeliveries(recording);
-    return {
-      items: (deliveries ?? []).sort((a, b) => Number(isHeard(a)) - Number(isHeard(b))),
-      warning: is_membership_unknown
-        ? "The group has no majority, so members that sent no report are missing here."
-        : undefined,
-    };
-  };
+  const [answer, setAnswer] = useState<{ deliveries?: Delivery[]; error?: string; checkCount: number }>();
+  useEffect(() => {
+    let isCurrent = true;
+    void api
+      .listDeliveries(recording)
+      .then(
+        ({ deliveries }) => ({ deliveries: sortDeliveries(deliveries ?? []) }),
+        (error: unknown) => ({ error: describeError(error) }),
+      )
+      .then((result) => isCurrent && setAnswer({ ...result, checkCount }));
+    return () => (isCurrent = false);
+  }, [checkCount]);
+  const deliveries = answer?.deliveries;
+  const talker = recording.talkerLabel ?? recording.talker;
   return (
     <Dialog
-      title={`Who heard ${recording.talker} in ${recording.group} at ${formatTime(recording.startedAt)}?`}
+      title={`Who heard ${talker} in ${recording.group} at ${formatTime(recording.startedAt)}?`}
       onClose={onClose}
     >
-      <div class="section-heading">
-        <h2>The members at that time</h2>
+      <div class="section-heading" aria-busy={answer?.checkCount !== checkCount}>
+        <p class="row-text" aria-label="Totals">
+          {deliveries ? <Totals deliveries={deliveries} /> : !answer && "Loading…"}
+        </p>
         <button class="button" onClick={() => setCheckCount(checkCount + 1)}>
           Check again
         </button>
       </div>
-      <SearchList
-        key={checkCount}
-        label="listeners"
-        source={fetchPage}
-        getText={({ handset, display_name }) => formatBothNames(handset, display_name)}
-        emptyText="No members are known."
-        renderItem={renderDelivery}
-      />
+      {answer?.error && (
+        <p class="error" role="alert">
+          {answer.error}
+        </p>
+      )}
+      {deliveries?.some((delivery) => delivery.is_membership_unknown) && (
+        <p class="warning">The group has no majority, so members that sent no report are missing here.</p>
+      )}
+      {deliveries?.some((delivery) => delivery.may_lack_reports) && (
+        <p class="warning">Some servers did not answer, so more members may have heard it than are shown.</p>
+      )}
+      {deliveries && (
+        <SearchList
+          label="listeners"
+          isTransient
+          source={deliveries}
+          getText={({ handset, display_name = "" }) => [handset, display_name]}
+          emptyText="No members are known."
+          renderItem={renderDelivery}
+        />
+      )}
     </Dialog>
   );
 }
 
-function isHeard({ outcome }: Delivery): boolean {
-  return HEARD_OUTCOMES.includes(outcome);
+function getCategory({ outcome }: Delivery) {
+  return CATEGORY_BY_OUTCOME[outcome] ?? "did not hear it whole";
+}
+
+function isHeard(delivery: Delivery): boolean {
+  return CATEGORIES.indexOf(getCategory(delivery)) >= CATEGORIES.indexOf("replayed it");
+}
+
+function getLabel({ handset, display_name }: Delivery): string {
+  return formatBothNames(handset, display_name);
+}
+
+/** Lists first the members that did not hear the burst, then those that may have. */
+function sortDeliveries(deliveries: Delivery[]): Delivery[] {
+  const getRank = (delivery: Delivery) => (isHeard(delivery) ? 2 : Number(delivery.outcome === "unknown"));
+  return sortByName(deliveries, getLabel).sort((a, b) => getRank(a) - getRank(b));
+}
+
+function Totals({ deliveries }: { deliveries: Delivery[] }) {
+  const listeners = deliveries.filter(({ outcome }) => outcome !== "talker");
+  const heardCount = listeners.filter(isHeard).length;
+  const isUncertain = listeners.some(
+    (listener) => listener.may_lack_reports ?? listener.outcome === "unknown",
+  );
+  const total = deliveries.some((delivery) => delivery.is_membership_unknown)
+    ? "an unknown number of listeners"
+    : formatCount(listeners.length, "listener");
+  const parts = CATEGORIES.toReversed().flatMap((category) => {
+    const count = listeners.filter((listener) => getCategory(listener) === category).length;
+    return count > 0 ? `${count.toLocaleString("en")} ${category}` : [];
+  });
+  return (
+    <>
+      <strong>
+        Heard by {isUncertain && "at least "}
+        {heardCount.toLocaleString("en")} of {total}
+      </strong>
+      <small>{parts.join(" · ")}</small>
+    </>
+  );
 }
 
 function renderDelivery(delivery: Delivery) {
-  const { handset, display_name, explanation, since } = delivery;
+  const { handset, explanation, since } = delivery;
   return (
     <div key={handset} class="row card">
       <div class="row-text">
-        <strong>{formatBothNames(handset, display_name)}</strong>
+        <strong>{getLabel(delivery)}</strong>
         <small class={isHeard(delivery) ? undefined : "warning"}>
           {explanation} {since && `Since ${formatTime(since)}.`}
         </small>

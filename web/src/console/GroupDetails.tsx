@@ -1,5 +1,6 @@
 import { Mic } from "lucide-preact";
 import { useRef, useState } from "preact/hooks";
+import { sortByName } from "../core/base/search";
 import { Priority, type FloorRequest } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "../ui/Dialog";
@@ -7,7 +8,7 @@ import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import { useSettled } from "../ui/settling";
 import { IncidentDialog } from "./IncidentDialog";
-import type { ClusterStatus } from "./admin_api";
+import type { ClusterStatus } from "./api_types";
 import type { ConsoleContext } from "./context";
 import { usePolling } from "./polling";
 
@@ -30,14 +31,18 @@ export function GroupDetails(props: DetailsProps) {
 function formatPresence(count: number, total: number, cluster: ClusterStatus | undefined): string {
   const isComplete =
     count === total ||
-    (cluster?.servers.every((server) => server.is_reachable) && !cluster.without_majority?.length);
+    (cluster?.servers?.every((server) => server.is_reachable) && !cluster.without_majority?.length);
   if (isComplete) return `${count} of ${total}`;
   return count > 0 ? `At least ${count} of ${total}` : `Unknown how many of ${total} are`;
 }
 
 function IncidentSection({ session, api, group, cluster }: DetailsProps) {
   const reportOutcome = useReportOutcome();
-  const incident = usePolling(() => api.fetchIncident(group), POLL_INTERVAL_MS);
+  const fetchIncident = async () => {
+    const info = await api.fetchIncident(group);
+    return { ...info, not_reached: sortByName(info.not_reached ?? []) };
+  };
+  const incident = usePolling(fetchIncident, POLL_INTERVAL_MS);
   const [isExtending, setExtending] = useState(false);
   const notReached = incident?.not_reached ?? [];
   const [isClosing, setClosing] = useState(false);
@@ -92,7 +97,7 @@ function FloorSection({ session, api, group }: DetailsProps) {
       throw error;
     });
     return result.holder
-      ? `Took the floor from ${session.names.lookUp(result.holder)}`
+      ? `Took the floor from ${session.names.lookUpBoth(result.holder)}`
       : "That hold had already ended.";
   };
   return (
@@ -130,7 +135,7 @@ function FloorSection({ session, api, group }: DetailsProps) {
 function RequestLabel({ session, request }: { session: Session; request: FloorRequest }) {
   return (
     <>
-      <strong class="row-text">{session.names.lookUp(request.handset)}</strong>
+      <strong class="row-text">{session.names.lookUpBoth(request.handset)}</strong>
       {request.priority === Priority.high && <span class="badge">High</span>}
       {request.priority === Priority.emergency && <span class="badge emergency">Emergency</span>}
     </>
@@ -144,7 +149,9 @@ function MemberSection({ session, api, group, cluster }: DetailsProps) {
     const connected = new Set(status.connected);
     return {
       connected,
-      names: [...new Set([...connected, ...(status.members?.map((member) => member.name) ?? [])])],
+      names: sortByName(
+        new Set([...connected, ...(status.members?.map((member) => member.name) ?? [])]),
+      ).sort((a, b) => Number(connected.has(b)) - Number(connected.has(a))),
     };
   };
   const members = usePolling(fetchMembers, POLL_INTERVAL_MS);
@@ -167,11 +174,11 @@ function HandsetList(props: { session: Session; label: string; names: string[]; 
       label={props.label}
       class="chips"
       source={props.names}
-      getText={(name) => names.lookUpBoth(name)}
+      getText={(name) => [name, names.lookUp(name)]}
       emptyText="No members."
       renderItem={(name) => (
-        <span key={name} class={props.connected?.has(name) ? "connected" : undefined} title={name}>
-          {names.lookUp(name)}
+        <span key={name} class={props.connected?.has(name) ? "connected" : undefined}>
+          {names.lookUpBoth(name)}
         </span>
       )}
     />

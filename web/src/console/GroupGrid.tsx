@@ -43,6 +43,7 @@ export function GroupGrid(context: ConsoleContext) {
         class="tiles"
         source={groups}
         getText={String}
+        getSortName={String}
         emptyText=""
         renderItem={(group) => <GroupTile key={group} {...context} group={group} />}
       />

@@ -15,7 +15,7 @@ export function IncidentDialog({
   api,
   incident,
   onClose,
-}: ConsoleContext & { incident?: string; onClose: () => void }) {
+}: Pick<ConsoleContext, "session" | "api"> & { incident?: string; onClose: () => void }) {
   const reportOutcome = useReportOutcome();
   const [name, setName] = useState(incident ?? "");
   const [tab, setTab] = useState<(typeof TABS)[number]>("Groups");

@@ -1,7 +1,7 @@
 import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import { formatCount, formatTime } from "../view/text";
-import type { IncidentEntry } from "./admin_api";
+import type { GroupInfo } from "./api_types";
 import type { ConsoleContext } from "./context";
 import { usePolling } from "./polling";
 
@@ -33,7 +33,8 @@ function IncidentList(context: ConsoleContext) {
       <SearchList
         label="incidents"
         source={listing.incidents ?? []}
-        getText={({ name, created_by }) => `${name} ${created_by}`}
+        getSortName={({ name }) => name}
+        getText={({ name, created_by }) => [name, created_by]}
         emptyText={isPartial ? "" : "No incident is open."}
         renderItem={(incident) => <IncidentRow key={incident.name} {...context} incident={incident} />}
       />
@@ -41,7 +42,7 @@ function IncidentList(context: ConsoleContext) {
   );
 }
 
-function IncidentRow({ session, api, incident }: ConsoleContext & { incident: IncidentEntry }) {
+function IncidentRow({ session, api, incident }: ConsoleContext & { incident: GroupInfo }) {
   const reportOutcome = useReportOutcome();
   const { name, created_by, created_at, member_count } = incident;
   const isMember = session.membership.groups.includes(name);
@@ -55,7 +56,7 @@ function IncidentRow({ session, api, incident }: ConsoleContext & { incident: In
       <div class="row-text">
         <strong>{name}</strong>
         <small>
-          Opened by {session.names.lookUp(created_by)} at {formatTime(created_at)} ·{" "}
+          Opened by {session.names.lookUpBoth(created_by)} at {formatTime(created_at)} ·{" "}
           {formatCount(member_count, "member")}
         </small>
       </div>

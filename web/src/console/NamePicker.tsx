@@ -1,43 +1,9 @@
 import { X } from "lucide-preact";
-import type { ComponentChild } from "preact";
 import { formatBothNames } from "../core/group/display_names";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
 import { formatCount } from "../view/text";
-import type { AdminApi, NameKind, NameMatch } from "./admin_api";
-
-interface NameSearchProps {
-  api: AdminApi;
-  kind: NameKind;
-  acceptsAnyName?: boolean;
-  renderItem: (match: NameMatch) => ComponentChild;
-}
-
-/** Searches all groups, tags or handsets of the overlay. */
-function NameSearch({ api, kind, acceptsAnyName, renderItem }: NameSearchProps) {
-  const fetchPage: PageFetcher<NameMatch> = async (text, cursor) => {
-    const { matches, has_more, unanswered_range_count } = await api.searchNames(kind, text, cursor);
-    const name = text.trim();
-    const isUnlisted =
-      acceptsAnyName && name && !cursor && !has_more && !matches.some((match) => match.name === name);
-    return {
-      items: isUnlisted ? [...matches, { name, handset_count: 0 }] : matches,
-      nextCursor: has_more ? matches.at(-1)?.name : undefined,
-      warning:
-        unanswered_range_count > 0
-          ? `Some servers did not answer, so ${kind}s may be missing here.`
-          : undefined,
-    };
-  };
-  return (
-    <SearchList
-      key={kind}
-      label={`${kind}s`}
-      source={fetchPage}
-      emptyText={`There are no ${kind}s.`}
-      renderItem={renderItem}
-    />
-  );
-}
+import type { AdminApi, NameKind } from "./admin_api";
+import type { SearchMatch } from "./api_types";
 
 interface NamePickerProps {
   api: AdminApi;
@@ -46,25 +12,61 @@ interface NamePickerProps {
   onToggle: (name: string) => void;
   /** Names that cannot be chosen, because they are already in use. */
   existing?: string[];
-  /** Also offers the typed name, since a closed incident or a deleted handset still has recordings. */
-  acceptsAnyName?: boolean;
+  /** Also offers closed incidents, deleted groups, and revoked or deleted handsets, which may have recordings. */
+  includesFormer?: boolean;
 }
 
-export function NamePicker({ api, kind, chosen, onToggle, existing = [], acceptsAnyName }: NamePickerProps) {
-  const renderItem = ({ name, display_name, handset_count }: NameMatch) => (
+/** Searches all groups, tags or handsets of the overlay. */
+export function NamePicker({ api, kind, chosen, onToggle, existing = [], includesFormer }: NamePickerProps) {
+  const fetchPage: PageFetcher<SearchMatch> = async (text, cursor) => {
+    const { matches, has_more, unanswered_range_count, includes_former } = await api.searchNames(
+      kind,
+      text,
+      cursor,
+      includesFormer,
+    );
+    const items = matches ?? [];
+    const isPartial = unanswered_range_count > 0;
+    // Recordings outlast the majority of their group's range, so a name that may be missing remains selectable.
+    const mayLackFormer = includesFormer && (isPartial || !includes_former);
+    const name = text.trim();
+    const offersTypedName =
+      mayLackFormer && name && !cursor && !has_more && !items.some((match) => match.name === name);
+    return {
+      items: offersTypedName ? [...items, { name, handset_count: NaN }] : items,
+      nextCursor: has_more ? items.at(-1)?.name : undefined,
+      warning: isPartial ? `Some servers did not answer, so ${kind}s may be missing here.` : undefined,
+    };
+  };
+  const renderItem = (match: SearchMatch) => (
     <button
-      key={name}
+      key={match.name}
       class="button choice"
-      aria-label={name}
-      aria-pressed={chosen.includes(name)}
-      disabled={existing.includes(name)}
-      onClick={() => onToggle(name)}
+      aria-label={match.name}
+      aria-pressed={chosen.includes(match.name)}
+      disabled={existing.includes(match.name)}
+      onClick={() => onToggle(match.name)}
     >
-      <span>{formatBothNames(name, display_name)}</span>
-      {kind !== "handset" && <small>{formatCount(handset_count, "handset")}</small>}
+      <span>{formatBothNames(match.name, match.display_name)}</span>
+      <small>{describeMatch(kind, match)}</small>
     </button>
   );
-  return <NameSearch api={api} kind={kind} acceptsAnyName={acceptsAnyName} renderItem={renderItem} />;
+  return (
+    <SearchList
+      key={kind}
+      label={`${kind}s`}
+      isTransient
+      source={fetchPage}
+      emptyText={`There are no ${kind}s.`}
+      renderItem={renderItem}
+    />
+  );
+}
+
+function describeMatch(kind: NameKind, { handset_count, is_former }: SearchMatch): string {
+  if (Number.isNaN(handset_count)) return "as typed; may not exist";
+  if (is_former) return kind === "group" ? "closed" : "former";
+  return kind === "handset" ? "" : formatCount(handset_count, "handset");
 }
 
 /** Shows what is chosen, whatever the search shows. */

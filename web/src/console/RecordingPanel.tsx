@@ -1,23 +1,26 @@
 import { Download, Ear, X } from "lucide-preact";
 import { useState } from "preact/hooks";
 import { formatBothNames } from "../core/group/display_names";
-import type { RecordingInfo } from "../core/protocol/protocol";
+import type { Priority, RecordingInfo } from "../core/protocol/protocol";
 import { getBurstKey } from "../core/recording/catch_up";
 import { Dialog } from "../ui/Dialog";
 import { PARTIAL_HISTORY_TEXT, RecordingRow } from "../ui/History";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
+import { useStoredFields } from "../ui/stored_fields";
 import { useReportOutcome } from "../ui/Toast";
+import { formatTime } from "../view/text";
 import { parseTimeRange } from "../view/time_range";
 import { DeliveryDialog } from "./DeliveryDialog";
 import { NamePicker } from "./NamePicker";
 import { TimeField } from "./TimeField";
-import type { AdminApi, NameKind, RecordingEntry } from "./admin_api";
+import type { AdminApi, NameKind } from "./admin_api";
+import type { RecordingEntry, RecordingPage } from "./api_types";
 import type { ConsoleContext } from "./context";
 
 /** Searches, plays and exports the recordings of all groups. */
 export function RecordingPanel({ session, api }: ConsoleContext) {
   const reportOutcome = useReportOutcome();
-  const [fields, setFields] = useState({
+  const [fields, setFields] = useStoredFields("recordings", {
     group: session.membership.selection.selected ?? "",
     talker: "",
     from: "",
@@ -28,11 +31,11 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
   const range = parseTimeRange(fields.from, fields.to);
   const filter = { ...fields, ...range };
   const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
-    const { recordings, next_cursor, unreachable_servers } = await api.searchRecordings(filter, cursor);
+    const page = await api.searchRecordings(filter, cursor);
     return {
-      items: (recordings ?? []).map(convertEntry),
-      nextCursor: next_cursor === "" ? undefined : next_cursor,
-      warning: unreachable_servers?.length ? PARTIAL_HISTORY_TEXT : undefined,
+      items: (page.recordings ?? []).map(convertEntry),
+      nextCursor: page.next_cursor || undefined,
+      warning: describeOmissions(page, fields.from !== ""),
     };
   };
   const renderItem = (recording: RecordingInfo) => (
@@ -62,17 +65,17 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
           kind="group"
           label="Group"
           value={fields.group}
-          onChange={(group) => setFields({ ...fields, group })}
+          onChange={(group) => setFields({ group })}
         />
         <NameField
           api={api}
           kind="handset"
           label="Talker"
           value={fields.talker}
-          onChange={(talker) => setFields({ ...fields, talker })}
+          onChange={(talker) => setFields({ talker })}
         />
-        <TimeField label="From" value={fields.from} onChange={(from) => setFields({ ...fields, from })} />
-        <TimeField label="To" value={fields.to} onChange={(to) => setFields({ ...fields, to })} />
+        <TimeField label="From" value={fields.from} onChange={(from) => setFields({ from })} />
+        <TimeField label="To" value={fields.to} onChange={(to) => setFields({ to })} />
         <button class="button" onClick={() => setSearchCount(searchCount + 1)}>
           Refresh
         </button>
@@ -105,9 +108,17 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
   );
 }
 
+function describeOmissions(page: RecordingPage, hasStart: boolean): string | undefined {
+  if (page.unreachable_servers?.length) return PARTIAL_HISTORY_TEXT;
+  // A list without a start always ends at the retention.
+  if (!page.latest_expiry || (page.recordings?.length && !hasStart)) return undefined;
+  return `Recordings that may have matched have expired, the last at ${formatTime(page.latest_expiry)}.`;
+}
+
 function convertEntry({ started_at, frame_count, is_complete, ...entry }: RecordingEntry): RecordingInfo {
   return {
     ...entry,
+    priority: entry.priority as Priority,
     talkerLabel: formatBothNames(entry.talker, entry.talker_display_name),
     startedAt: started_at,
     frameCount: frame_count,
@@ -146,7 +157,7 @@ function NameField({ api, kind, label, value, onChange }: NameFieldProps) {
       </div>
       {isOpen && (
         <Dialog title={label} onClose={() => setOpen(false)}>
-          <NamePicker api={api} kind={kind} chosen={[value]} onToggle={chooseName} acceptsAnyName />
+          <NamePicker api={api} kind={kind} chosen={[value]} onToggle={chooseName} includesFormer />
         </Dialog>
       )}
     </div>

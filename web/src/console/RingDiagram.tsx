@@ -1,5 +1,5 @@
 import { formatCount } from "../view/text";
-import type { ClusterStatus, ServerStatus } from "./admin_api";
+import type { ClusterStatus, ServerStatus } from "./api_types";
 
 const RING_RADIUS = 104;
 const LABEL_RADIUS = 152;
@@ -7,7 +7,7 @@ const MAX_LABELED_SERVERS = 16;
 const SITE_COLORS = ["#5eb1ff", "#3dd68c", "#bf9bff", "#ff9bd2", "#e9e26b"];
 
 export function getSiteColor(cluster: ClusterStatus, site: string): string | undefined {
-  return SITE_COLORS.at(cluster.sites.indexOf(site) % SITE_COLORS.length);
+  return SITE_COLORS.at((cluster.sites ?? []).indexOf(site) % SITE_COLORS.length);
 }
 
 export function describeServerState(server: ServerStatus): string {
@@ -17,7 +17,7 @@ export function describeServerState(server: ServerStatus): string {
 
 /** Draws the servers in Node-ID order. A halo's area shows load, and each arc is a handoff. */
 export function RingDiagram({ cluster }: { cluster: ClusterStatus }) {
-  const { servers } = cluster;
+  const servers = cluster.servers ?? [];
   const locateServer = (name: string, radius: number) => {
     const angle = (2 * Math.PI * servers.findIndex((server) => server.name === name)) / servers.length;
     return `${radius * Math.sin(angle)} ${-radius * Math.cos(angle)}`;

@@ -1,6 +1,7 @@
+import { sortByName } from "../core/base/search";
 import { SearchList } from "../ui/SearchList";
 import { formatCount } from "../view/text";
-import type { ClusterStatus, ServerStatus } from "./admin_api";
+import type { ClusterStatus, ServerStatus } from "./api_types";
 import { describeServerState, getSiteColor, RingDiagram } from "./RingDiagram";
 
 export function RingPanel({ cluster }: { cluster: ClusterStatus | undefined }) {
@@ -11,9 +12,15 @@ export function RingPanel({ cluster }: { cluster: ClusterStatus | undefined }) {
       </div>
       {cluster ? (
         <>
+          {cluster.partial_view && (
+            <p class="warning">
+              This is only the view of {cluster.reported_by}, which reaches no majority. Servers that it lists
+              as down may be running.
+            </p>
+          )}
           <RingDiagram cluster={cluster} />
           <ul class="sites">
-            {cluster.sites.map((site) => (
+            {cluster.sites?.map((site) => (
               <li key={site}>
                 <SiteMarker cluster={cluster} site={site} />
                 {site}
@@ -56,7 +63,7 @@ function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
 
 function UnavailableGroups({ cluster }: { cluster: ClusterStatus }) {
   const groups = cluster.groups_without_majority ?? [];
-  const unlistedCount = cluster.unlisted_range_count ?? 0;
+  const unlistedCount = cluster.unlisted_range_count;
   const isPartial = unlistedCount > 0;
   if (groups.length === 0 && !isPartial) return null;
   return (
@@ -78,6 +85,7 @@ function UnavailableGroups({ cluster }: { cluster: ClusterStatus }) {
         class="chips"
         source={groups}
         getText={String}
+        getSortName={String}
         emptyText=""
         noMatchText={isPartial ? "Not listed. It may be one of the groups that cannot be listed." : undefined}
         renderItem={(group) => <span key={group}>{group}</span>}
@@ -89,9 +97,8 @@ function UnavailableGroups({ cluster }: { cluster: ClusterStatus }) {
 /** Lists first the servers that are not active. */
 function ServerList({ cluster }: { cluster: ClusterStatus }) {
   const isActive = (server: ServerStatus) => describeServerState(server) === "active";
-  const servers = cluster.servers.toSorted(
-    (a, b) =>
-      Number(isActive(a)) - Number(isActive(b)) || a.name.localeCompare(b.name, "en", { numeric: true }),
+  const servers = sortByName(cluster.servers ?? [], ({ name }) => name).sort(
+    (a, b) => Number(isActive(a)) - Number(isActive(b)),
   );
   const renderItem = (server: ServerStatus) => (
     <div key={server.name}>

@@ -1,49 +1,26 @@
-// The part of the admin API that the console uses. Go encodes an empty list as null.
+// The part of the admin API that the console uses.
 import { CallError } from "../core/connection/connection";
-import type { Priority } from "../core/protocol/protocol";
-import type { RecordedFrames } from "../core/recording/recordings";
 import type { Session } from "../core/session";
+import type {
+  AlarmInfo,
+  ChangeResult,
+  ClusterStatus,
+  DeliveryList,
+  GroupStatus,
+  Handset,
+  IncidentInfo,
+  IncidentList,
+  Recording,
+  RecordingEntry,
+  RecordingPage,
+  RevokeResult,
+  SearchResult,
+} from "./api_types";
 
 /** Keeps a message within the gateway's limit. */
 const MAX_BATCH_SIZE = 200;
 
-export interface GroupStatus {
-  has_majority: boolean;
-  members?: { name: string }[];
-  connected: string[] | null;
-}
-
-export interface ServerStatus {
-  name: string;
-  site: string;
-  state: string;
-  is_reachable: boolean;
-  is_disk_stalled: boolean;
-  leader_count: number;
-  subscription_count: number;
-  datagrams_per_second: number;
-}
-
-export interface ClusterStatus {
-  range_count: number;
-  sites: string[];
-  /** In ring order. */
-  servers: ServerStatus[];
-  handoffs: { leader: string; from?: string[]; to?: string[] }[] | null;
-  under_replicated: unknown[] | null;
-  without_majority: unknown[] | null;
-  groups_without_majority: string[] | null;
-  /** The number of ranges of which no replica answered, and whose groups are therefore not listed. */
-  unlisted_range_count?: number;
-}
-
 export type NameKind = "group" | "tag" | "handset";
-
-export interface NameMatch {
-  name: string;
-  display_name?: string;
-  handset_count: number;
-}
 
 /** The members of an incident are the union of the three lists. */
 export interface IncidentSpec {
@@ -53,54 +30,11 @@ export interface IncidentSpec {
   handsets: string[];
 }
 
-export interface IncidentResult {
-  /** Differs from the requested name if the range of that has no majority. */
-  name: string;
-  /** Says who could not be selected. */
-  warning?: string;
-  /** The handsets that were removed by name, which a group or tag does not add again. */
-  excluded?: string[];
-}
-
-export interface IncidentEntry {
-  name: string;
-  created_by: string;
-  created_at: string;
-  member_count: number;
-}
-
-export interface IncidentStatus {
-  member_count: number;
-  reached_count: number;
-  not_reached: string[] | null;
-}
-
 /** An empty field selects all. Times are in RFC 3339. */
 export type RecordingFilter = Record<"group" | "talker" | "from" | "to", string>;
 
-export interface RecordingEntry {
-  group: string;
-  token: string;
-  talker: string;
-  /** At the time of the burst. */
-  talker_display_name?: string;
-  priority: Priority;
-  started_at: string;
-  frame_count: number;
-  is_complete: boolean;
-}
-
-export interface Delivery {
-  handset: string;
-  /** At the time of the burst. */
-  display_name?: string;
-  outcome: string;
-  explanation: string;
-  /** When the handset was closed or left the group, if the outcome follows from that. */
-  since?: string;
-}
-
 type BurstName = Pick<RecordingEntry, "group" | "token">;
+type AlarmName = Pick<AlarmInfo, "handset" | "id" | "sequence">;
 
 /** A call that changes a membership of the console also applies it to the tiles. */
 export class AdminApi {
@@ -109,43 +43,50 @@ export class AdminApi {
   fetchCluster = () => this.fetchPath<ClusterStatus>("/v1/status");
   fetchGroup = (group: string) =>
     this.fetchPath<GroupStatus>(`${formatGroupPath(group)}/status?omit_emergencies=true`);
-  searchNames = (kind: NameKind, text: string, after: string) =>
-    this.fetchPath<{ matches: NameMatch[]; has_more: boolean; unanswered_range_count: number }>(
-      `/v1/search${formatQuery({ kind, text, after })}`,
+  fetchHandset = (name: string) => this.fetchPath<Handset>(`/v1/handsets/${encodeURIComponent(name)}`);
+  searchNames = (kind: NameKind, text: string, after: string, includesFormer = false) =>
+    this.fetchPath<SearchResult>(
+      `/v1/search${formatQuery({ kind, text, after, former: includesFormer ? "true" : "" })}`,
     );
   /** token makes sure that a later holder is not revoked by mistake. holder is empty if that hold was over. */
   revokeHolder = (group: string, token: string) =>
-    this.sendChange<{ holder: string }>("POST", `${formatGroupPath(group)}/revoke-holder`, { token });
+    this.sendChange<RevokeResult>("POST", `${formatGroupPath(group)}/revoke-holder`, { token });
 
-  listIncidents = () =>
-    this.fetchPath<{ incidents: IncidentEntry[] | null; unanswered_range_count: number }>("/v1/incidents");
-  fetchIncident = (name: string) => this.fetchPath<IncidentStatus>(formatIncidentPath(name));
+  /** A repetition with the same noteId adds no second note. */
+  addAlarmNote = ({ handset, id }: AlarmName, noteId: string, text: string) =>
+    this.sendChange<AlarmInfo>("POST", "/v1/alarms/notes", { handset, id, note_id: noteId, text });
+  resolveAlarm = ({ handset, id, sequence }: AlarmName) =>
+    this.sendChange<AlarmInfo>("POST", "/v1/alarms/resolve", { handset, id, sequence });
+
+  listIncidents = () => this.fetchPath<IncidentList>("/v1/incidents");
+  fetchIncident = (name: string) => this.fetchPath<IncidentInfo>(formatIncidentPath(name));
 
   searchRecordings = (filter: RecordingFilter, cursor: string) =>
-    this.fetchPath<{
-      recordings: RecordingEntry[] | null;
-      next_cursor?: string;
-      unreachable_servers?: string[] | null;
-    }>(`/v1/recordings${formatQuery({ ...filter, cursor })}`);
-  fetchRecording = (burst: BurstName) => this.fetchPath<RecordedFrames>(formatRecordingPath(burst));
+    this.fetchPath<RecordingPage>(`/v1/recordings${formatQuery({ ...filter, cursor })}`);
+  fetchRecording = (burst: BurstName) => this.fetchPath<Recording>(formatRecordingPath(burst));
   listDeliveries = (burst: BurstName) =>
-    this.fetchPath<{ deliveries: Delivery[] | null; is_membership_unknown?: boolean }>(
-      `${formatRecordingPath(burst)}/delivery`,
-    );
-  downloadRecording = (burst: BurstName) => this.downloadFile(`${formatRecordingPath(burst)}/audio`);
+    this.fetchPath<DeliveryList>(`${formatRecordingPath(burst)}/delivery`);
+
+  downloadRecording = (burst: BurstName & { startedAt: string }) =>
+    this.downloadMatches(`${formatRecordingPath(burst)}/audio`, {
+      group: burst.group,
+      talker: "",
+      from: burst.startedAt,
+      to: burst.startedAt,
+    });
   exportRecordings = (filter: RecordingFilter) =>
-    this.downloadFile(`/v1/recordings/export${formatQuery(filter)}`);
+    this.downloadMatches(`/v1/recordings/export${formatQuery(filter)}`, filter);
 
   /** The console becomes a member too. */
-  async openIncident(spec: IncidentSpec): Promise<IncidentResult> {
+  async openIncident(spec: IncidentSpec): Promise<IncidentInfo> {
     const body = { ...spec, handsets: [...spec.handsets, this.session.account.name], must_be_new: true };
-    const result = await this.sendChange<IncidentResult>("POST", "/v1/incidents", body);
+    const result = await this.sendChange<IncidentInfo>("POST", "/v1/incidents", body);
     this.session.membership.applyChange([result.name], "added_to_incident");
     return result;
   }
 
-  async extendIncident(spec: IncidentSpec): Promise<IncidentResult> {
-    const result = await this.sendChange<IncidentResult>(
+  async extendIncident(spec: IncidentSpec): Promise<IncidentInfo> {
+    const result = await this.sendChange<IncidentInfo>(
       "POST",
       `${formatIncidentPath(spec.name)}/members`,
       spec,
@@ -166,28 +107,27 @@ export class AdminApi {
     this.session.membership.applyChange([group], "removed");
   }
 
-  /** Makes the console a member of groups. The error names each group that failed; the others are added. */
+  /** Makes the console a member of groups. The error names each that failed, and its cause is the first. */
   async joinGroups(groups: string[]): Promise<void> {
     const { name } = this.session.account;
     const failures: string[] = [];
+    let cause: CallError | undefined;
     for (let start = 0; start < groups.length; start += MAX_BATCH_SIZE) {
       const batch = groups.slice(start, start + MAX_BATCH_SIZE);
       const changes = batch.map((group) => ({ mode: "update", name: group, members: [{ name }] }));
-      const results = await this.sendChange<{ failure?: { status: number; error: string } }[]>(
-        "POST",
-        "/v1/group-changes",
-        changes,
-      );
+      const results = await this.sendChange<ChangeResult[]>("POST", "/v1/group-changes", changes);
       batch.forEach((group, index) => {
         const failure = results[index]?.failure;
-        if (failure) failures.push(`${group}: ${describeChangeFailure(failure.error, failure.status)}`);
+        if (!failure) return;
+        failures.push(`${group}: ${describeChangeFailure(failure.error, failure.status)}`);
+        cause ??= new CallError(failure.error, failure.status);
       });
       this.session.membership.applyChange(
         batch.filter((_, index) => !results[index]?.failure),
         "added",
       );
     }
-    if (failures.length > 0) throw new Error(failures.join("; "));
+    if (failures.length > 0) throw new Error(failures.join("; "), { cause });
   }
 
   private fetchPath<Result>(path: string): Promise<Result> {
@@ -202,6 +142,18 @@ export class AdminApi {
           ? new Error(describeChangeFailure(cause.message, cause.status), { cause })
           : cause;
       });
+  }
+
+  /** A browser shows a refused download as raw JSON, so a search that fails for the same reasons precedes it. */
+  private async downloadMatches(path: string, filter: RecordingFilter): Promise<void> {
+    const page = await this.fetchPath<RecordingPage>(
+      `/v1/recordings${formatQuery({ ...filter, limit: "1" })}`,
+    );
+    if (!page.recordings?.length && !page.next_cursor) {
+      const cause = page.unreachable_servers?.length ? ", but some servers did not answer" : "";
+      throw new Error(`Nothing was downloaded: no recordings match${cause}.`);
+    }
+    await this.downloadFile(path);
   }
 
   /** A file may be larger than the page's memory, so the gateway streams it from a single-use URL. */

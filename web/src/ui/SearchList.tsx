@@ -1,6 +1,8 @@
 import type { ComponentChild } from "preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { searchItems, sortByName } from "../core/base/search";
 import { describeError } from "../view/text";
+import { useStoredFields } from "./stored_fields";
 
 /** A local list grows by this many rows as it is scrolled. */
 const PAGE_SIZE = 120;
@@ -30,8 +32,12 @@ interface SearchListProps<Item> {
   label: string;
   /** All items, or a function that fetches them. Give the list a new key to make it use another function. */
   source: Item[] | PageFetcher<Item>;
-  /** Returns the text in which the page searches. Without it, the search is left to source. */
-  getText?: (item: Item) => string;
+  /** Returns the names in which the page searches. Without it, the search is left to source. */
+  getText?: (item: Item) => string | string[];
+  /** Without it, items that match equally well keep the order of source. */
+  getSortName?: (item: Item) => string;
+  /** The search outlasts the list, as when the user changes tabs, unless this is set. */
+  isTransient?: boolean;
   /** Must return an element with a key. */
   renderItem: (item: Item, index: number) => ComponentChild;
   /** Hides the search box, because the caller's own fields select the items. */
@@ -46,16 +52,19 @@ interface SearchListProps<Item> {
 
 /** The one list component: searchable, complete at any length, and explicit about what it could not load. */
 export function SearchList<Item>(props: SearchListProps<Item>) {
-  const { label, source, getText } = props;
-  const [text, setText] = useState("");
+  const { label, source, getText, getSortName } = props;
+  const [{ text }, setFields] = useStoredFields(props.isTransient ? undefined : `search ${label}`, {
+    text: "",
+  });
   const [limit, setLimit] = useState(PAGE_SIZE);
   const remote = useRemotePages(
     Array.isArray(source) ? undefined : source,
     getText ? "" : text,
     props.refresh,
   );
-  const items = Array.isArray(source) ? source : remote.items;
-  const matches = getText ? filterItems(items, getText, text) : items;
+  const unsorted = Array.isArray(source) ? source : remote.items;
+  const items = useMemo(() => (getSortName ? sortByName(unsorted, getSortName) : unsorted), [unsorted]);
+  const matches = useMemo(() => (getText ? searchItems(items, getText, text) : items), [items, text]);
   const hasHiddenRows = matches.length > limit;
   const isFinal = !remote.isLoading && !remote.error && remote.nextCursor === undefined;
   const canShowMore =
@@ -71,7 +80,7 @@ export function SearchList<Item>(props: SearchListProps<Item>) {
           placeholder={`Search ${label}`}
           value={text}
           onInput={(event) => {
-            setText(event.currentTarget.value);
+            setFields({ text: event.currentTarget.value });
             setLimit(PAGE_SIZE);
           }}
           onKeyDown={(event) => {
@@ -98,16 +107,6 @@ export function SearchList<Item>(props: SearchListProps<Item>) {
       </div>
     </div>
   );
-}
-
-/** Returns the items whose text contains every word of query, in any case and order, as the servers' search does. */
-function filterItems<Item>(items: Item[], getText: (item: Item) => string, query: string): Item[] {
-  const words = query.toLowerCase().split(/\s+/).filter(Boolean);
-  if (words.length === 0) return items;
-  return items.filter((item) => {
-    const text = getText(item).toLowerCase();
-    return words.every((word) => text.includes(word));
-  });
 }
 
 interface RemoteState<Item> extends Page<Item> {

@@ -210,8 +210,8 @@ func TestRequestsOutlastFailuresOfTheResolver(t *testing.T) {
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.resolver.isFailing.Store(true)
-			recordRoute := "Record-Route: <sip:" + route + ";transport=TCP;lr>"
-			dialog, err := NewDialog(f.receiveInvite(phoneAddress, "m: <sip:a@b>", recordRoute))
+			dialog, err :=
+				NewDialog(f.receiveInvite(phoneAddress, "m: <sip:a@b>", "Record-Route: <sip:"+route+";transport=TCP;lr>"))
 			require.NoError(t, err)
 			if !strings.Contains(route, "maddr") {
 				_, delay := f.exchangeBye(dialog, phoneAddress)

@@ -3,7 +3,7 @@ import { readClock } from "../base/clock";
 import type { Connection } from "../connection/connection";
 import type { ConnectionPool } from "../connection/connection_pool";
 import { getAlarmKey, type Alarm, type PageMessage } from "../protocol/protocol";
-import { AlarmBoard } from "./alarm_board";
+import { AlarmBoard, mergeReports } from "./alarm_board";
 import { AlarmLocator } from "./alarm_location";
 import { getArrivalTime, isOpen, OwnAlarms, selectLatestReport } from "./alarms";
 
@@ -52,7 +52,8 @@ export class AlarmCenter {
       const reports = this.pool.alarmConnections.flatMap(
         (connection) => connection.alarms.get(getAlarmKey(alarm)) ?? [],
       );
-      return selectLatestReport(reports) ?? [];
+      const latest = selectLatestReport(reports);
+      return latest ? mergeReports(latest, reports) : [];
     });
     // A restarted server lists its alarms in any order, and the board pins those that it gets last.
     latestReports.sort((a, b) => getArrivalTime(a) - getArrivalTime(b));
@@ -91,25 +92,25 @@ export class AlarmCenter {
     this.listener.playTone("emergency");
   }
 
-  /** An acknowledgement that only lostConnections have reported may be void, which no other server then learns. */
+  /** An action that only lostConnections have reported may be void, which no other server then learns. */
   private withdrawReports(lostConnections: Connection[], isWatched: boolean): void {
-    const isOpenAtGateway = (alarm: Alarm) =>
+    const isUndoneAtGateway = (alarm: Alarm) =>
       this.pool.connections.some((gateway) => {
         const report = gateway.alarms.get(getAlarmKey(alarm));
-        return report !== undefined && isOpen(report);
+        return report !== undefined && (isOpen(report) || (report.needsResolution && !alarm.needsResolution));
       });
     const reports = lostConnections.flatMap(({ alarms }) => [...alarms.values()]);
     this.applyReports(
-      reports.filter((report) => !isOpen(report) && isOpenAtGateway(report)),
+      reports.filter((report) => !isOpen(report) && isUndoneAtGateway(report)),
       isWatched,
     );
   }
 
-  /** A gateway's first list omits the alarms that were acknowledged over an hour ago. */
+  /** A gateway's first list omits the alarms that were resolved over an hour ago. */
   private queryUnlistedAlarms(connection: Connection): void {
     if (!connection.isAlarmWatchCurrent || this.queriedConnections.has(connection)) return;
     this.queriedConnections.add(connection);
-    for (const alarm of this.board.listOpenAlarms()) {
+    for (const alarm of [...this.board.listOpenAlarms(), ...this.board.listOwnedAlarms()]) {
       if (!connection.alarms.has(getAlarmKey(alarm)))
         connection.send({
           type: "alarm_shown",

@@ -68,7 +68,11 @@ test("a console acknowledges only the displayed press, and repeats that for a ne
   board.applyReport({ ...ALARM, state: "acknowledged" });
   expect(board.listOpenAlarms()).toMatchObject([{ sequence: 2 }]);
   expect(messages).toEqual(
-    Array(2).fill({ type: "acknowledge_alarm", alarm: ALARM, age: expect.any(Number) as number }),
+    Array(2).fill({
+      type: "acknowledge_alarm",
+      alarm: { ...ALARM, needsResolution: true },
+      age: expect.any(Number) as number,
+    }),
   );
 });
 

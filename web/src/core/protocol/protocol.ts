@@ -80,6 +80,11 @@ export interface Alarm {
   acknowledgementSeenAt?: string;
   acknowledgedBy?: string;
   acknowledgedAt?: string;
+  /** Only a console gets these. In "acknowledge_alarm", needsResolution keeps the alarm on the consoles. */
+  needsResolution?: boolean;
+  resolvedBy?: string;
+  notes?: { dispatcher: string; id: string; time: string; text: string }[];
+  isUnconfirmed?: boolean;
 }
 
 export function getAlarmKey(alarm: Alarm): string {
