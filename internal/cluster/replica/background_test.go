@@ -86,3 +86,38 @@ func TestBusyServerCombinesItsWrites(t *testing.T) {
 	maxSyncCount := uint64(commandCount*commandInterval/busyWriteInterval) + 2
 	require.LessOrEqual(t, leader.writer.syncCount-initialSyncCount, maxSyncCount)
 }
+
+func TestImportWaitsBehindBulkCommandsForLongerThanAnOrdinaryRequest(t *testing.T) {
+	c, leader, follower, _ := startRange(t)
+	exported, _ := encodeLargeSnapshot(leader.GetRange(0), 100<<10)
+	// Each job takes a second and queues another, so every arrival waits for two thirds of backupTimeout.
+	var addJob func()
+	addJob = func() {
+		leader.background.add(backgroundJob{byteCount: maxBulkBytesInFlight, run: func() {
+			addJob()
+			leader.env.Scheduler.AfterFunc(time.Second, func() { leader.background.release(maxBulkBytesInFlight) })
+		}})
+	}
+	for range int(backupTimeout.Seconds() * 2 / 3) {
+		leader.computer.Call(addJob)
+	}
+	result := &outcome{}
+	follower.computer.Call(func() { follower.ImportRange(0, exported, result.setError) })
+	c.waitUntil(2*time.Minute, func() bool { return result.isDone })
+	require.NoError(t, result.err)
+}
+
+func TestImportSendsNoSnapshotToTheSlowerFollower(t *testing.T) {
+	c, leader, _, slower := startRange(t)
+	exported, _ := encodeLargeSnapshot(leader.GetRange(0), maxCatchUpLogBytes*3/2)
+	slower.diskLatency = 300 * time.Millisecond
+	result := &outcome{}
+	leader.computer.Call(func() { leader.ImportRange(0, exported, result.setError) })
+	for range 100 {
+		leader.computer.Call(func() { leader.GetRange(0).Propose(testModule, nil, nil) })
+		c.network.RunFor(50 * time.Millisecond)
+	}
+	c.waitForConvergence(time.Minute)
+	require.True(t, result.isDone && result.err == nil, result.err)
+	require.Zero(t, leader.stats.SnapshotsSent)
+}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MaxImportSize is the largest imported snapshot, in bytes. Before wire.ProtocolVersion3 it is MaxCommandSize.
+	// MaxImportSize is the largest imported snapshot, in bytes.
 	MaxImportSize = 256 << 20
 	// backupTimeout is how long ExportRange and ImportRange wait for a majority.
 	backupTimeout = 15 * time.Second
@@ -62,11 +62,13 @@ func (h *Host) ImportRange(rangeID wire.RangeID, exported []byte, done func(erro
 	h.ImportRangeIf(rangeID, exported, nil, done)
 }
 
-// ImportRangeIf is ImportRange with a condition for an ImportGuard. Unless condition is nil, every replica must have
-// wire.ProtocolVersion3.
+// ImportRangeIf is ImportRange with a condition for an ImportGuard, which may be nil.
 func (h *Host) ImportRangeIf(rangeID wire.RangeID, exported []byte, condition *wire.RangeModuleState, done func(error)) {
 	state, err := h.decodeSnapshot(rangeID, exported)
-	if err := cmp.Or(err, h.checkImportSize(len(exported))); err != nil {
+	if len(exported) > MaxImportSize {
+		err = fmt.Errorf("the snapshot has %d bytes, the limit is %d", len(exported), MaxImportSize)
+	}
+	if err != nil {
 		h.deferCall(func() { done(fmt.Errorf("%w: %w", ErrInvalidRequest, err)) })
 		return
 	}
@@ -86,16 +88,6 @@ func (h *Host) ImportRangeIf(rangeID wire.RangeID, exported []byte, condition *w
 		request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_IMPORT, importModule, payload)
 		h.callLeader(request, timeout, func(result []byte, err error) { done(cmp.Or(err, importErrors[string(result)])) })
 	})
-}
-
-func (h *Host) checkImportSize(byteCount int) error {
-	if byteCount > MaxImportSize {
-		return fmt.Errorf("the snapshot has %d bytes, the limit is %d", byteCount, MaxImportSize)
-	}
-	if byteCount > MaxCommandSize && h.overlay.ClusterVersion() < wire.ProtocolVersion3 {
-		return fmt.Errorf("the snapshot has %d bytes, the limit is %d until every server is upgraded", byteCount, MaxCommandSize)
-	}
-	return nil
 }
 
 // SetReplacementTime declares that this overlay replaces one whose generations precede replacedAt. The zero time

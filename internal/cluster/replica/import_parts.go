@@ -106,7 +106,7 @@ func (p *importParts) Close() { p.expiryTimer.Stop() }
 // splitModules returns the parts that hold the modules of state, or nil if one log entry should.
 func (h *Host) splitModules(state snapshot) (parts []*wire.RangeImportParts_Part) {
 	modules := &wire.RangeSnapshot{Modules: state.modules}
-	if proto.Size(modules) <= importPartSize || h.overlay.ClusterVersion() < wire.ProtocolVersion3 {
+	if proto.Size(modules) <= importPartSize {
 		return nil
 	}
 	for data := range slices.Chunk(mustMarshal(modules), importPartSize) {

@@ -27,7 +27,11 @@ func (h *Host) isValidRequest(request *wire.RangeRequest) bool {
 func (h *Host) serveRequest(
 	session *transport.Session, request *wire.RangeRequest, reply func(*wire.RangeResponse, rpc.ReplyOptions),
 ) {
-	deadline := min(rpc.ConvertDeadline(session, request.Deadline), h.env.Scheduler.Now().Add(RequestTimeout))
+	// A shorter deadline than the sender's would send each attempt of an import to the end of the background queue.
+	deadline := rpc.ConvertDeadline(session, request.Deadline)
+	if deadline == clock.Never {
+		deadline = h.env.Scheduler.Now().Add(RequestTimeout)
+	}
 	request.Origin = session.Peer().ID.Bytes()
 	h.executeRequest(request, deadline, func(result []byte, err error) {
 		response := &wire.RangeResponse{}

@@ -17,7 +17,7 @@ const (
 	minCompactionBytes = 32 << 10
 	// A replica keeps up to twice retainedLogBytes of applied entries in memory for retransmission.
 	retainedLogBytes = 2 << 10
-	// A leader keeps up to maxCatchUpLogBytes, or the size of a snapshot, for a reachable follower that lags.
+	// A leader keeps maxCatchUpLogBytes more than it stores for a reachable follower that lags. That covers an import.
 	maxCatchUpLogBytes = 1 << 20
 	// A snapshot of at least minCachedSnapshotBytes serves further followers and terms for snapshotCachePeriod.
 	minCachedSnapshotBytes = 4 << 20
@@ -170,7 +170,7 @@ func (r *Range) trimLog() {
 		return
 	}
 	limit := r.applied.index
-	if r.log.byteCount <= max(maxCatchUpLogBytes, r.stored.snapshotBytes) {
+	if r.log.byteCount <= maxCatchUpLogBytes+r.stored.snapshotBytes+r.stored.entryBytes {
 		if r.cachedSnapshot != nil {
 			limit = min(limit, r.cachedSnapshot.last.index)
 		}
