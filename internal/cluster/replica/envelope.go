@@ -92,7 +92,7 @@ func (h *Host) createLearner(envelope *wire.RangeEnvelope) *Range {
 		return nil
 	}
 	if replaced := h.ranges[rangeID]; replaced != nil {
-		h.deleteReplica(replaced)
+		h.deleteExcludedReplica(replaced, getRebuildGeneration(assigned.id))
 	}
 	created, err := h.createReplica(rangeID, assigned.id, state)
 	if err != nil {
@@ -153,7 +153,7 @@ func (r *Range) handleNotice(sender member, notice wire.RangeNotice) {
 	case wire.RangeNotice_RANGE_NOTICE_NOT_LEADER:
 		r.forgetLeader(sender.id)
 	case wire.RangeNotice_RANGE_NOTICE_REMOVED:
-		r.host.deleteReplica(r)
+		r.host.deleteExcludedReplica(r, getRebuildGeneration(sender.id))
 	case wire.RangeNotice_RANGE_NOTICE_TAKEOVER_QUERY:
 		r.handleTakeoverQuery(sender)
 	case wire.RangeNotice_RANGE_NOTICE_TAKEOVER_OFFER:

@@ -34,7 +34,8 @@ type RecoveryReport struct {
 
 // ForceRecovery rebuilds a range that has permanently lost its majority, from any server. The
 // newest reachable replica becomes the only voter of a new generation, which then grows like any
-// range. Replicas of the old generation are deleted when they return. With isDryRun it only reports.
+// range. Replicas of the old generation become ReplacedStates when they return.
+// With isDryRun it only reports.
 //
 // The caller must know that the lost servers are stopped: a majority that is merely partitioned
 // keeps serving until it hears of the new generation.
@@ -140,8 +141,7 @@ func (h *Host) inspectReplica(rangeID wire.RangeID) []byte {
 	return nil
 }
 
-// rebuildRange replaces the local replica, if any, with the only voter of a new generation. It
-// applies the whole log first, because any entry may have been committed.
+// rebuildRange replaces the local replica, if any, with the only voter of a new generation.
 func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(error)) {
 	order := &wire.RangeRebuild{}
 	err := proto.Unmarshal(payload, order)
@@ -150,17 +150,24 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 		return
 	}
 	state := snapshot{last: position{term: max(order.Term, 1), index: 1}}
+	recordsRebuild := h.overlay.ClusterVersion() >= wire.ProtocolVersion4
 	if old := h.ranges[rangeID]; old != nil {
 		if old.Generation() >= order.Generation {
 			old.runWhenDurable(func() { done(nil) })
 			return
 		}
-		old.stopNode()
-		old.applyEntries(old.log.sliceEntries(old.applied.index, old.log.getLast().index))
+		old.applyWholeLog()
 		order.Generation = max(order.Generation, old.Generation()+1)
+		for _, stateMachine := range old.stateMachines {
+			if rebuilder, isRebuilder := stateMachine.(Rebuilder); isRebuilder && recordsRebuild {
+				rebuilder.PrepareRebuild(order.Generation)
+			}
+		}
 		state = old.captureSnapshot()
 		state.last = position{max(order.Term, old.Term()+1), old.applied.index + 1}
 		h.deleteReplica(old)
+	} else if h.encodeLostState != nil && recordsRebuild {
+		state.modules = []*wire.RangeModuleState{h.encodeLostState(order.Generation)}
 	}
 	state.configuration = newConfiguration(order.Generation, state.last, []wire.ID{h.selfID})
 	rebuilt, err := h.createReplica(rangeID, state.configuration.members[0].id, state)

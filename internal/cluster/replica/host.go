@@ -57,6 +57,9 @@ type Host struct {
 	stats           Stats
 	// replacementGeneration is the Unix time at which this overlay replaced another, or zero.
 	replacementGeneration uint64
+	replacedStates        []*ReplacedState
+	// encodeLostState may be nil.
+	encodeLostState func(generation uint64) *wire.RangeModuleState
 }
 
 // NewHost returns a Host without replicas. The caller registers the modules and then calls Start.
@@ -205,6 +208,8 @@ func (h *Host) sweepReplicas() {
 		published := h.overlay.LocateRange(r.id)
 		isOutdated := r.configuration.isOlderThan(published.Generation, published.ConfigIndex)
 		switch {
+		case isOutdated && !published.HasReplica(h.selfID) && published.Generation > r.Generation():
+			h.deleteExcludedReplica(r, published.Generation)
 		case isOutdated && !published.HasReplica(h.selfID):
 			h.deleteReplica(r)
 		case r.leadership != nil:

@@ -18,11 +18,14 @@ import (
 var ErrDiskNotEmpty = errors.New("replica: the store is already initialized")
 
 // InitializeDisk writes the first replicas of the founding server self to its empty disk. place
-// returns the voters of a range and must be the same function for every founder.
+// returns the voters of a range and must be the same function for every founder. So must initialModules.
 //
 // Nothing else creates ranges. In particular, a founder that later starts on an empty disk joins
 // like a new server.
-func InitializeDisk(disk storage.Disk, self wire.ID, rangeCount int, place func(wire.RangeID) []wire.ID) error {
+func InitializeDisk(
+	disk storage.Disk, self wire.ID, rangeCount int, place func(wire.RangeID) []wire.ID,
+	initialModules ...*wire.RangeModuleState,
+) error {
 	if err := disk.Load(func(_, _ []byte) error { return ErrDiskNotEmpty }); err != nil {
 		return err
 	}
@@ -32,7 +35,7 @@ func InitializeDisk(disk storage.Disk, self wire.ID, rangeCount int, place func(
 	for rangeID := range wire.RangeID(rangeCount) {
 		voters := place(rangeID)
 		if index := slices.Index(voters, self); index >= 0 {
-			initial := snapshot{last: first, configuration: newConfiguration(0, first, voters)}
+			initial := snapshot{last: first, configuration: newConfiguration(0, first, voters), modules: initialModules}
 			hardState := &wire.RangeHardState{
 				ReplicaId: initial.configuration.members[index].id, Lineage: disk.Lineage(),
 			}
@@ -81,7 +84,7 @@ func (l *loader) loadRecord(key, value []byte) error {
 		}
 		l.rangeID, l.hardState, l.replica = rangeID, nil, nil
 	}
-	if err := l.loadRangeRecord(key[rangeKeySize-1], value); err != nil {
+	if err := l.loadRangeRecord(key[rangeKeySize-1], key[rangeKeySize:], value); err != nil {
 		return fmt.Errorf("range %d, key %x: %w", l.rangeID, key, err)
 	}
 	return nil
@@ -102,8 +105,13 @@ func (l *loader) checkHeader(header []byte) error {
 	}
 }
 
-func (l *loader) loadRangeRecord(tag byte, value []byte) error {
+func (l *loader) loadRangeRecord(tag byte, suffix, value []byte) error {
 	switch {
+	case tag == replacedTag && len(suffix) == 8:
+		l.host.replacedStates = append(l.host.replacedStates, &ReplacedState{
+			RangeID: l.rangeID, RebuildGeneration: binary.BigEndian.Uint64(suffix), Exported: bytes.Clone(value),
+		})
+		return nil
 	case tag == hardStateTag && l.host.isValidRange(l.rangeID):
 		l.hardState = &wire.RangeHardState{}
 		return proto.Unmarshal(value, l.hardState)

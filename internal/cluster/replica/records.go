@@ -15,7 +15,8 @@ const formatVersion = 1
 // headerKey holds formatVersion, the range count and the server's Node-ID. It sorts first.
 const headerKey = "header"
 
-// A range's keys are rangeKeyPrefix, the range ID, one of the tags and, for an entry, its index.
+// A range's keys are rangeKeyPrefix, the range ID, one of the tags and, for an entry, its index or,
+// for a ReplacedState, its RebuildGeneration.
 const (
 	rangeKeyPrefix = 'r'
 	rangeKeySize   = 6
@@ -23,6 +24,7 @@ const (
 	hardStateTag = 1
 	snapshotTag  = 2
 	entryTag     = 3
+	replacedTag  = 4
 )
 
 func encodeHeader(server wire.ID, rangeCount int) []byte {
