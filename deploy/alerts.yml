@@ -8,6 +8,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Replicas reach no majority, so groups may refuse the floor. `ringtalk status` names them.
+      - alert: RingtalkAwaitsRestore
+        expr: sum(ringtalk_ranges_awaiting_restore) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges are empty and accept no change. Run `ringtalk restore`."
+      - alert: RingtalkRecoveryConflict
+        expr: sum(ringtalk_recovery_conflicts) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A recovery has replaced confirmed changes. `ringtalk status` names them.
       - alert: RingtalkMissedBursts
         expr: >-
           sum by (handset_site) (rate(ringtalk_handset_missed_bursts_total[5m]))

@@ -89,3 +89,24 @@ tests:
           - exp_labels: {severity: warning, handset_site: north}
             exp_annotations:
               summary: Handsets of site north play over 10% of frames later than 350 ms.
+  - interval: 1m
+    input_series:
+      - series: ringtalk_ranges_awaiting_restore{instance="north-1"}
+        values: 3x15
+      - series: ringtalk_recovery_conflicts{instance="north-1"}
+        values: 0x5 2x10
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: RingtalkRecoveryConflict
+      - eval_time: 6m
+        alertname: RingtalkRecoveryConflict
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: A recovery has replaced confirmed changes. `ringtalk status` names them.
+      - eval_time: 6m
+        alertname: RingtalkAwaitsRestore
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: 3 ranges are empty and accept no change. Run `ringtalk restore`.

@@ -12,7 +12,7 @@ import (
 
 // printAccessReport says which access stays ended after a restore or a recovery, and which may have returned.
 func printAccessReport(w io.Writer, report admin.AccessReport) {
-	var removed, restricted, rejoined, closed, undeleted []string
+	var removed, restricted, rejoined, closed, deleted, undeleted []string
 	for _, correction := range report.Corrections {
 		for _, name := range correction.Removed {
 			removed = append(removed, name+" from "+correction.Group)
@@ -26,6 +26,9 @@ func printAccessReport(w io.Writer, report admin.AccessReport) {
 		if correction.IsClosed {
 			closed = append(closed, correction.Group)
 		}
+		if correction.IsDeleted {
+			deleted = append(deleted, correction.Group)
+		}
 		if correction.IsUndeleted {
 			undeleted = append(undeleted, correction.Group)
 		}
@@ -34,6 +37,7 @@ func printAccessReport(w io.Writer, report admin.AccessReport) {
 	printSection(w, "Members that stay receive-only or limited in priority", restricted, strings.Clone)
 	printSection(w, "Members that were removed and added again, and cannot fetch earlier bursts", rejoined, strings.Clone)
 	printSection(w, "Incidents that stay closed", closed, strings.Clone)
+	printSection(w, "Groups that stay deleted", deleted, strings.Clone)
 	printSection(w, "Deleted groups that are back, and that their members hear again", undeleted, strings.Clone)
 	printSection(w, "WARNING: removals that only these sources know are UNDONE", report.UnreadSources, strings.Clone)
 	if report.PendingRepair != "" {

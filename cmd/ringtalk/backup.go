@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,9 +25,23 @@ const partialBackupSuffix = ".partial"
 
 func init() {
 	var options backup.RestoreOptions
+	var continuesEmpty, selectsReplaced bool
 	restoreCommand := newAdminCommand(cobra.Command{
-		Use: "restore FILE", Short: "Restore a backup into a running, empty overlay; no token is issued again", Args: cobra.ExactArgs(1),
-	}, func(s *adminSession, args []string) error { return restoreBackup(s, args[0], options) })
+		Use: "restore {FILE | --empty}", Short: "Restore a backup into a running, empty overlay; no token is issued again",
+		Args: func(_ *cobra.Command, args []string) error {
+			if continuesEmpty && len(args) == 0 && !options.Overwrites || !continuesEmpty && len(args) == 1 {
+				return nil
+			}
+			return errors.New("expected either one FILE, or --empty without --overwrite")
+		},
+	}, func(s *adminSession, args []string) error {
+		if continuesEmpty {
+			return continueEmpty(s, options.Ranges)
+		}
+		return restoreBackup(s, args[0], options)
+	})
+	restoreCommand.Flags().BoolVar(&continuesEmpty, "empty", false,
+		"let the ranges that await a restore continue without one; they then refuse every earlier backup")
 	restoreCommand.Flags().BoolVar(&options.Overwrites, "overwrite", false,
 		"also replace ranges that hold groups or handsets")
 	restoreCommand.Flags().Func("range", "restore only the range with this `number`; may be repeated", func(text string) error {
@@ -33,27 +49,45 @@ func init() {
 		options.Ranges = append(options.Ranges, wire.RangeID(rangeID))
 		return err
 	})
-	rootCommand.AddCommand(restoreCommand, newAdminCommand(cobra.Command{
+	backupCommand := newAdminCommand(cobra.Command{
 		Use: "backup FILE", Short: "Write all groups, handsets, revocations, open alarms and the audit log to a file",
 		Long: "Write all groups, handsets, revocations, open alarms and the audit log to a file.\n" + recordingBackupAdvice,
 		Args: cobra.ExactArgs(1),
-	}, writeBackup))
+	}, func(s *adminSession, args []string) error {
+		if selectsReplaced {
+			return writeBackup(s, args[0], backup.WriteReplaced)
+		}
+		return writeBackup(s, args[0], backup.Write)
+	})
+	backupCommand.Flags().BoolVar(&selectsReplaced, "replaced", false,
+		"for each range with a conflict, write the state that 'recover' has replaced")
+	rootCommand.AddCommand(restoreCommand, backupCommand)
 }
 
-func writeBackup(s *adminSession, args []string) error {
+func continueEmpty(s *adminSession, ranges []wire.RangeID) error {
+	ranges, err := backup.ContinueEmpty(s.ctx, s.client, ranges)
+	return s.printResponse(err, map[string]any{"ranges": ranges}, func(w io.Writer) {
+		fmt.Fprintf(w, "%d ranges continue without a backup, and accept changes.\n", len(ranges))
+	})
+}
+
+func writeBackup(
+	s *adminSession, path string, write func(context.Context, *admin.Client, io.Writer) (backup.Manifest, error),
+) error {
 	var created backup.Manifest
-	err := identity.StreamSecretFileAs(args[0], func(output io.Writer) (path string, err error) {
-		if created, err = backup.Write(s.ctx, s.client, output); len(created.PartialViews) > 0 {
-			return args[0] + partialBackupSuffix, err
+	err := identity.StreamSecretFileAs(path, func(output io.Writer) (_ string, err error) {
+		if created, err = write(s.ctx, s.client, output); len(created.PartialViews) > 0 {
+			return path + partialBackupSuffix, err
 		}
-		return args[0], err
+		return path, err
 	})
 	if err == nil && len(created.PartialViews) > 0 {
-		err = fmt.Errorf("%s was not written, because alarms or audit entries may be missing: %s; all ranges are in %s",
-			args[0], strings.Join(created.PartialViews, "; "), args[0]+partialBackupSuffix)
+		err = fmt.Errorf("%s was not written, because data may be missing: %s; all ranges are in %s",
+			path, strings.Join(created.PartialViews, "; "), path+partialBackupSuffix)
 	}
 	return s.printResponse(err, created, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %d ranges to %s. It does not hold the CA key; keep a copy of authority.key too.\n", created.RangeCount, args[0])
+		fmt.Fprintf(w, "Wrote %d ranges to %s. It does not hold the CA key; keep a copy of authority.key too.\n",
+			created.RangeCount, path)
 		fmt.Fprintln(w, recordingBackupAdvice)
 	})
 }

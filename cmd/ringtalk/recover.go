@@ -7,12 +7,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/drain"
+	"ringtalk/internal/server/replaced"
+	"ringtalk/internal/server/status"
 )
 
 func init() {
 	var lostServers []string
+	var discardsReplaced bool
 	command := newAdminCommand(cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the ranges that have permanently lost their majority",
@@ -21,6 +25,12 @@ func init() {
 			"The lost servers must be stopped: a majority that is only partitioned would go on granting the floor.",
 		Args: cobra.NoArgs,
 	}, func(s *adminSession, _ []string) error {
+		if discardsReplaced {
+			discarded, err := s.client.DiscardReplacedStates(s.ctx)
+			return s.printResponse(err, discarded, func(w io.Writer) {
+				fmt.Fprintf(w, "Discarded %d replaced states.\n", len(discarded))
+			})
+		}
 		recovery, err := s.client.PlanRecovery(s.ctx)
 		if err == nil && len(lostServers) > 0 {
 			recovery, err = s.client.ApplyRecovery(s.ctx, recovery, lostServers)
@@ -28,6 +38,9 @@ func init() {
 		return s.printResponse(err, recovery, func(w io.Writer) { printRecovery(w, recovery) })
 	})
 	command.Flags().StringSliceVar(&lostServers, "lost", nil, "`names` of the servers that you confirm to be stopped and lost")
+	command.Flags().BoolVar(&discardsReplaced, "discard-replaced", false,
+		"delete the replaced states that 'status' lists as conflicts; 'backup --replaced' saves them")
+	command.MarkFlagsMutuallyExclusive("lost", "discard-replaced")
 	rootCommand.AddCommand(command)
 }
 
@@ -41,7 +54,8 @@ func printRecovery(w io.Writer, recovery admin.Recovery) {
 	printSection(w, "Affected groups", recovery.Groups, strings.Clone)
 	printSection(w, "Ranges", recovery.Ranges, func(plan drain.RangeRecovery) string {
 		if plan.Survivor == "" {
-			return fmt.Sprintf("range %d has no surviving replica and restarts EMPTY; then use: ringtalk restore --range %d FILE", plan.ID, plan.ID)
+			return fmt.Sprintf(
+				"range %d has no surviving replica, restarts EMPTY and awaits: ringtalk restore --range %[1]d FILE", plan.ID)
 		}
 		return fmt.Sprintf("range %d continues from entry %d on %s", plan.ID, plan.LastIndex, plan.Survivor)
 	})
@@ -51,4 +65,31 @@ func printRecovery(w io.Writer, recovery admin.Recovery) {
 	} else {
 		fmt.Fprintf(w, "\nNothing was changed. Once these servers are certain to be stopped: ringtalk recover --lost %s\n", strings.Join(recovery.Lost, ","))
 	}
+}
+
+func printLosses(w io.Writer, losses status.Losses) {
+	printSection(w, "Ranges that accept no change until 'ringtalk restore FILE' or 'ringtalk restore --empty'",
+		losses.AwaitingRestore, func(rangeID wire.RangeID) string { return fmt.Sprint("range ", rangeID) })
+	printSection(w, "CONFLICT: 'recover' has replaced ranges whose other replicas had confirmed further changes",
+		losses.ListLatestConflicts(), formatConflict)
+	if len(losses.Conflicts) > 0 {
+		fmt.Fprintln(w, "Their removals and revocations are applied again. 'ringtalk audit' lists their other changes.")
+		fmt.Fprintln(w, "Save them with 'ringtalk backup --replaced FILE', then run 'ringtalk recover --discard-replaced'.")
+	}
+}
+
+func formatConflict(conflict replaced.Conflict) string {
+	text := fmt.Sprintf("range %d on %s, recovered at %s",
+		conflict.Range, conflict.Server, formatLocalTime(conflict.RecoveredAt))
+	appendNames := func(kind string, names []string, count int) {
+		if count > 0 {
+			text += fmt.Sprintf("; %s %s", kind, strings.Join(names, ", "))
+		}
+		if count > len(names) {
+			text += fmt.Sprintf(" and %d more", count-len(names))
+		}
+	}
+	appendNames("groups", conflict.Groups, conflict.GroupCount)
+	appendNames("handsets", conflict.Handsets, conflict.HandsetCount)
+	return text
 }

@@ -47,6 +47,7 @@ func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
 		fmt.Fprintf(w, "At least %d groups have no majority: no replica reported the groups of %d of those ranges\n",
 			len(clusterStatus.GroupsWithoutMajority), clusterStatus.UnlistedRangeCount)
 	}
+	printLosses(w, clusterStatus.Losses)
 	printSection(w, "Groups without a majority", clusterStatus.GroupsWithoutMajority, strings.Clone)
 	printSection(w, "Failed stores", listStoreFaults(clusterStatus.Servers), strings.Clone)
 	printSection(w, "Recordings without a confirmed second copy",

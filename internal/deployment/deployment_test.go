@@ -151,8 +151,8 @@ func TestRestoredOverlayKeepsTheHTTPSAuthority(t *testing.T) {
 	}
 }
 
-func TestServersOfAReplacementOverlayRequireProtocolVersion3(t *testing.T) {
-	const requirement = "min_protocol_version: 3"
+func TestServersOfAReplacementOverlayRequireProtocolVersion4(t *testing.T) {
+	const requirement = "min_protocol_version: 4"
 	lost := initializeExample(t)
 	assert.NotContains(t, string(readFile(t, lost.GetConfigPath("a"))), requirement)
 	created, err := InitializeWithAuthority(t.TempDir(), lost.Spec, filepath.Join(lost.Directory, authorityFileName))

@@ -17,6 +17,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/storage"
@@ -44,11 +45,12 @@ func Initialize(directory string, spec Spec) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return initialize(directory, spec, authority, nil)
+	return initialize(directory, spec, authority, nil, nil)
 }
 
 // InitializeWithAuthority is Initialize with the two CAs of an earlier overlay, given its CA key
 // file. After a restore, its handsets and HTTPS clients keep working, and its servers are refused.
+// Every range awaits that restore.
 func InitializeWithAuthority(directory string, spec Spec, authorityPath string) (*Deployment, error) {
 	authority, err := identity.LoadAuthority(authorityPath)
 	if err != nil {
@@ -59,24 +61,26 @@ func InitializeWithAuthority(directory string, spec Spec, authorityPath string) 
 		return nil, err
 	}
 	spec.Options.ServersValidFrom = time.Now().Truncate(time.Millisecond).UTC()
-	// A leader of an earlier version would repeat the tokens of the earlier overlay.
-	spec.Options.MinProtocolVersion = wire.ProtocolVersion3
-	return initialize(directory, spec, authority, tlsAuthority)
+	// A server of an earlier version would accept changes before the restore.
+	spec.Options.MinProtocolVersion = wire.ProtocolVersion4
+	return initialize(directory, spec, authority, tlsAuthority, []*wire.RangeModuleState{state.EncodeLostState(0)})
 }
 
 // initialize creates an HTTPS CA if tlsAuthority is nil.
 func initialize(
 	directory string, spec Spec, authority *identity.Authority, tlsAuthority *tls.Certificate,
+	initialModules []*wire.RangeModuleState,
 ) (*Deployment, error) {
 	spec.RangeCount = cmp.Or(spec.RangeCount, SelectRangeCount(len(spec.Founders)))
 	d := &Deployment{Spec: spec, Directory: directory, Authority: authority}
 	createTLSAuthority := func() error { return d.writeTLSAuthority(tlsAuthority, d.Founders) }
+	enrollFounders := func() error { return d.enrollFounders(initialModules) }
 	createOperator := func() error {
 		_, err := d.IssueOperatorCredentials(time.Time{})
 		return err
 	}
 	for _, step := range []func() error{
-		d.validateFounders, d.createDirectory, createTLSAuthority, createOperator, d.enrollFounders, d.saveSpec,
+		d.validateFounders, d.createDirectory, createTLSAuthority, createOperator, enrollFounders, d.saveSpec,
 	} {
 		if err := step(); err != nil {
 			return nil, err
@@ -117,7 +121,7 @@ func (d *Deployment) saveSpec() error {
 	})
 }
 
-func (d *Deployment) enrollFounders() error {
+func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) error {
 	var members []overlay.Member
 	var storedMembers []datadirectory.Member
 	for _, founder := range d.Founders {
@@ -136,7 +140,7 @@ func (d *Deployment) enrollFounders() error {
 				return err
 			}
 			dataDirectory := filepath.Join(d.GetServerDirectory(founder.Name), dataDirectoryName)
-			if err := initializeStore(dataDirectory, founder.Name, placements); err != nil {
+			if err := initializeStore(dataDirectory, founder.Name, placements, initialModules); err != nil {
 				return fmt.Errorf("initialize %s: %w", dataDirectory, err)
 			}
 			return datadirectory.SaveMembers(dataDirectory, storedMembers)
@@ -145,13 +149,15 @@ func (d *Deployment) enrollFounders() error {
 	return group.Wait()
 }
 
-func initializeStore(dataDirectory, name string, placements [][]wire.ID) error {
+func initializeStore(
+	dataDirectory, name string, placements [][]wire.ID, initialModules []*wire.RangeModuleState,
+) error {
 	disk, err := storage.OpenPebble(datadirectory.GetStorePath(dataDirectory), nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
 	err = replica.InitializeDisk(disk, wire.ServerID(name), len(placements), func(id wire.RangeID) []wire.ID {
 		return placements[id]
-	})
+	}, initialModules...)
 	return errors.Join(err, disk.Close())
 }

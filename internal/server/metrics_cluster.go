@@ -52,7 +52,7 @@ func sampleReplicas(n *node.Node) []sample {
 		withoutMajorityCount += countIf(!hasMajority)
 		underReplicatedCount += countIf(isUnderReplicated && local.IsLeader())
 	}
-	stats := n.Host.Stats()
+	stats, losses := n.Host.Stats(), n.Status.DescribeLosses()
 	return []sample{
 		newSample("replicas", stats.ReplicaCount, "Replicas on this server."),
 		newSample("replicas_recovering", stats.RecoveringCount, "Replicas that wait for their peers after a restart."),
@@ -60,6 +60,8 @@ func sampleReplicas(n *node.Node) []sample {
 		newSample("ranges_led", stats.LeaderCount, "Ranges that this server leads."),
 		newSample("ranges_under_replicated", underReplicatedCount, "Led ranges with fewer than three healthy voters."),
 		newSample("ranges_in_handoff", stats.HandoffCount, "Ranges that are moving."),
+		newSample("ranges_awaiting_restore", len(losses.AwaitingRestore), "Led ranges that await their restore."),
+		newSample("recovery_conflicts", len(losses.Conflicts), "Replaced states with changes that their range lacks."),
 		newSample("disk_stalled", countIf(stats.IsDiskStalled), "1 if writes do not complete."),
 		newSample("proposals_total", stats.Proposals, "Log entries proposed."),
 		newSample("elections_total", stats.Elections, "Raft elections."),

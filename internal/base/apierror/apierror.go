@@ -28,6 +28,7 @@ const (
 	ReasonCodeExpired   Reason = "code_expired"
 	ReasonAccessExpired Reason = "access_expired"
 	ReasonRevoked       Reason = "revoked"
+	ReasonAwaitsRestore Reason = "awaits_restore"
 )
 
 // Error is a definite refusal: nothing was changed. After any other error from a change, such as

@@ -1279,16 +1279,19 @@ func (x *Revocation) GetReplacedAtMs() int64 {
 
 // The latest restore or forced recovery of a range, and the progress of its repair.
 type Rollback struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`                              // 0 in a snapshot that awaits its import.
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                    // The changes after it may be lost.
-	ResumeVersion uint64                 `protobuf:"varint,3,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`   // The changes from it on belong to the generation.
-	HasLostGroups bool                   `protobuf:"varint,4,opt,name=has_lost_groups,json=hasLostGroups,proto3" json:"has_lost_groups,omitempty"` // The range restarted empty.
-	IsRepaired    bool                   `protobuf:"varint,5,opt,name=is_repaired,json=isRepaired,proto3" json:"is_repaired,omitempty"`
-	Corrections   []*Rollback_Correction `protobuf:"bytes,6,rep,name=corrections,proto3" json:"corrections,omitempty"`
-	Enrollments   []*Rollback_Enrollment `protobuf:"bytes,7,rep,name=enrollments,proto3" json:"enrollments,omitempty"` // Only in a command: those that the range has lost.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Generation       uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`                              // 0 in a snapshot that awaits its import.
+	Version          uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                    // The changes after it may be lost.
+	ResumeVersion    uint64                 `protobuf:"varint,3,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`   // The changes from it on belong to the generation.
+	HasLostGroups    bool                   `protobuf:"varint,4,opt,name=has_lost_groups,json=hasLostGroups,proto3" json:"has_lost_groups,omitempty"` // The range restarted empty.
+	IsRepaired       bool                   `protobuf:"varint,5,opt,name=is_repaired,json=isRepaired,proto3" json:"is_repaired,omitempty"`
+	Corrections      []*Rollback_Correction `protobuf:"bytes,6,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	Enrollments      []*Rollback_Enrollment `protobuf:"bytes,7,rep,name=enrollments,proto3" json:"enrollments,omitempty"`                                     // Only in a command: those that the range has lost.
+	ImportPlan       *ImportPlan            `protobuf:"bytes,8,opt,name=import_plan,json=importPlan,proto3" json:"import_plan,omitempty"`                     // From protocol version 4, until the repair ends.
+	ConflictCount    uint32                 `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`           // Of the replaced states that have reopened the repair.
+	RepeatsDeletions bool                   `protobuf:"varint,10,opt,name=repeats_deletions,json=repeatsDeletions,proto3" json:"repeats_deletions,omitempty"` // The lost changes are those of a replaced state, so a deleted group must not stay.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Rollback) Reset() {
@@ -1368,6 +1371,27 @@ func (x *Rollback) GetEnrollments() []*Rollback_Enrollment {
 		return x.Enrollments
 	}
 	return nil
+}
+
+func (x *Rollback) GetImportPlan() *ImportPlan {
+	if x != nil {
+		return x.ImportPlan
+	}
+	return nil
+}
+
+func (x *Rollback) GetConflictCount() uint32 {
+	if x != nil {
+		return x.ConflictCount
+	}
+	return 0
+}
+
+func (x *Rollback) GetRepeatsDeletions() bool {
+	if x != nil {
+		return x.RepeatsDeletions
+	}
+	return false
 }
 
 type GroupChange struct {
@@ -2148,6 +2172,7 @@ type DirectoryCommand struct {
 	FollowsLapses    bool               `protobuf:"varint,14,opt,name=follows_lapses,json=followsLapses,proto3" json:"follows_lapses,omitempty"`        // The proposer has awaited or read the lapses of all members that the changes name.
 	ReplacesOverlay  bool               `protobuf:"varint,15,opt,name=replaces_overlay,json=replacesOverlay,proto3" json:"replaces_overlay,omitempty"`  // Certificates of a lost overlay are valid, and may have no record. From minor version 3.
 	Repair           *Rollback          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`                                            // Its corrections and is_repaired are added to the Rollback of its generation.
+	Restore          *RestoreCommand    `protobuf:"bytes,31,opt,name=restore,proto3" json:"restore,omitempty"`                                          // From protocol version 4.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2290,6 +2315,13 @@ func (x *DirectoryCommand) GetReplacesOverlay() bool {
 func (x *DirectoryCommand) GetRepair() *Rollback {
 	if x != nil {
 		return x.Repair
+	}
+	return nil
+}
+
+func (x *DirectoryCommand) GetRestore() *RestoreCommand {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -2959,6 +2991,7 @@ type DirectoryAnswer struct {
 	RecordingAccess    *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search             *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	Rollback           *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	AwaitedGroups      []string               `protobuf:"bytes,31,rep,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"` // The requested names, if the range awaits its restore.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3070,6 +3103,13 @@ func (x *DirectoryAnswer) GetRollback() *RollbackAnswer {
 	return nil
 }
 
+func (x *DirectoryAnswer) GetAwaitedGroups() []string {
+	if x != nil {
+		return x.AwaitedGroups
+	}
+	return nil
+}
+
 type RollbackQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // Selects the memberships that the answering range shares with these.
@@ -3119,6 +3159,7 @@ type RollbackAnswer struct {
 	Rollback      *Rollback              `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"` // Has its corrections only if the query has no ranges.
 	Expected      []*AssignmentChange    `protobuf:"bytes,2,rep,name=expected,proto3" json:"expected,omitempty"` // According to the range's groups.
 	Stored        []*AssignmentChange    `protobuf:"bytes,3,rep,name=stored,proto3" json:"stored,omitempty"`     // In the range's handset records, with tombstones.
+	Restore       *RestoreState          `protobuf:"bytes,4,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3170,6 +3211,13 @@ func (x *RollbackAnswer) GetExpected() []*AssignmentChange {
 func (x *RollbackAnswer) GetStored() []*AssignmentChange {
 	if x != nil {
 		return x.Stored
+	}
+	return nil
+}
+
+func (x *RollbackAnswer) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -3395,6 +3443,7 @@ type DirectorySnapshot struct {
 	ClosedIncidents       []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
 	Rollback              *Rollback              `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	IsImport              bool                   `protobuf:"varint,31,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"` // The snapshot was corrected for an import. No range exports this flag.
+	Restore               *RestoreState          `protobuf:"bytes,32,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -3546,6 +3595,13 @@ func (x *DirectorySnapshot) GetIsImport() bool {
 		return x.IsImport
 	}
 	return false
+}
+
+func (x *DirectorySnapshot) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 // Orders the states of a range. A restore or forced recovery raises the generation.
@@ -4176,8 +4232,11 @@ type RevocationStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Revision        *DirectoryRevision     `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	ExpectsResponse bool                   `protobuf:"varint,2,opt,name=expects_response,json=expectsResponse,proto3" json:"expects_response,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From protocol version 4: the sender has a long difference, and asks for this many bucket_digests.
+	RequestedBucketCount uint32   `protobuf:"varint,3,opt,name=requested_bucket_count,json=requestedBucketCount,proto3" json:"requested_bucket_count,omitempty"`
+	BucketDigests        []uint64 `protobuf:"fixed64,4,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RevocationStatus) Reset() {
@@ -4224,13 +4283,31 @@ func (x *RevocationStatus) GetExpectsResponse() bool {
 	return false
 }
 
+func (x *RevocationStatus) GetRequestedBucketCount() uint32 {
+	if x != nil {
+		return x.RequestedBucketCount
+	}
+	return 0
+}
+
+func (x *RevocationStatus) GetBucketDigests() []uint64 {
+	if x != nil {
+		return x.BucketDigests
+	}
+	return nil
+}
+
 type RevocationList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      *DirectoryRevision     `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Revocations   []*Revocation          `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	BaseVersion   uint64                 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // The list omits the entries up to this version. 0 if it is complete.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revision    *DirectoryRevision     `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revocations []*Revocation          `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	BaseVersion uint64                 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // The list omits the entries up to this version. 0 if it is complete.
+	// From protocol version 4: if not empty, the list omits the buckets with a digest other than 0. The receiver has
+	// reported that digest, and so has their entries.
+	OmittedDigests      []uint64 `protobuf:"fixed64,4,rep,packed,name=omitted_digests,json=omittedDigests,proto3" json:"omitted_digests,omitempty"`
+	OmittedUnlistedBits []byte   `protobuf:"bytes,5,opt,name=omitted_unlisted_bits,json=omittedUnlistedBits,proto3" json:"omitted_unlisted_bits,omitempty"` // A big-endian number. Bit N is set if the omitted entry N, by ID, has no list_version.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -4282,6 +4359,20 @@ func (x *RevocationList) GetBaseVersion() uint64 {
 		return x.BaseVersion
 	}
 	return 0
+}
+
+func (x *RevocationList) GetOmittedDigests() []uint64 {
+	if x != nil {
+		return x.OmittedDigests
+	}
+	return nil
+}
+
+func (x *RevocationList) GetOmittedUnlistedBits() []byte {
+	if x != nil {
+		return x.OmittedUnlistedBits
+	}
+	return nil
 }
 
 type MemberSelection_Group struct {
@@ -4344,6 +4435,7 @@ type Rollback_Correction struct {
 	Rejoined      map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined,proto3" json:"rejoined,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	IsClosed      bool                   `protobuf:"varint,5,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	IsUndeleted   bool                   `protobuf:"varint,6,opt,name=is_undeleted,json=isUndeleted,proto3" json:"is_undeleted,omitempty"`
+	IsDeleted     bool                   `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4416,6 +4508,13 @@ func (x *Rollback_Correction) GetIsClosed() bool {
 func (x *Rollback_Correction) GetIsUndeleted() bool {
 	if x != nil {
 		return x.IsUndeleted
+	}
+	return false
+}
+
+func (x *Rollback_Correction) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
 	}
 	return false
 }
@@ -4672,7 +4771,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xb1\x03\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\rrestore.proto\x1a\fsearch.proto\"\xb1\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -4796,7 +4895,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\x129\n" +
 	"\rformer_access\x18\t \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12$\n" +
 	"\x0ereplaced_at_ms\x18\n" +
-	" \x01(\x03R\freplacedAtMs\"\xe9\x05\n" +
+	" \x01(\x03R\freplacedAtMs\"\x93\a\n" +
 	"\bRollback\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4807,7 +4906,12 @@ const file_directory_proto_rawDesc = "" +
 	"\vis_repaired\x18\x05 \x01(\bR\n" +
 	"isRepaired\x12?\n" +
 	"\vcorrections\x18\x06 \x03(\v2\x1d.ringtalk.Rollback.CorrectionR\vcorrections\x12?\n" +
-	"\venrollments\x18\a \x03(\v2\x1d.ringtalk.Rollback.EnrollmentR\venrollments\x1a\xba\x02\n" +
+	"\venrollments\x18\a \x03(\v2\x1d.ringtalk.Rollback.EnrollmentR\venrollments\x125\n" +
+	"\vimport_plan\x18\b \x01(\v2\x14.ringtalk.ImportPlanR\n" +
+	"importPlan\x12%\n" +
+	"\x0econflict_count\x18\t \x01(\rR\rconflictCount\x12+\n" +
+	"\x11repeats_deletions\x18\n" +
+	" \x01(\bR\x10repeatsDeletions\x1a\xd9\x02\n" +
 	"\n" +
 	"Correction\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -4817,7 +4921,9 @@ const file_directory_proto_rawDesc = "" +
 	"restricted\x12G\n" +
 	"\brejoined\x18\x04 \x03(\v2+.ringtalk.Rollback.Correction.RejoinedEntryR\brejoined\x12\x1b\n" +
 	"\tis_closed\x18\x05 \x01(\bR\bisClosed\x12!\n" +
-	"\fis_undeleted\x18\x06 \x01(\bR\visUndeleted\x1a;\n" +
+	"\fis_undeleted\x18\x06 \x01(\bR\visUndeleted\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\a \x01(\bR\tisDeleted\x1a;\n" +
 	"\rRejoinedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1at\n" +
@@ -4912,7 +5018,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdb\x05\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x06\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -4931,7 +5037,8 @@ const file_directory_proto_rawDesc = "" +
 	"\rsource_checks\x18\r \x03(\v2\x15.ringtalk.SourceCheckR\fsourceChecks\x12%\n" +
 	"\x0efollows_lapses\x18\x0e \x01(\bR\rfollowsLapses\x12)\n" +
 	"\x10replaces_overlay\x18\x0f \x01(\bR\x0freplacesOverlay\x12*\n" +
-	"\x06repair\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\x06repair\"]\n" +
+	"\x06repair\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\x06repair\x122\n" +
+	"\arestore\x18\x1f \x01(\v2\x18.ringtalk.RestoreCommandR\arestore\"]\n" +
 	"\x0eDirectoryWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -4995,7 +5102,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x1a,\n" +
 	"\x06Outbox\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\rR\fdestinationsB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\x99\x04\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xc0\x04\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
@@ -5010,13 +5117,15 @@ const file_directory_proto_rawDesc = "" +
 	"\x10may_lack_changes\x18\t \x01(\bR\x0emayLackChanges\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\x124\n" +
-	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollbackJ\x04\b\x03\x10\x04\"'\n" +
+	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollback\x12%\n" +
+	"\x0eawaited_groups\x18\x1f \x03(\tR\rawaitedGroupsJ\x04\b\x03\x10\x04\"'\n" +
 	"\rRollbackQuery\x12\x16\n" +
-	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\xac\x01\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\xde\x01\n" +
 	"\x0eRollbackAnswer\x12.\n" +
 	"\brollback\x18\x01 \x01(\v2\x12.ringtalk.RollbackR\brollback\x126\n" +
 	"\bexpected\x18\x02 \x03(\v2\x1a.ringtalk.AssignmentChangeR\bexpected\x122\n" +
-	"\x06stored\x18\x03 \x03(\v2\x1a.ringtalk.AssignmentChangeR\x06stored\"v\n" +
+	"\x06stored\x18\x03 \x03(\v2\x1a.ringtalk.AssignmentChangeR\x06stored\x120\n" +
+	"\arestore\x18\x04 \x01(\v2\x16.ringtalk.RestoreStateR\arestore\"v\n" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
 	"\bhandsets\x18\x02 \x03(\fR\bhandsets\x12,\n" +
@@ -5038,7 +5147,7 @@ const file_directory_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_incident\x18\f \x01(\bR\n" +
 	"isIncident\x12F\n" +
-	"\x11former_retentions\x18\r \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\"\xb3\x06\n" +
+	"\x11former_retentions\x18\r \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\"\xe5\x06\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -5058,7 +5167,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x17discarded_write_version\x18\x0e \x01(\x04R\x15discardedWriteVersion\x12@\n" +
 	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\x12.\n" +
 	"\brollback\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\brollback\x12\x1b\n" +
-	"\tis_import\x18\x1f \x01(\bR\bisImport\"M\n" +
+	"\tis_import\x18\x1f \x01(\bR\bisImport\x120\n" +
+	"\arestore\x18  \x01(\v2\x16.ringtalk.RestoreStateR\arestore\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -5110,14 +5220,18 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
 	"\vhandset_ids\x18\x02 \x01(\fR\n" +
-	"handsetIds\"v\n" +
+	"handsetIds\"\xd3\x01\n" +
 	"\x10RevocationStatus\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12)\n" +
-	"\x10expects_response\x18\x02 \x01(\bR\x0fexpectsResponse\"\xa4\x01\n" +
+	"\x10expects_response\x18\x02 \x01(\bR\x0fexpectsResponse\x124\n" +
+	"\x16requested_bucket_count\x18\x03 \x01(\rR\x14requestedBucketCount\x12%\n" +
+	"\x0ebucket_digests\x18\x04 \x03(\x06R\rbucketDigests\"\x81\x02\n" +
 	"\x0eRevocationList\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x126\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersionB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x12'\n" +
+	"\x0fomitted_digests\x18\x04 \x03(\x06R\x0eomittedDigests\x122\n" +
+	"\x15omitted_unlisted_bits\x18\x05 \x01(\fR\x13omittedUnlistedBitsB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_directory_proto_rawDescOnce sync.Once
@@ -5191,8 +5305,11 @@ var file_directory_proto_goTypes = []any{
 	(*DirectoryQuery_Groups)(nil),   // 54: ringtalk.DirectoryQuery.Groups
 	(*DirectoryQuery_Handsets)(nil), // 55: ringtalk.DirectoryQuery.Handsets
 	(*DirectoryQuery_Outbox)(nil),   // 56: ringtalk.DirectoryQuery.Outbox
-	(*SearchQuery)(nil),             // 57: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 58: ringtalk.SearchAnswer
+	(*ImportPlan)(nil),              // 57: ringtalk.ImportPlan
+	(*RestoreCommand)(nil),          // 58: ringtalk.RestoreCommand
+	(*SearchQuery)(nil),             // 59: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 60: ringtalk.SearchAnswer
+	(*RestoreState)(nil),            // 61: ringtalk.RestoreState
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
@@ -5215,82 +5332,86 @@ var file_directory_proto_depIdxs = []int32{
 	12, // 17: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
 	50, // 18: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
 	51, // 19: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	0,  // 20: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 21: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	53, // 22: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 23: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 24: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 25: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	3,  // 26: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
-	17, // 27: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
-	14, // 28: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	15, // 29: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	16, // 30: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	12, // 31: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	19, // 32: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	20, // 33: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	17, // 34: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	21, // 35: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	22, // 36: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	12, // 37: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	10, // 38: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	37, // 39: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	18, // 40: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
-	13, // 41: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	25, // 42: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	26, // 43: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	12, // 44: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	18, // 45: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
-	29, // 46: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 47: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 48: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 49: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	54, // 50: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	55, // 51: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	56, // 52: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	34, // 53: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	32, // 54: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	57, // 55: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 56: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 57: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	12, // 58: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	35, // 59: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	58, // 60: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	33, // 61: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	13, // 62: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	16, // 63: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	16, // 64: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	35, // 65: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	11, // 66: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
-	5,  // 67: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 68: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	12, // 69: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	21, // 70: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	28, // 71: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	27, // 72: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 73: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	24, // 74: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 75: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	13, // 76: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	37, // 77: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	39, // 78: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	40, // 79: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	40, // 80: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	37, // 81: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 82: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	6,  // 83: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	42, // 84: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	43, // 85: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	37, // 86: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	37, // 87: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	12, // 88: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 89: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	52, // 90: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	57, // 20: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
+	0,  // 21: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 22: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	53, // 23: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 24: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 25: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 26: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	3,  // 27: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
+	17, // 28: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
+	14, // 29: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	15, // 30: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	16, // 31: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	12, // 32: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	19, // 33: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	20, // 34: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	17, // 35: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	21, // 36: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	22, // 37: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	12, // 38: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	10, // 39: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	37, // 40: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	18, // 41: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
+	13, // 42: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	58, // 43: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
+	25, // 44: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	26, // 45: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	12, // 46: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	18, // 47: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
+	29, // 48: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 49: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 50: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 51: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	54, // 52: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	55, // 53: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	56, // 54: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	34, // 55: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	32, // 56: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	59, // 57: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 58: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 59: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	12, // 60: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	35, // 61: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	60, // 62: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	33, // 63: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	13, // 64: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	16, // 65: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	16, // 66: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	61, // 67: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
+	35, // 68: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	11, // 69: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
+	5,  // 70: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 71: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	12, // 72: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	21, // 73: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	28, // 74: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	27, // 75: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 76: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	24, // 77: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 78: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	13, // 79: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	61, // 80: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
+	37, // 81: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	39, // 82: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	40, // 83: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	40, // 84: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	37, // 85: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 86: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	6,  // 87: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	42, // 88: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	43, // 89: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	37, // 90: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	37, // 91: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	12, // 92: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 93: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	52, // 94: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -5298,6 +5419,7 @@ func file_directory_proto_init() {
 	if File_directory_proto != nil {
 		return
 	}
+	file_restore_proto_init()
 	file_search_proto_init()
 	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
 	file_directory_proto_msgTypes[13].OneofWrappers = []any{}

@@ -19,6 +19,7 @@ const (
 	//   - the refusal of peers below ProtocolVersion3.
 	//   - the resolutions, notes and confirmations of alarms.
 	//   - SearchQuery.ranking.
+	//   - RestoreState, RestoreCommand and ImportPlan; the revocation list's bucket digests; uploads in parts.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

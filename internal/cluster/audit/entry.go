@@ -72,6 +72,11 @@ func ParseID(text string) (ID, error) {
 	return formatID(key), nil
 }
 
+// NewTimeID returns the Filter.Before that selects the entries before the millisecond of limit.
+func NewTimeID(limit time.Time) ID {
+	return formatID(append(encodeTime(limit.UnixMilli()), make([]byte, idSize-8)...))
+}
+
 func formatID(key []byte) ID { return ID(hex.EncodeToString(key)) }
 
 // decodeKey returns nil for a malformed ID.

@@ -47,3 +47,11 @@ func (e *SourceCheckError) Error() string {
 		"so an earlier change of those may still lower or remove it; repeat the change when every range has a majority",
 		e.Incident, FormatNames("member", e.Handsets))
 }
+
+// NewRestoreWaitError refuses a change of a group or handset whose range awaits its restore.
+func NewRestoreWaitError(kind, name string) *apierror.Error {
+	refusal := apierror.New(apierror.CodeConflict, "%s %q belongs to a range that awaits its restore; "+
+		"run 'ringtalk restore FILE', or 'ringtalk restore --empty' if there is no backup", kind, name)
+	refusal.Reason = apierror.ReasonAwaitsRestore
+	return refusal
+}

@@ -58,8 +58,9 @@ type Host struct {
 	// replacementGeneration is the Unix time at which this overlay replaced another, or zero.
 	replacementGeneration uint64
 	replacedStates        []*ReplacedState
-	// encodeLostState may be nil.
-	encodeLostState func(generation uint64) *wire.RangeModuleState
+	// encodeLostState and notifyReplacedState may be nil.
+	notifyReplacedState func()
+	encodeLostState     func(generation uint64) *wire.RangeModuleState
 }
 
 // NewHost returns a Host without replicas. The caller registers the modules and then calls Start.

@@ -108,7 +108,7 @@ func (l *loader) checkHeader(header []byte) error {
 func (l *loader) loadRangeRecord(tag byte, suffix, value []byte) error {
 	switch {
 	case tag == replacedTag && len(suffix) == 8:
-		l.host.replacedStates = append(l.host.replacedStates, &ReplacedState{
+		l.host.addReplacedState(&ReplacedState{
 			RangeID: l.rangeID, RebuildGeneration: binary.BigEndian.Uint64(suffix), Exported: bytes.Clone(value),
 		})
 		return nil

@@ -29,6 +29,15 @@ func (h *Host) SetLostState(encode func(generation uint64) *wire.RangeModuleStat
 	h.encodeLostState = encode
 }
 
+// OnReplacedState sets the observer of the states that this server loads or gains. It must precede Start.
+func (h *Host) OnReplacedState(observer func()) { h.notifyReplacedState = observer }
+
+func (h *Host) addReplacedState(replaced *ReplacedState) {
+	if h.replacedStates = append(h.replacedStates, replaced); h.notifyReplacedState != nil {
+		h.notifyReplacedState()
+	}
+}
+
 // ListReplacedStates returns the states that this server keeps. Callers must not modify them.
 func (h *Host) ListReplacedStates() []*ReplacedState { return slices.Clone(h.replacedStates) }
 
@@ -52,7 +61,7 @@ func (h *Host) deleteExcludedReplica(r *Range, generation uint64) {
 	if own := getRebuildGeneration(r.replicaID); generation > own {
 		r.applyWholeLog()
 		replaced := &ReplacedState{RangeID: r.id, RebuildGeneration: own, Exported: r.encodeExport()}
-		h.replacedStates = append(h.replacedStates, replaced)
+		h.addReplacedState(replaced)
 		r.openBatch().Put(replaced.encodeKey(), replaced.Exported)
 	}
 	h.deleteReplica(r)

@@ -87,17 +87,20 @@ func (r *Range) executeLeaderRequest(
 		r.proposeRequest(importModule, request.Payload, deadline, respond)
 	case wire.RangeOperation_RANGE_OPERATION_FETCH:
 		query := func() []byte { return r.findStateMachine(request.Module).Query(request.Payload) }
-		r.readLinearizably(query, request.IsBackground, respond)
+		r.readLinearizably(query, request.IsBackground, deadline, respond)
 	case wire.RangeOperation_RANGE_OPERATION_EXPORT:
-		r.readLinearizably(r.encodeExport, true, respond)
+		r.readLinearizably(r.encodeExport, true, clock.Never, respond)
 	case wire.RangeOperation_RANGE_OPERATION_PING:
-		r.readLinearizably(func() []byte { return nil }, false, respond)
+		r.readLinearizably(func() []byte { return nil }, false, deadline, respond)
 	default:
 		respond(nil, ErrInvalidRequest)
 	}
 }
 
-func (r *Range) readLinearizably(readState func() []byte, isBackground bool, respond func(result []byte, err error)) {
+// readLinearizably skips a background read whose turn comes after deadline, when its sender has given up.
+func (r *Range) readLinearizably(
+	readState func() []byte, isBackground bool, deadline clock.Time, respond func(result []byte, err error),
+) {
 	r.ConfirmLeadership(func(err error) {
 		switch {
 		case err != nil:
@@ -107,7 +110,13 @@ func (r *Range) readLinearizably(readState func() []byte, isBackground bool, res
 		case r.host.background.isFull():
 			respond(nil, ErrOverloaded)
 		default:
-			r.host.background.add(backgroundJob{run: func() { respond(readState(), nil) }})
+			r.host.background.add(backgroundJob{run: func() {
+				if r.host.env.Scheduler.Now() >= deadline {
+					respond(nil, errDeadlinePassed)
+				} else {
+					respond(readState(), nil)
+				}
+			}})
 		}
 	})
 }

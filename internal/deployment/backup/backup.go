@@ -8,9 +8,11 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/replaced"
 )
 
 const (
@@ -37,18 +40,32 @@ type Manifest struct {
 	OverlayID     string    `json:"overlay_id"`
 	RangeCount    int       `json:"range_count"`
 	CreatedAt     time.Time `json:"created_at"`
+	// ReplacedAt is set if ranges have the state that a forced recovery replaced. It is the earliest of those recoveries.
+	ReplacedAt time.Time `json:"replaced_at,omitzero"`
 	// AuditPageCount counts the files audit/N, each a JSON array of entries.
 	AuditPageCount int `json:"audit_page_count"`
 	// AlarmCount counts the unacknowledged alarms. Unless it is zero, alarms.json has them.
 	AlarmCount int `json:"alarm_count"`
-	// PartialViews says why audit entries or alarms may be missing. It is empty in a complete backup.
+	// PartialViews says why ranges, audit entries or alarms may be missing. It is empty in a complete backup.
 	PartialViews []string `json:"partial_views,omitempty"`
 }
 
 // Write reads every range and the audit log, and writes the file to output. It fails if a range has no majority.
 // The caller must check Manifest.PartialViews.
 func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifest, error) {
+	return writeFile(ctx, client, output, false)
+}
+
+// WriteReplaced is Write with the replaced state of each range that has a conflict.
+func WriteReplaced(ctx context.Context, client *admin.Client, output io.Writer) (Manifest, error) {
+	return writeFile(ctx, client, output, true)
+}
+
+func writeFile(ctx context.Context, client *admin.Client, output io.Writer, selectsReplaced bool) (Manifest, error) {
 	status, err := client.GetStatus(ctx)
+	if err == nil && selectsReplaced && len(status.Conflicts) == 0 {
+		err = errors.New("no reachable server has a replaced state")
+	}
 	if err != nil {
 		return Manifest{}, err
 	}
@@ -56,10 +73,30 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 		FormatVersion: formatVersion, OverlayID: status.OverlayID,
 		RangeCount: status.RangeCount, CreatedAt: status.Time,
 	}
+	conflicts := map[wire.RangeID]replaced.Conflict{}
+	if selectsReplaced {
+		for _, conflict := range status.ListLatestConflicts() {
+			conflicts[conflict.Range] = conflict
+			if manifest.ReplacedAt.IsZero() || conflict.RecoveredAt.Before(manifest.ReplacedAt) {
+				manifest.ReplacedAt = conflict.RecoveredAt
+			}
+		}
+	}
+	for _, rangeID := range status.AwaitingRestore {
+		if _, isReplaced := conflicts[rangeID]; !isReplaced {
+			manifest.addPartialView("ranges await their restore")
+		}
+	}
+	exportRange := func(ctx context.Context, rangeID wire.RangeID) ([]byte, error) {
+		if conflict, isReplaced := conflicts[rangeID]; isReplaced {
+			return client.ExportReplacedState(ctx, conflict)
+		}
+		return client.ExportRange(ctx, rangeID)
+	}
 	file := newFileWriter(output)
 	ranges := manifest.listRanges()
 	err = forEachRange(ctx, client, "saved", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
-		snapshot, err := client.ExportRange(ctx, rangeID)
+		snapshot, err := exportRange(ctx, rangeID)
 		if err != nil {
 			return err
 		}
@@ -71,8 +108,13 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 	if err != nil {
 		return manifest, err
 	}
-	client = &admin.Client{Caller: client.WithPartialViewObserver(manifest.addPartialView), OnProgress: client.OnProgress}
-	err = client.VisitAudit(ctx, audit.Filter{}, func(entries []audit.Entry) error {
+	var mutex sync.Mutex
+	client = &admin.Client{OnProgress: client.OnProgress, Caller: client.WithPartialViewObserver(func(cause string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		manifest.addPartialView(cause)
+	})}
+	err = client.ScanAudit(ctx, time.Time{}, func(entries []audit.Entry) error {
 		return manifest.addAuditPages(file, entries)
 	})
 	if err != nil {

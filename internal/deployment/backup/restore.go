@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,12 +14,17 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/restore"
+	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/status"
 )
 
-// maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
-const maxRestoreBytesInFlight = 1 << 20
+const (
+	// maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
+	maxRestoreBytesInFlight = 1 << 20
+	// maxIdleRestoreBytesInFlight is that bound while all ranges await their restore, so that there is no call to disturb.
+	maxIdleRestoreBytesInFlight = 8 << 20
+)
 
 // auditRange is the range whose replicas hold the audit log. Every server holds the alarms.
 const auditRange wire.RangeID = 0
@@ -49,18 +55,18 @@ func (b *Backup) Restore(
 	if err != nil {
 		return admin.AccessReport{}, err
 	}
-	corrector := client.NewAccessCorrector(status, b.CreatedAt.Add(-restore.MaxClockDifference))
-	corrector.LoadHistory(ctx, true)
+	since := cmp.Or(b.ReplacedAt, b.CreatedAt).Add(-restore.MaxClockDifference)
+	corrector := client.LoadAccessCorrector(ctx, status, since, options.Ranges)
 	if len(options.Ranges) == b.RangeCount {
 		err = b.restoreAlarms(ctx, client)
 	}
-	err = errors.Join(err, b.restoreRanges(ctx, client, options.Ranges, corrector))
-	for index := 0; err == nil && slices.Contains(options.Ranges, auditRange) && index < b.AuditPageCount; index++ {
-		var page []byte
-		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {
-			err = client.ImportAudit(ctx, page)
-			client.ReportProgress("restored", index+1, b.AuditPageCount, "pages of the audit log")
-		}
+	maxBytesInFlight := maxRestoreBytesInFlight
+	if len(status.AwaitingRestore) == b.RangeCount {
+		maxBytesInFlight = maxIdleRestoreBytesInFlight
+	}
+	err = errors.Join(err, b.restoreRanges(ctx, client, options.Ranges, corrector, maxBytesInFlight))
+	if err == nil && slices.Contains(options.Ranges, auditRange) {
+		err = b.restoreAuditLog(ctx, client)
 	}
 	if err != nil {
 		err = fmt.Errorf("the restore is incomplete; repeat it with --overwrite: %w", err)
@@ -70,15 +76,33 @@ func (b *Backup) Restore(
 	return corrector.GetReport(), err
 }
 
+func (b *Backup) restoreAuditLog(ctx context.Context, client *admin.Client) error {
+	for index := range b.AuditPageCount {
+		page, err := b.readEntry(formatAuditPageName(index))
+		if err == nil {
+			err = client.ImportAudit(ctx, page)
+		}
+		if err != nil {
+			return err
+		}
+		client.ReportProgress("restored", index+1, b.AuditPageCount, "pages of the audit log")
+	}
+	return nil
+}
+
 // restoreRanges continues with one range at a time after a failure. On a slow link, concurrent uploads exceed the
 // server's timeout for a body.
 func (b *Backup) restoreRanges(
 	ctx context.Context, client *admin.Client, ranges []wire.RangeID, corrector *admin.AccessCorrector,
+	maxBytesInFlight int,
 ) error {
-	inFlight := semaphore.NewWeighted(maxRestoreBytesInFlight)
+	inFlight := semaphore.NewWeighted(int64(maxBytesInFlight))
 	var isSequential atomic.Bool
 	return forEachRange(ctx, client, "restored", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
 		snapshot, err := b.readEntry(formatSnapshotName(rangeID))
+		if err == nil {
+			snapshot, err = corrector.CorrectSnapshot(snapshot)
+		}
 		if err != nil {
 			return err
 		}
@@ -87,19 +111,15 @@ func (b *Backup) restoreRanges(
 				return err
 			}
 			defer inFlight.Release(int64(weight))
-			corrected, err := corrector.CorrectSnapshot(snapshot)
-			if err != nil {
-				return err
-			}
-			return client.ImportRange(ctx, rangeID, corrected)
+			return client.ImportRange(ctx, rangeID, snapshot)
 		}
-		if len(snapshot) < maxRestoreBytesInFlight && !isSequential.Load() {
+		if len(snapshot) < maxBytesInFlight && !isSequential.Load() {
 			if importRange(len(snapshot)) == nil {
 				return nil
 			}
 			isSequential.Store(true)
 		}
-		return importRange(maxRestoreBytesInFlight)
+		return importRange(maxBytesInFlight)
 	})
 }
 
@@ -117,11 +137,55 @@ func (b *Backup) checkTarget(
 	case clusterStatus.Time.Before(b.CreatedAt):
 		return fmt.Errorf("the clock of %s reads %s, before the backup's time %s; new tokens derive from it, so correct it first",
 			clusterStatus.ReportedBy, clusterStatus.Time.Format(time.RFC3339), b.CreatedAt.Format(time.RFC3339))
-	case options.Overwrites:
-		return b.checkOperators(ctx, client, options.Ranges)
-	default:
-		return b.checkRangesAreEmpty(ctx, client, options.Ranges)
 	}
+	if err := b.checkEmptiedRanges(clusterStatus.EmptiedAtMillis, options.Ranges); err != nil {
+		return err
+	}
+	if options.Overwrites {
+		return b.checkOperators(ctx, client, options.Ranges)
+	}
+	unawaited := slices.DeleteFunc(slices.Clone(options.Ranges), func(rangeID wire.RangeID) bool {
+		return slices.Contains(clusterStatus.AwaitingRestore, rangeID)
+	})
+	if len(unawaited) == 0 {
+		return nil
+	}
+	return b.checkRangesAreEmpty(ctx, client, unawaited)
+}
+
+// checkEmptiedRanges refuses a restore that would stop halfway, at a range that has continued without this backup.
+func (b *Backup) checkEmptiedRanges(emptiedAtMillis map[wire.RangeID]int64, ranges []wire.RangeID) error {
+	for _, rangeID := range ranges {
+		if emptiedAtMillis[rangeID] == 0 {
+			continue
+		}
+		exported, readErr := b.readEntry(formatSnapshotName(rangeID))
+		info, decodeErr := restore.InspectSnapshot(exported)
+		refusal := state.CheckRestorable(&wire.RestoreState{EmptiedAtMs: emptiedAtMillis[rangeID]}, info.RestoreState)
+		if err := cmp.Or(readErr, decodeErr, refusal); err != nil {
+			return fmt.Errorf("range %d: %w", rangeID, err)
+		}
+	}
+	return nil
+}
+
+// ContinueEmpty ends the wait of ranges for their restore without a backup, and returns them. If ranges is empty, it
+// selects all that wait.
+func ContinueEmpty(ctx context.Context, client *admin.Client, ranges []wire.RangeID) ([]wire.RangeID, error) {
+	clusterStatus, err := client.GetStatus(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(ranges) > 0:
+	case len(clusterStatus.WithoutMajority) > 0:
+		return nil, fmt.Errorf("nothing was changed: %d ranges have no majority; name the others with --range",
+			len(clusterStatus.WithoutMajority))
+	case len(clusterStatus.AwaitingRestore) == 0:
+		return nil, errors.New("no range awaits a restore")
+	default:
+		ranges = clusterStatus.AwaitingRestore
+	}
+	return ranges, forEachRange(ctx, client, "started", ranges, client.ContinueEmpty)
 }
 
 // checkOperators refuses a restore that would stop halfway, at the range of its own operator or of the first one.

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -192,7 +191,7 @@ func (c *Caller) CallServer(ctx context.Context, baseURL, method, path string, o
 func (c *Caller) callServer(
 	ctx context.Context, method, baseURL, path, operationID string, body []byte, output any,
 ) error {
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(baseURL, "/")+path, bytes.NewReader(body))
+	request, err := c.buildRequest(ctx, method, baseURL, path, operationID, body)
 	if err != nil {
 		return err
 	}

@@ -111,12 +111,9 @@ func (h *Handler) fetchAudit(r *request, permitsShortPage bool, filter audit.Fil
 // VisitAudit passes the matching entries to visit in pages, newest first. A filter.Limit of zero selects all.
 func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func([]audit.Entry) error) error {
 	for remainingCount, readCount := filter.Limit, 0; ; {
-		pageSize := min(cmp.Or(remainingCount, MaxAuditLimit), MaxAuditLimit)
-		query := url.Values{
-			"actor": {filter.Actor}, "target": {filter.Target}, "since": {filter.Since.Format(time.RFC3339Nano)},
-			"before": {string(filter.Before)}, "limit": {strconv.Itoa(pageSize)}, "short_pages": {"true"},
-		}
-		entries, err := fetchJSON[[]audit.Entry](ctx, c, auditPath+"?"+query.Encode())
+		page := filter
+		page.Limit = min(cmp.Or(remainingCount, MaxAuditLimit), MaxAuditLimit)
+		entries, err := c.fetchAuditPage(ctx, page)
 		if err != nil || len(entries) == 0 {
 			return err
 		}
@@ -128,6 +125,15 @@ func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func
 		}
 		remainingCount = max(remainingCount-len(entries), 0)
 	}
+}
+
+// fetchAuditPage returns no entry only if filter selects none.
+func (c *Client) fetchAuditPage(ctx context.Context, filter audit.Filter) ([]audit.Entry, error) {
+	query := url.Values{
+		"actor": {filter.Actor}, "target": {filter.Target}, "since": {filter.Since.Format(time.RFC3339Nano)},
+		"before": {string(filter.Before)}, "limit": {strconv.Itoa(filter.Limit)}, "short_pages": {"true"},
+	}
+	return fetchJSON[[]audit.Entry](ctx, c, auditPath+"?"+query.Encode())
 }
 
 // ListAudit returns the entries of VisitAudit.

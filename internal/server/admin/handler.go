@@ -77,6 +77,8 @@ func NewHandler(config Config) *Handler {
 	h.addAuditRoutes()
 	h.addServerRoutes()
 	h.addRangeRoutes()
+	h.addLossRoutes()
+	h.addUploadRoutes()
 	h.addFloorRoutes()
 	h.addRecordingRoutes()
 	h.addRetentionRoutes()
@@ -157,6 +159,9 @@ func (l requestLimit) admit(r *request, serve serveFunc) (any, error) {
 			"%d requests are in progress; retry later", cap(l.slots))
 	}
 	if err := cmp.Or(r.readBody(l.maxBodySize), r.checkRepeatedParameters()); err != nil {
+		return nil, err
+	}
+	if err := r.assembleUpload(l.maxBodySize); err != nil {
 		return nil, err
 	}
 	if err := r.confirmClient(); err != nil {

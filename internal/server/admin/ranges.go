@@ -22,11 +22,12 @@ import (
 
 const (
 	rangesPath  = "/v1/ranges"
+	rangePath   = rangesPath + "/{id}"
 	repairsPath = rangesPath + "/repairs"
 )
 
 func (h *Handler) addRangeRoutes() {
-	const rangePath, role = rangesPath + "/{id}", identity.RoleOperator
+	const role = identity.RoleOperator
 	h.route("GET "+rangePath+"/snapshot", role, h.withRange(h.exportRange))
 	// The body is a JSON string in base64.
 	snapshotLimit := requestLimit{
@@ -74,10 +75,8 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = awaitOperation(r, func(done func(noContent, error)) {
-		r.getDirectory().ImportRange(rangeID, snapshot, func(err error) { done(noContent{}, err) })
-	}, func(noContent) directory.AuditEntry {
-		return directory.AuditEntry{Action: "range.restore", Target: fmt.Sprint("range ", rangeID)}
+	_, err = awaitRangeOperation(r, rangeID, "range.restore", "", func(done func(error)) {
+		r.getDirectory().ImportRange(rangeID, snapshot, done)
 	})
 	if errors.Is(err, replica.ErrInvalidRequest) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
@@ -117,8 +116,8 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}
-	if !info.NeedsCorrection {
-		return snapshot, nil
+	if err := h.checkRestorable(r, rangeID, info.RestoreState); err != nil || !info.NeedsCorrection {
+		return snapshot, err
 	}
 	options := restore.Import{Time: time.Now()}
 	history, err := awaitValue(r, func(done func(*restore.AccessHistory)) {

@@ -3,18 +3,15 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/drain"
-	"ringtalk/internal/server/status"
 )
 
 // recoveryConcurrency overlaps the timeouts with which each range proves that it has no majority.
@@ -29,8 +26,6 @@ type Recovery struct {
 	// Ranges starts with those that have no survivor.
 	Ranges []drain.RangeRecovery `json:"ranges"`
 	AccessReport
-
-	status status.Cluster
 }
 
 // PlanRecovery finds the ranges without a majority. It changes nothing.
@@ -39,18 +34,18 @@ func (c *Client) PlanRecovery(ctx context.Context) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
-	plan := Recovery{Groups: status.GroupsWithoutMajority, status: status}
+	plan := Recovery{Groups: status.GroupsWithoutMajority}
 	for _, unavailable := range status.WithoutMajority {
 		plan.Ranges = append(plan.Ranges, drain.RangeRecovery{ID: unavailable.ID})
 	}
-	if plan, err = c.requestRecovery(ctx, http.MethodGet, plan, func(wire.RangeID) {}); err != nil {
+	if plan, err = c.requestRecovery(ctx, http.MethodGet, plan); err != nil {
 		return plan, err
 	}
 	return plan, c.checkStopped(ctx, status, plan.Lost)
 }
 
 // ApplyRecovery executes plan, provided that confirmedLost includes every server of plan.Lost.
-// It repeats the removals of members that the surviving replicas lack.
+// It then waits until the rebuilt ranges have repeated the removals of members that they lack.
 func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost []string) (Recovery, error) {
 	for _, name := range plan.Lost {
 		if !slices.Contains(confirmedLost, name) {
@@ -61,19 +56,8 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost
 	if len(plan.Ranges) == 0 {
 		return plan, nil
 	}
-	corrector := c.NewAccessCorrector(plan.status, time.Time{})
-	corrector.LoadHistory(ctx, false)
-	recovery, err := c.requestRecovery(ctx, http.MethodPost, plan, func(rangeID wire.RangeID) {
-		_ = corrector.CorrectRange(ctx, rangeID) // The second pass repeats it, and reports its errors.
-	})
-	// The recovered ranges may hold the audit log and handsets' records.
-	corrector.LoadHistory(ctx, true)
-	var group errgroup.Group
-	group.SetLimit(recoveryConcurrency)
-	for _, recovered := range recovery.Ranges {
-		group.Go(func() error { return corrector.CorrectRange(ctx, recovered.ID) })
-	}
-	err = errors.Join(err, group.Wait())
+	recovery, err := c.requestRecovery(ctx, http.MethodPost, plan)
+	corrector := c.newAccessCorrector()
 	var rangeIDs []wire.RangeID
 	for _, recovered := range recovery.Ranges {
 		rangeIDs = append(rangeIDs, recovered.ID)
@@ -84,18 +68,14 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost
 }
 
 // requestRecovery replaces recovery.Ranges with the server's answers, omitting the available ranges.
-func (c *Client) requestRecovery(
-	ctx context.Context, method string, recovery Recovery, onSuccess func(wire.RangeID),
-) (Recovery, error) {
+func (c *Client) requestRecovery(ctx context.Context, method string, recovery Recovery) (Recovery, error) {
 	results := make([]*drain.RangeRecovery, len(recovery.Ranges))
 	var group errgroup.Group
 	group.SetLimit(recoveryConcurrency)
 	for index, planned := range recovery.Ranges {
 		group.Go(func() error {
 			err := c.Call(ctx, method, formatRangePath(planned.ID, "recovery"), nil, &results[index])
-			if err == nil {
-				onSuccess(planned.ID)
-			} else if httpapi.GetStatus(err) != http.StatusConflict {
+			if err != nil && httpapi.GetStatus(err) != http.StatusConflict {
 				return fmt.Errorf("range %d: %w", planned.ID, err)
 			}
 			return nil

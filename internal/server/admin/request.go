@@ -87,7 +87,8 @@ func (r *request) restartTimeout() {
 	if r.cancelContext != nil {
 		r.cancelContext()
 	}
-	ctx, cancel := context.WithTimeout(r.original.Context(), httpapi.RequestTimeout+httpapi.GetTimeoutExtension(r.ContentLength))
+	extension := httpapi.GetTimeoutExtension(max(r.ContentLength, int64(len(r.body))))
+	ctx, cancel := context.WithTimeout(r.original.Context(), httpapi.RequestTimeout+extension)
 	r.Request, r.cancelContext = r.original.WithContext(ctx), cancel
 }
 

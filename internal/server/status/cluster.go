@@ -45,6 +45,7 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 		if result, hasAnswered := reports[member.ID]; hasAnswered {
 			server, windows = result.Server, append(windows, result.Quality)
 			result.addEvidence(evidence)
+			status.add(result.Losses)
 		}
 		status.Servers, status.Sites = append(status.Servers, server), append(status.Sites, member.Site)
 	}

@@ -25,6 +25,7 @@ type report struct {
 	// UnavailableGroups names the groups of each other local range.
 	UnavailableGroups map[wire.RangeID][]string `json:"unavailable_groups,omitempty"`
 	Quality           quality.Window            `json:"quality,omitempty"`
+	Losses            Losses                    `json:"losses,omitzero"`
 }
 
 func (s *Service) buildReport(includesRanges bool) (report, error) {
@@ -32,7 +33,7 @@ func (s *Service) buildReport(includesRanges bool) (report, error) {
 	if !includesRanges {
 		return result, nil
 	}
-	result.Quality = s.Quality.SumWindow()
+	result.Quality, result.Losses = s.Quality.SumWindow(), s.DescribeLosses()
 	result.UnavailableGroups = map[wire.RangeID][]string{}
 	for _, local := range s.Host.ListLocalRanges() {
 		if hasMajority, _ := s.AssessRange(local); hasMajority {

@@ -17,6 +17,7 @@ import (
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/recording"
 	"ringtalk/internal/server/quality"
+	"ringtalk/internal/server/replaced"
 )
 
 // Layers are the parts of a server that Service reports on.
@@ -33,6 +34,7 @@ type Layers struct {
 	Audit      *auditlog.Service
 	Quality    *quality.Service
 	Majority   *majority.Checker
+	Replaced   *replaced.Service
 	Methods    *method.Table
 }
 

@@ -39,6 +39,7 @@ type Cluster struct {
 	// UnlistedRangeCount counts the ranges of WithoutMajority whose groups no replica has reported. Unless it is
 	// zero, more groups than those of GroupsWithoutMajority may be affected.
 	UnlistedRangeCount int `json:"unlisted_range_count"`
+	Losses
 	// Quality is ordered by site, and omits the sites without reports.
 	Quality []quality.Site `json:"quality"`
 }

@@ -44,6 +44,10 @@ func restoreEmptiedRange(t *testing.T, isGroupRecreated, isRetentionRaised bool)
 	require.NoError(t, err)
 	if isGroupRecreated {
 		f.RunFor(10 * time.Second)
+		_, err = awaitCall(f.fixture, survivor.Call, func(done func(bool, error)) {
+			survivor.Node.Directory.ContinueEmpty(rangeID, func(err error) { done(true, err) })
+		})
+		require.NoError(t, err)
 		f.changeGroupAt(survivor, directory.GroupChange{Members: directory.NewMembers(f.group.Members...)})
 	}
 	f.RunFor(time.Minute)

@@ -62,7 +62,23 @@ export interface ClusterStatus {
   without_majority: RangeStatus[] | null;
   groups_without_majority: string[] | null;
   unlisted_range_count: number;
+  awaiting_restore?: number[];
+  emptied_at_ms?: Record<string, number>;
+  conflicts?: Conflict[];
   quality: Site[] | null;
+}
+
+export interface Conflict {
+  server: string;
+  range: number;
+  rebuild_generation: number;
+  recovered_at: string;
+  fork_version: number;
+  version: number;
+  group_count: number;
+  handset_count: number;
+  groups?: string[];
+  handsets?: string[];
 }
 
 export interface Connection {

@@ -46,10 +46,14 @@ type pageQuery struct {
 	Filter audit.Filter `json:"filter"`
 	// Archivists are asked afterwards, so a server whose records they all have returns nothing.
 	Archivists []wire.ID `json:"archivists"`
+	// Sender, unless zero, is the only server that must send the entries of a long page.
+	Sender wire.ID `json:"sender,omitzero"`
 }
 
 type pageAnswer struct {
 	audit.Page
+	// Digest, unless nil, stands for the entries.
+	Digest []byte `json:"digest,omitempty"`
 	// LostBootIDs is Service.lostBootIDs.
 	LostBootIDs []uint64 `json:"lost_boot_ids,omitempty"`
 }
@@ -109,7 +113,11 @@ func Open(env machine.Environment, layers Layers, config audit.Config) (s *Servi
 			return
 		}
 		s.Archive.ReadPage(query.Filter, func(page audit.Page, err error) {
-			done(pageAnswer{page, s.lostBootIDs}, err)
+			answer := pageAnswer{Page: page, LostBootIDs: s.lostBootIDs}
+			if !query.Sender.IsZero() && query.Sender != s.Overlay.SelfID() {
+				answer.abbreviate()
+			}
+			done(answer, err)
 		})
 	})
 	return s, nil
@@ -229,8 +237,9 @@ func (s *Service) FetchPage(filter audit.Filter, done func(audit.Page, error)) {
 	others := slices.DeleteFunc(append(s.Overlay.ListPeers(), s.Overlay.SelfID()), func(peer wire.ID) bool {
 		return !s.Overlay.IsAlive(peer) || slices.Contains(archivists, peer)
 	})
-	pageMethod.CallAll(s.Methods, others, pageQuery{filter, archivists}, func(answers map[wire.ID]pageAnswer) {
-		pageMethod.CallAll(s.Methods, archivists, pageQuery{Filter: filter}, func(archivistAnswers map[wire.ID]pageAnswer) {
+	query := pageQuery{Filter: filter, Archivists: archivists}
+	pageMethod.CallAll(s.Methods, others, query, func(answers map[wire.ID]pageAnswer) {
+		s.fetchArchivistPages(archivists, filter, func(archivistAnswers map[wire.ID]pageAnswer) {
 			if len(archivistAnswers) == 0 {
 				done(audit.Page{}, errNoArchivist)
 				return

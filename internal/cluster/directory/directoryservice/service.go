@@ -62,6 +62,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	s.List, s.Manager = revocation.NewList(s.Client), incident.NewManager(s.Client, s)
 	s.Repairer = restore.NewRepairer(s.Client, s.List,
 		func(filter audit.Filter, done func(audit.Page, error)) { s.auditReader(filter, done) })
+	host.SetLostState(state.EncodeLostState)
 	host.Register(wire.ModuleDirectory, s.createStateMachine)
 	return s
 }

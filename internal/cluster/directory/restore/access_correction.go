@@ -20,6 +20,10 @@ func (h *AccessHistory) planRepair(group *state.Group, rollback *wire.Rollback) 
 		return group.MemberVersions[wire.HandsetID(member.Name)] >= rollback.ResumeVersion
 	})
 	correction := h.planCorrection(info)
+	// A group that has changed since the rollback is in use, and stays.
+	if correction.IsUndeleted && rollback.RepeatsDeletions && group.Version <= rollback.Version {
+		correction.IsUndeleted, correction.IsDeleted = false, true
+	}
 	correction.Removed = slices.DeleteFunc(correction.Removed, func(name string) bool {
 		_, isMember := group.GetMember(wire.HandsetID(name))
 		return !isMember &&
@@ -97,13 +101,14 @@ func (c AccessCorrection) Merge(earlier AccessCorrection) AccessCorrection {
 		c.Rejoined = rejoined
 	}
 	c.IsClosed, c.IsUndeleted = c.IsClosed || earlier.IsClosed, c.IsUndeleted || earlier.IsUndeleted
+	c.IsDeleted = c.IsDeleted || earlier.IsDeleted
 	return c
 }
 
 func (c AccessCorrection) encode() *wire.Rollback_Correction {
 	return &wire.Rollback_Correction{
 		Group: c.Group, Removed: c.Removed, Restricted: sliceutil.ConvertAll(c.Restricted, directory.MemberSpec.Encode),
-		Rejoined: c.Rejoined, IsClosed: c.IsClosed, IsUndeleted: c.IsUndeleted,
+		Rejoined: c.Rejoined, IsClosed: c.IsClosed, IsUndeleted: c.IsUndeleted, IsDeleted: c.IsDeleted,
 	}
 }
 
@@ -115,5 +120,6 @@ func decodeCorrection(record *wire.Rollback_Correction) AccessCorrection {
 		Rejoined:    record.Rejoined,
 		IsClosed:    record.IsClosed,
 		IsUndeleted: record.IsUndeleted,
+		IsDeleted:   record.IsDeleted,
 	}
 }

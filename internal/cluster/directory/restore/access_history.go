@@ -61,6 +61,8 @@ type AccessCorrection struct {
 	IsClosed bool `json:"is_closed,omitempty"`
 	// IsUndeleted means that a deleted standing group is back. That is what a restore is for, so it stays.
 	IsUndeleted bool `json:"is_undeleted,omitempty"`
+	// IsDeleted means that the group is a standing one that a replaced state had deleted.
+	IsDeleted bool `json:"is_deleted,omitempty"`
 
 	// lapsed has the selections of the removed and restricted members that only followed their groups and tags.
 	lapsed map[string]*wire.MemberSelection
@@ -250,16 +252,6 @@ func (m *memberHistory) addRemoval(version uint64) {
 	m.removedVersion = max(m.removedVersion, version)
 }
 
-// ListGroupsByRange returns the names of the groups that have a history.
-func (h *AccessHistory) ListGroupsByRange(rangeCount int) map[wire.RangeID][]string {
-	byRange := map[wire.RangeID][]string{}
-	for _, name := range slices.Sorted(maps.Keys(h.groups)) {
-		rangeID := wire.GroupID(name).Range(rangeCount)
-		byRange[rangeID] = append(byRange[rangeID], name)
-	}
-	return byRange
-}
-
 // summarizeMember counts the deletion of a handset as a removal by name. A group that was deleted or lost at that time
 // has no record of it, and must not return with the next holder of the name.
 func (h *AccessHistory) summarizeMember(group *groupHistory, handset string, endVersion uint64) memberHistory {
@@ -393,6 +385,9 @@ func (c AccessCorrection) buildChanges() (changes []directory.GroupChange) {
 	changes = slices.DeleteFunc([]directory.GroupChange{named, derived}, func(change directory.GroupChange) bool {
 		return len(change.RemovedMembers)+len(change.Members)+len(change.RejoinedMembers)+len(change.Restrictions) == 0
 	})
+	if c.IsDeleted {
+		changes = append(changes, directory.GroupChange{Mode: directory.ModeDelete, Name: c.Group})
+	}
 	if c.IsClosed {
 		changes = append(
 			changes,

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/state"
@@ -21,6 +22,8 @@ type Import struct {
 	Time time.Time
 	// IsHistoryComplete means that every source was read, so the range's repair needs only the changes after Time.
 	IsHistoryComplete bool
+	// Ranges lists all ranges of the restore. It must be empty below wire.ProtocolVersion4.
+	Ranges []wire.RangeID
 }
 
 // decodeExported returns the directory's state in an exported range, and a function that encodes the range again.
@@ -51,6 +54,8 @@ type SnapshotInfo struct {
 	Version uint64
 	// NeedsCorrection means that CorrectSnapshot has yet to run.
 	NeedsCorrection bool
+	// RestoreState may be nil.
+	RestoreState *wire.RestoreState
 }
 
 // InspectSnapshot describes an exported range.
@@ -59,7 +64,9 @@ func InspectSnapshot(exported []byte) (SnapshotInfo, error) {
 	if restored == nil {
 		return SnapshotInfo{}, err
 	}
-	return SnapshotInfo{Version: restored.GetCompleteVersion(), NeedsCorrection: !restored.IsImport}, nil
+	return SnapshotInfo{
+		Version: restored.GetCompleteVersion(), NeedsCorrection: !restored.IsImport, RestoreState: restored.RestoreState,
+	}, nil
 }
 
 // CorrectSnapshot applies CorrectGroup to an exported range before its import. A correction after the import would
@@ -83,9 +90,31 @@ func (h *AccessHistory) CorrectSnapshot(exported []byte, options Import) ([]byte
 	if options.IsHistoryComplete {
 		restored.Rollback.Version = max(completeVersion, uint64(max(options.Time.Add(-historyOverlap).UnixMicro(), 0)))
 	}
+	if len(options.Ranges) > 0 {
+		restored.Rollback.ImportPlan = &wire.ImportPlan{
+			Ranges: encodeRangeIDs(options.Ranges), StartedAtMs: t.TimeMillis, IsHistoryComplete: options.IsHistoryComplete,
+		}
+	}
+	h.deleteFormerHolders(restored, completeVersion)
 	corrections, err := correctGroups(t, h, completeVersion)
 	correctAssignments(t, h)
 	return encode(), corrections, err
+}
+
+// deleteFormerHolders deletes each handset whose name has been given to another since. The import would otherwise
+// revoke that one, in order to keep it out of the groups from which h removes the name anyway.
+func (h *AccessHistory) deleteFormerHolders(restored *state.State, completeVersion uint64) {
+	for name, deletedVersion := range h.handsets.deletedVersions {
+		record := restored.Handsets[wire.HandsetID(name)]
+		isReused := h.handsets.creations[name].GetVersion() > deletedVersion
+		if record.GetIsDefined() && isReused && deletedVersion > max(completeVersion, record.DeletionVersion) {
+			restored.RepeatDeletion(record, deletedVersion)
+		}
+	}
+}
+
+func encodeRangeIDs(rangeIDs []wire.RangeID) []uint32 {
+	return sliceutil.ConvertAll(rangeIDs, func(rangeID wire.RangeID) uint32 { return uint32(rangeID) })
 }
 
 func correctGroups(t *state.Transaction,

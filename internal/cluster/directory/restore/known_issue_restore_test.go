@@ -11,22 +11,7 @@ import (
 	"ringtalk/internal/testing/knownissue"
 )
 
-func TestReusedNameIsEnrolledAfterAnOlderAndTheLatestRestore(t *testing.T) {
-	s := directorytest.StartSimulation(t, 1, 0)
-	name := directorytest.NameInRange("unit", directorytest.GetGroupRange("north"))
-	s.EnrollHandset(name, "crew")
-	restoreOlder := backUpForRestore(s, "north", true)
-	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: name}))
-	s.EnrollHandset(name, "crew")
-	restoreLatest := backUpForRestore(s, "north", true)
-	restoreOlder()
-	restoreLatest()
-	info, err := s.FetchHandset(name)
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "fix-124", func(t knownissue.T) { assert.Equal(t, directory.StateEnrolled, info.State) })
-}
-
-func TestMembersOfALostGroupKeepItsBurstsAfterItsNameWasUsedAgain(t *testing.T) {
+func TestMembersKeepTheirBurstsIfTheGroupsNameWasUsedBetweenTwoRestores(t *testing.T) {
 	s := directorytest.StartSimulation(t, 1, 0)
 	s.PutGroup("south")
 	loseGroup := backUpForRestore(s, "north", true)
@@ -37,5 +22,5 @@ func TestMembersOfALostGroupKeepItsBurstsAfterItsNameWasUsedAgain(t *testing.T) 
 	restore()
 	require.Len(t, s.FetchMembers("north"), 2)
 	entitled := s.ListEntitled("north", firstVersion)
-	knownissue.ExpectFailure(t, "substitute-1", func(t knownissue.T) { assert.Equal(t, []string{"ann", "bob"}, entitled) })
+	knownissue.ExpectFailure(t, "substitute-2", func(t knownissue.T) { assert.Equal(t, []string{"ann", "bob"}, entitled) })
 }

@@ -200,6 +200,7 @@ func TestRecoveredRecordsRegainTheirRevocations(t *testing.T) {
 	require.NoError(t, err)
 
 	// This change precedes the leader's repair, and publishes the record's state.
+	require.NoError(t, continueEmpty(s, handsetRange))
 	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: changed.Name}, directory.HandsetChange{Name: changed.Name, Role: "dispatcher"}))
 	restoreRange(handsetRange)
 	s.RunFor(5 * time.Second)

@@ -55,13 +55,19 @@ func TestRestoresKeepThePrivilegesOfAReusedName(t *testing.T) {
 					require.NoError(t, s.ChangeHandsets(*change))
 				}
 			}
-			checkRestore := func(restore func(), expectedRole string) {
+			// A restore leaves the name's latest holder the role, the expiry and the state that it has.
+			expectedRole, expectedState := test.successorRole, directory.StateEnrolled
+			checkRestore := func(restore func(), change *directory.HandsetChange) {
+				if applyChange(change); change != nil && change.Mode == directory.ModeRevoke {
+					expectedState = directory.StateRevoked
+				} else if change != nil {
+					expectedRole = change.Role
+				}
 				restore()
 				info, err := s.FetchHandset(handset)
 				require.NoError(t, err)
-				assert.Equal(t, expectedRole, info.Role)
+				assert.Equal(t, []any{expectedRole, expectedState}, []any{info.Role, info.State})
 				assert.Equal(t, expiresAt.UnixMilli(), info.ExpiresAt.UnixMilli())
-				assert.Equal(t, directory.StateRevoked, info.State)
 			}
 			s.EnrollHandset(handset, test.deletedRole)
 			restoreOlder := backUpForRestore(s, "north", true)
@@ -69,11 +75,9 @@ func TestRestoresKeepThePrivilegesOfAReusedName(t *testing.T) {
 			s.EnrollHandset(handset, test.successorRole)
 			applyChange(&directory.HandsetChange{ExpiresAt: &expiresAt})
 			restoreLatest := backUpForRestore(s, "north", true)
-			applyChange(test.beforeRestores)
-			checkRestore(restoreOlder, "crew")
-			checkRestore(restoreOlder, "crew")
-			applyChange(test.betweenRestores)
-			checkRestore(restoreLatest, test.expectedRole)
+			checkRestore(restoreOlder, test.beforeRestores)
+			checkRestore(restoreOlder, nil)
+			checkRestore(restoreLatest, test.betweenRestores)
 			assert.Equal(t, test.expectedRole, s.EnrollHandset(handset, "").Role.String())
 		})
 	}

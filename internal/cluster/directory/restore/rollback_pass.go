@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/shard"
 	"ringtalk/internal/cluster/directory/state"
@@ -31,6 +32,8 @@ type repairPass struct {
 	repairer *Repairer
 	ranges   map[wire.RangeID]*rangeRepair
 	history  AccessHistory
+	// historySince is the time from which on history has the audit entries, or zero.
+	historySince time.Time
 	// expected and stored have the memberships of ranges, by the range of their other copy.
 	expected, stored map[wire.RangeID][]*wire.AssignmentChange
 	// resends has the handsets to which each group must send its assignment again.
@@ -67,33 +70,42 @@ func newRepairPass(repairer *Repairer, shards []*shard.Shard) *repairPass {
 	return p
 }
 
-// run applies the corrections of the recent audit entries first: the other sources may take until the first grant.
-func (p *repairPass) run(done func()) {
-	version := uint64(math.MaxUint64)
-	for _, r := range p.ranges {
-		if !r.progress.isCorrected {
-			version = min(version, r.GetRollback().Version)
-		}
-	}
-	recentVersion := uint64(max(p.repairer.Env.WallClock().Add(-recentAuditAge).UnixMicro(), 0))
-	correctGroups := func(next func()) { p.visitRanges(shard.MaxRangeRequests, p.correctGroups, next) }
-	steps := []func(func()){
-		func(next func()) { p.loadAudit(max(version, recentVersion), version != math.MaxUint64, next) },
-		correctGroups,
+// correctRecentChanges applies the corrections of the recent audit entries, the latest first: the other sources may
+// take until the first grant.
+func (p *repairPass) correctRecentChanges(done func()) {
+	recentSince := p.repairer.Env.WallClock().Add(-recentAuditAge)
+	runSteps(done,
+		func(next func()) { p.loadAudit(recentSince, historyOverlap, next) },
+		p.correctAllGroups,
+		func(next func()) { p.loadAudit(recentSince, MaxClockDifference, next) },
+		p.correctAllGroups,
 		func(next func()) { p.visitRanges(shard.MaxRangeRequests, p.permitRecordingAccess, next) },
-		func(next func()) { p.loadAudit(version, version < recentVersion, next) },
+	)
+}
+
+func (p *repairPass) repairRanges(done func()) {
+	runSteps(done,
+		p.correctRecentChanges,
+		func(next func()) { p.loadAudit(time.UnixMilli(0), MaxClockDifference, next) },
 		func(next func()) { p.visitRanges(1, p.indexMemberships, next) },
 		p.compareRanges,
-		correctGroups,
+		p.correctAllGroups,
 		p.restoreEnrollments,
 		p.resendAssignments,
 		func(next func()) { p.visitRanges(shard.MaxRangeRequests, p.finishRange, next) },
-	}
+	)
+}
+
+func runSteps(done func(), steps ...func(next func())) {
 	rpc.VisitWithLimit(1, steps, func(step func(func()), next func()) { step(next) }, done)
 }
 
+func (p *repairPass) correctAllGroups(done func()) {
+	p.visitRanges(shard.MaxRangeRequests, p.correctGroups, done)
+}
+
 func (p *repairPass) permitRecordingAccess(r *rangeRepair, done func()) {
-	r.CorrectedGeneration = r.progress.generation
+	r.CorrectedGeneration, r.progress.hasRecentCorrections = r.progress.generation, p.err == nil
 	done()
 }
 
@@ -108,7 +120,7 @@ func (p *repairPass) compareRanges(done func()) {
 func (p *repairPass) visitRanges(limit int, visit func(*rangeRepair, func()), done func()) {
 	rpc.VisitWithLimit(limit, slices.Sorted(maps.Keys(p.ranges)), func(rangeID wire.RangeID, finish func()) {
 		r := p.ranges[rangeID]
-		if r.correctionErr == nil && (!r.NeedsRepair() || r.Replica.Generation() != r.progress.generation) {
+		if r.correctionErr == nil && (!r.NeedsRepair() || !r.progress.isCurrent(r.Shard)) {
 			r.correctionErr = directory.ErrSuperseded
 		}
 		if r.correctionErr != nil {
@@ -120,12 +132,30 @@ func (p *repairPass) visitRanges(limit int, visit func(*rangeRepair, func()), do
 	}, done)
 }
 
-func (p *repairPass) loadAudit(version uint64, isNeeded bool, done func()) {
-	if !isNeeded {
+// loadAudit extends the history to the changes that the ranges may lack, as far as they are later than minTime. A
+// server may have dated one up to clockDifference earlier.
+func (p *repairPass) loadAudit(minTime time.Time, clockDifference time.Duration, done func()) {
+	var since time.Time
+	for _, r := range p.ranges {
+		rollback := r.GetRollback()
+		needed := time.UnixMicro(max(int64(rollback.GetVersion()), minTime.UnixMicro())).Add(-clockDifference)
+		if plan := rollback.GetImportPlan(); plan.GetIsHistoryComplete() {
+			needed = time.UnixMilli(plan.StartedAtMs).Add(-historyOverlap)
+		}
+		if !r.progress.isCorrected && (since.IsZero() || needed.Before(since)) {
+			since = needed
+		}
+	}
+	if since.IsZero() || !p.historySince.IsZero() && !since.Before(p.historySince) {
 		done()
 		return
 	}
-	p.repairer.loadAuditHistory(&p.history, version, func(err error) {
+	filter := audit.Filter{Since: since}
+	if !p.historySince.IsZero() {
+		filter.Before = audit.NewTimeID(p.historySince)
+	}
+	p.historySince = since
+	p.repairer.loadAuditHistory(&p.history, filter, func(err error) {
 		p.err = cmp.Or(p.err, err)
 		done()
 	})
@@ -272,7 +302,9 @@ func (p *repairPass) finishRange(r *rangeRepair, done func()) {
 		done()
 		return
 	}
-	command := &wire.DirectoryCommand{Repair: &wire.Rollback{Generation: progress.generation, IsRepaired: true}}
+	command := &wire.DirectoryCommand{Repair: &wire.Rollback{
+		Generation: progress.generation, ConflictCount: progress.conflictCount, IsRepaired: true,
+	}}
 	// After an error the range still needs its repair, so another pass follows.
 	p.storeCommand(r.Replica.ID(), command, func(error) { done() })
 }

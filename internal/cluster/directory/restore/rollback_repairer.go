@@ -21,6 +21,8 @@ const (
 	// The delay before a range's next pass doubles from the minimum.
 	minRepairRetryDelay = 200 * time.Millisecond
 	maxRepairRetryDelay = 10 * time.Second
+	// importTimeout is how long after its latest import a restore counts as in progress.
+	importTimeout = 30 * time.Second
 )
 
 // Repairer repairs the rolled-back ranges that this server leads. It repeats a repairPass until the audit
@@ -38,8 +40,14 @@ type Repairer struct {
 
 // repairProgress is what a leader knows about the repair of its range in one generation. It is not replicated.
 type repairProgress struct {
-	generation uint64
-	isRunning  bool
+	generation    uint64
+	conflictCount uint32
+	isRunning     bool
+	// hasRecentCorrections means that the groups were compared with the recent audit entries.
+	hasRecentCorrections bool
+	// importedCount counts the ranges of the import plan that had their import at importedAt.
+	importedCount int
+	importedAt    clock.Time
 	// isCorrected means that the groups were compared with the whole audit log and all handset records.
 	isCorrected bool
 	passCount   int
@@ -66,36 +74,71 @@ func (r *Repairer) SchedulePass() {
 
 func (r *Repairer) startPass() {
 	now := r.Env.Scheduler.Now()
-	if r.passCount == maxConcurrentPasses {
+	if r.passCount >= maxConcurrentPasses {
 		return
 	}
 	maps.DeleteFunc(
 		r.progress,
 		func(local *shard.Shard, _ *repairProgress) bool { return r.Shards[local.Replica.ID()] != local },
 	)
-	var due []*shard.Shard
+	var due, dueDuringRestore []*shard.Shard
 	for _, rangeID := range slices.Sorted(maps.Keys(r.Shards)) {
 		local := r.Shards[rangeID]
 		if !local.NeedsRepair() {
 			continue
 		}
-		if generation := local.Replica.Generation(); r.progress[local] == nil || r.progress[local].generation != generation {
-			r.progress[local] = &repairProgress{generation: generation}
+		if !r.progress[local].isCurrent(local) {
+			rollback := local.GetRollback()
+			r.progress[local] = &repairProgress{generation: rollback.Generation, conflictCount: rollback.ConflictCount}
 		}
-		switch {
-		case r.progress[local].isRunning:
-		case now < r.progress[local].nextPassAt:
-			r.timer.ResetIfEarlier(r.progress[local].nextPassAt)
+		switch progress := r.progress[local]; {
+		case progress.isRunning:
+		case now < progress.nextPassAt:
+			r.timer.ResetIfEarlier(progress.nextPassAt)
+		case !r.isRestoreInProgress(local):
+			due = append(due, local)
+		case progress.hasRecentCorrections:
+			r.SchedulePass()
 		default:
-			r.progress[local].isRunning, due = true, append(due, local)
+			dueDuringRestore = append(dueDuringRestore, local)
 		}
 	}
-	if len(due) == 0 {
+	r.runPass(dueDuringRestore, (*repairPass).correctRecentChanges)
+	r.runPass(due, (*repairPass).repairRanges)
+}
+
+// isCurrent accepts a nil progress.
+func (p *repairProgress) isCurrent(local *shard.Shard) bool {
+	return p != nil && p.generation == local.Replica.Generation() && p.conflictCount == local.GetRollback().ConflictCount
+}
+
+// isRestoreInProgress reports whether further ranges of the restore that imported local are about to follow. A
+// comparison with their present state would send each of their memberships, only for the import to replace it.
+func (r *Repairer) isRestoreInProgress(local *shard.Shard) bool {
+	plan, progress, importedCount := local.GetRollback().ImportPlan, r.progress[local], 0
+	for _, rangeID := range plan.GetRanges() {
+		isValid := int(rangeID) < r.Overlay.RangeCount()
+		// A generation is at least the Unix time of its import.
+		if !isValid || r.Overlay.LocateRange(wire.RangeID(rangeID)).Generation >= uint64(plan.StartedAtMs/1000) {
+			importedCount++
+		}
+	}
+	if importedCount > progress.importedCount || progress.importedAt == 0 {
+		progress.importedCount, progress.importedAt = importedCount, r.Env.Scheduler.Now()
+	}
+	return importedCount < len(plan.GetRanges()) && r.Env.Scheduler.Since(progress.importedAt) < importTimeout
+}
+
+func (r *Repairer) runPass(shards []*shard.Shard, run func(*repairPass, func())) {
+	if len(shards) == 0 {
 		return
 	}
+	for _, local := range shards {
+		r.progress[local].isRunning = true
+	}
 	r.passCount++
-	pass := newRepairPass(r, due)
-	pass.run(func() {
+	pass := newRepairPass(r, shards)
+	run(pass, func() {
 		r.passCount--
 		for _, repaired := range pass.ranges {
 			progress := repaired.progress

@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory/shard"
@@ -15,11 +14,17 @@ import (
 // MaxClockDifference is how much earlier than one server's time another may date a later change.
 const MaxClockDifference = time.Hour
 
-const auditPageSize = 10_000
+const (
+	auditPageSize = 10_000
+	// A pass scans minConcurrentScans ranges at once, or one in scanDivisor. All at once would wait in their leaders'
+	// background queues for longer than their timeout, and the next pass would meet the same queues.
+	minConcurrentScans = 3
+	scanDivisor        = 32
+)
 
-// loadAuditHistory adds the entries after a version to history. After an error it has added those that it could read.
-func (r *Repairer) loadAuditHistory(history *AccessHistory, version uint64, done func(error)) {
-	filter := audit.Filter{Since: time.UnixMicro(int64(version)).Add(-MaxClockDifference), Limit: auditPageSize}
+// loadAuditHistory adds the entries of filter to history. After an error it has added those that it could read.
+func (r *Repairer) loadAuditHistory(history *AccessHistory, filter audit.Filter, done func(error)) {
+	filter.Limit = auditPageSize
 	var firstErr error
 	var addPage func(audit.Page, error)
 	addPage = func(page audit.Page, err error) {
@@ -40,10 +45,13 @@ func (r *Repairer) loadAuditHistory(history *AccessHistory, version uint64, done
 func (r *Repairer) fetchRollbacks(
 	rangeIDs []wire.RangeID, collect func(wire.RangeID, *wire.DirectoryAnswer), done func(error),
 ) {
-	selected := sliceutil.ConvertAll(rangeIDs, func(rangeID wire.RangeID) uint32 { return uint32(rangeID) })
-	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Rollback{Rollback: &wire.RollbackQuery{Ranges: selected}}}
+	query := newRollbackQuery(rangeIDs)
 	errs := shard.RangeErrors{}
-	rpc.VisitWithLimit(shard.MaxRangeReads, r.ListRanges(), func(rangeID wire.RangeID, finishRange func()) {
+	limit := shard.MaxRangeReads
+	if len(rangeIDs) > 0 {
+		limit = max(minConcurrentScans, r.Overlay.RangeCount()/scanDivisor)
+	}
+	rpc.VisitWithLimit(limit, r.ListRanges(), func(rangeID wire.RangeID, finishRange func()) {
 		r.FetchUnlessMajorityIsDown(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
 			if err != nil {
 				errs[rangeID] = err
@@ -58,12 +66,17 @@ func (r *Repairer) fetchRollbacks(
 // FetchChangeHistory reads what the audit log and the handsets' records know about the groups of a range after a
 // version. If a source is unavailable, done receives the others together with the error.
 func (r *Repairer) FetchChangeHistory(rangeID wire.RangeID, version uint64, done func(*AccessHistory, error)) {
-	history := &AccessHistory{}
-	r.loadAuditHistory(history, version, func(auditErr error) {
+	history, filter := &AccessHistory{}, audit.Filter{Since: time.UnixMicro(int64(version)).Add(-MaxClockDifference)}
+	r.loadAuditHistory(history, filter, func(auditErr error) {
 		r.fetchRollbacks([]wire.RangeID{rangeID}, func(_ wire.RangeID, answer *wire.DirectoryAnswer) {
 			for _, copied := range answer.Rollback.GetStored() {
 				history.addAssignment(copied, math.MaxUint64)
 			}
 		}, func(err error) { done(history, cmp.Or(auditErr, err)) })
 	})
+}
+
+func newRollbackQuery(rangeIDs []wire.RangeID) *wire.DirectoryQuery {
+	query := &wire.RollbackQuery{Ranges: encodeRangeIDs(rangeIDs)}
+	return &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Rollback{Rollback: query}}
 }

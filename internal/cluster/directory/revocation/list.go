@@ -69,6 +69,8 @@ type List struct {
 	*shard.Client
 	revision *wire.DirectoryRevision
 	entries  map[wire.ID]*wire.Revocation
+	// digests caches getDigests until entries changes.
+	digests []uint64
 	// confirmed holds the revision that each server last reported.
 	confirmed      map[wire.ID]*wire.DirectoryRevision
 	pushTimer      *clock.Timer
@@ -151,11 +153,29 @@ func (l *List) requestStatus(server wire.ID) {
 
 func (l *List) handleStatus(session *transport.Session, status *wire.RevocationStatus) {
 	l.confirmed[session.Peer().ID] = status.Revision
-	if l.revision.IsAfter(status.Revision) {
-		session.SendProto(wire.KindRevocationList, encodeDifference(l.entries, l.revision, status.Revision))
-	} else if status.ExpectsResponse {
-		session.SendProto(wire.KindRevocationStatus, l.newStatus(false))
+	switch {
+	case l.revision.IsAfter(status.Revision):
+		l.sendDifference(session, status)
+	case status.ExpectsResponse:
+		response := l.newStatus(false)
+		if status.RequestedBucketCount > 0 && status.Revision.IsAfter(l.revision) {
+			response.BucketDigests = l.getDigests(int(min(status.RequestedBucketCount, maxBucketCount)))
+		}
+		session.SendProto(wire.KindRevocationStatus, response)
 	}
+}
+
+func (l *List) sendDifference(session *transport.Session, status *wire.RevocationStatus) {
+	list := encodeDifference(l.entries, l.revision, status.Revision)
+	if len(status.BucketDigests) > 0 {
+		l.omitEqualBuckets(list, status.BucketDigests)
+	} else if status.Revision != nil && l.isLongDifference(list) && session.ProtocolVersion() >= wire.ProtocolVersion4 {
+		request := l.newStatus(true)
+		request.RequestedBucketCount = l.chooseBucketCount()
+		session.SendProto(wire.KindRevocationStatus, request)
+		return
+	}
+	session.SendProto(wire.KindRevocationList, list)
 }
 
 // encodeDifference returns the entries of a list at revision that a server with the base revision lacks.
@@ -192,11 +212,9 @@ func (l *List) mergeList(list *wire.RevocationList) {
 	isComplete := list.BaseVersion == 0
 	hasBase := list.Revision.GetGeneration() == l.revision.GetGeneration() &&
 		list.BaseVersion <= l.revision.GetVersion()
-	isAdvancing := list.Revision.IsAfter(l.revision) && (isComplete || hasBase)
-	if isAdvancing && isComplete {
-		for id, revocation := range l.entries {
-			l.entries[id] = copyAsUnlisted(revocation)
-		}
+	isAdvancing := list.Revision.IsAfter(l.revision) && (isComplete || hasBase) && l.hasOmittedBuckets(list)
+	if isAdvancing && (isComplete || len(list.OmittedDigests) > 0) {
+		l.resetListVersions(list)
 	}
 	isChanged := isAdvancing
 	for _, revocation := range list.Revocations {
@@ -204,7 +222,7 @@ func (l *List) mergeList(list *wire.RevocationList) {
 		if knownVersion := l.entries[id].GetVersion(); isAdvancing && revocation.Version >= knownVersion {
 			l.entries[id] = revocation
 		} else if revocation.Version > knownVersion {
-			l.entries[id], isChanged = copyAsUnlisted(revocation), true
+			l.entries[id], isChanged = copyWithListVersion(revocation, 0), true
 		}
 		if strings.HasPrefix(revocation.Handset, serverEntryPrefix) {
 			l.serverVersion = max(l.serverVersion, revocation.Version)
@@ -215,6 +233,7 @@ func (l *List) mergeList(list *wire.RevocationList) {
 		l.scheduleStamp()
 	}
 	if isChanged {
+		l.digests = nil
 		for _, observer := range l.observers {
 			observer()
 		}
@@ -223,12 +242,6 @@ func (l *List) mergeList(list *wire.RevocationList) {
 		// A neighbor may be cut off from the replicas of RevocationRange, and still forward other groups.
 		l.Overlay.SendToNeighbors(wire.KindRevocationStatus, l.newStatus(true))
 	}
-}
-
-func copyAsUnlisted(revocation *wire.Revocation) *wire.Revocation {
-	unlisted := proto.CloneOf(revocation)
-	unlisted.ListVersion = 0
-	return unlisted
 }
 
 // closeRefusedSessions enforces the list, and runs again at its next expiry.
@@ -277,7 +290,7 @@ func (l *List) repairRanges() {
 	for _, local := range l.Shards {
 		if generation := local.Replica.Generation(); local.Replica.IsLeader() && generation > local.PublishedGeneration {
 			missing := local.ListUnpublishedAccess(l.entries)
-			if len(missing) == 0 {
+			if len(missing) == 0 && !local.RestoreState.GetAwaitsRestore() {
 				missing = l.listMissingRolesEntry(local.Replica.ID())
 			}
 			if unlisted = append(unlisted, missing...); len(missing) == 0 {

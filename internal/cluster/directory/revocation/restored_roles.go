@@ -31,6 +31,15 @@ func (l *List) listMissingRolesEntry(rangeID wire.RangeID) []*wire.Revocation {
 	return []*wire.Revocation{entry}
 }
 
+// StoreRolesEntry completes the roles of a range that continues without its backup.
+func (l *List) StoreRolesEntry(rangeID wire.RangeID, done func(error)) {
+	if entries := l.listMissingRolesEntry(rangeID); len(entries) > 0 {
+		l.StoreRevocations(entries, done)
+	} else {
+		done(nil)
+	}
+}
+
 func (l *List) findRolesEntry(peer identity.Identity) *wire.Revocation {
 	return l.entries[wire.HandsetID(formatRolesEntryName(l.FindRange(peer.ID)))]
 }

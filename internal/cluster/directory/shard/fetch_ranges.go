@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -84,13 +85,21 @@ func (c *Client) FetchGroupsByName(
 	done func(groups map[string]directory.GroupInfo, errs map[string]error),
 ) {
 	groups := map[string]directory.GroupInfo{}
+	var awaited []string
 	c.FetchByName(names, wire.GroupID, func(names []string) *wire.DirectoryQuery {
 		return state.NewGroupQuery(&wire.DirectoryQuery_Groups{Names: names, WithMembers: true})
 	}, func(answer *wire.DirectoryAnswer) {
 		for _, record := range answer.Groups {
 			groups[record.Name] = directory.DescribeGroup(record)
 		}
-	}, func(errs map[string]error) { done(groups, errs) })
+		awaited = append(awaited, answer.AwaitedGroups...)
+	}, func(errs map[string]error) {
+		for _, name := range awaited {
+			// The group may exist in the backup, so this is no refusal.
+			errs[name] = errors.New(directory.NewRestoreWaitError("group", name).Message)
+		}
+		done(groups, errs)
+	})
 }
 
 // FetchHandsetsByName is like FetchGroupsByName for the records of handsets.

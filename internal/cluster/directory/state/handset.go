@@ -124,7 +124,8 @@ func (t *Transaction) changePrivileges(record *wire.HandsetRecord, change *wire.
 	}
 	isPublished := false
 	if role := cmp.Or(change.Role, record.Role, defaultRole); role != record.Role {
-		record.Role, isPublished = role, record.IsDefined || isCertified || mayLackRecord
+		isDefault := role == identity.RoleCrew.String() && t.isCrewByDefault()
+		record.Role, isPublished = role, record.IsDefined || isCertified || mayLackRecord && !isDefault
 		if isPublished && !record.IsRevoked && role == identity.RoleCrew.String() {
 			record.RevokedAtMs = t.TimeMillis
 		}

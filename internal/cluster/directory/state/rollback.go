@@ -19,10 +19,14 @@ func (s *State) ComputeRollback(generation uint64, timeMillis int64) *wire.Rollb
 	} else if generation == previous.GetGeneration() {
 		return previous
 	}
-	return &wire.Rollback{
+	rollback := &wire.Rollback{
 		Generation: generation, Version: s.GetCompleteVersion(), ResumeVersion: max(s.Version+1, uint64(timeMillis)*1000),
 		HasLostGroups: s.Version == 0 || previous.GetHasLostGroups(),
 	}
+	if previous.GetGeneration() == 0 {
+		rollback.ImportPlan = previous.GetImportPlan()
+	}
+	return rollback
 }
 
 // GetCompleteVersion returns the version up to which s has every change.
@@ -52,7 +56,10 @@ func (t *Transaction) recordRepair(progress *wire.Rollback) {
 		t.restoreEnrollment(enrollment)
 	}
 	t.Rollback.Corrections = append(t.Rollback.Corrections, progress.Corrections...)
-	if t.Rollback.IsRepaired = progress.IsRepaired; progress.IsRepaired {
+	// A pass that began before the latest conflict has not read its removals.
+	t.Rollback.IsRepaired = progress.IsRepaired && progress.ConflictCount == t.Rollback.ConflictCount
+	if t.Rollback.IsRepaired {
+		t.Rollback.ImportPlan = nil
 		t.AdvanceVersion()
 		for _, record := range ListByID(t.Handsets) {
 			// The permissions that a tag gives depend on the role, which an undefined record has lost.
@@ -136,15 +143,9 @@ func (s *State) VisitMemberships(
 			}
 		}
 	}
-	rangesByGroup := map[string]wire.RangeID{}
 	for _, record := range s.Handsets {
 		for _, assignment := range record.Assignments {
-			rangeID, isKnown := rangesByGroup[assignment.Group]
-			if !isKnown {
-				rangeID = wire.GroupID(assignment.Group).Range(s.rangeCount)
-				rangesByGroup[assignment.Group] = rangeID
-			}
-			if isSelected(rangeID) {
+			if rangeID := wire.GroupID(assignment.Group).Range(s.rangeCount); isSelected(rangeID) {
 				visitStored(rangeID, &wire.AssignmentChange{Handset: record.Name, Assignment: assignment})
 			}
 		}
@@ -155,6 +156,7 @@ func (s *State) VisitMemberships(
 func (s *State) answerRollback(query *wire.RollbackQuery, generation uint64) *wire.RollbackAnswer {
 	answer := &wire.RollbackAnswer{Rollback: s.ComputeRollback(generation, 0)}
 	if len(query.Ranges) == 0 {
+		answer.Restore = s.RestoreState
 		return answer
 	}
 	if answer.Rollback != nil {

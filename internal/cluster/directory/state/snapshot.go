@@ -25,6 +25,7 @@ func (s *State) EncodeSnapshot() []byte {
 		Results:            s.results,
 		IsUpgraded:         s.isUpgraded,
 		Rollback:           s.Rollback,
+		Restore:            s.RestoreState,
 		IsImport:           s.IsImport,
 
 		Writes:                s.writes,
@@ -60,7 +61,7 @@ func DecodeSnapshot(encoded []byte, rangeCount int) (*State, error) {
 	s.Version, s.RevocationsVersion = snapshot.Version, snapshot.RevocationsVersion
 	s.Audit, s.results, s.isUpgraded = snapshot.Audit, snapshot.Results, snapshot.IsUpgraded
 	s.writes, s.discardedWriteVersion = snapshot.Writes, snapshot.DiscardedWriteVersion
-	s.Rollback, s.IsImport = snapshot.Rollback, snapshot.IsImport
+	s.Rollback, s.RestoreState, s.IsImport = snapshot.Rollback, snapshot.Restore, snapshot.IsImport
 	s.RequiresVersion3 = snapshot.MinorVersion >= AccessMinorVersion || snapshot.IsImport
 	for _, record := range snapshot.Groups {
 		s.Groups[wire.GroupID(record.Name)] = DecodeGroup(record)
@@ -101,6 +102,9 @@ func (s *State) DecodeSuccessor(
 		restored.keepLaterHistory(s, int64(generation+1)*1000)
 	}
 	if restored.IsImport {
+		if err := restored.keepRestoreState(s, generation); err != nil {
+			return nil, false, err
+		}
 		restored.keepLaterGroups(s, int64(generation)*1000)
 	}
 	restored.keepLaterAccess(s)

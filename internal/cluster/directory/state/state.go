@@ -56,6 +56,8 @@ type State struct {
 	discardedWriteVersion uint64
 	// Rollback is nil until a command of AccessMinorVersion follows a restore or a forced recovery.
 	Rollback *wire.Rollback
+	// RestoreState is nil unless the range has had a loss since wire.ProtocolVersion4.
+	RestoreState *wire.RestoreState
 	// IsImport is set only between CorrectSnapshot and the import.
 	IsImport bool
 }
@@ -116,6 +118,7 @@ func (s *State) Apply(encoded []byte) *Transaction {
 	s.RequiresVersion3 = s.RequiresVersion3 || command.MinorVersion >= AccessMinorVersion
 	t.mayLackRecords = s.isRecovered || command.ReplacesOverlay
 	t.beginRollback()
+	t.applyRestoreCommand(command.Restore)
 	for _, revocation := range command.KnownRevocations {
 		t.ReconcileHandset(revocation)
 	}
@@ -161,6 +164,9 @@ func (s *State) findResult(operationID uint64) *wire.DirectoryResult {
 }
 
 func (t *Transaction) applyChange(change *wire.DirectoryChange) *apierror.Error {
+	if err := t.checkRestoreWait(change); err != nil {
+		return err
+	}
 	switch change := change.Change.(type) {
 	case *wire.DirectoryChange_Group:
 		if t.Actor == RestoreActor {
