@@ -45,8 +45,7 @@ the member table: `Sites()` omits failed servers, and would have made a lone sur
 ## The audit log (audit-1)
 
 The location was logged only if it arrived with the press. A page sends an acknowledgement to both gateways, and each gave it
-its own time, so the content-derived IDs differed. The same held for presses and withdrawals. By reading, an entry was lost if
-its server crashed within the 50 ms before the archive's write.
+its own time, so the content-derived IDs differed. The same held for presses and withdrawals.
 
 | Option | Verdict |
 |---|---|
@@ -54,8 +53,11 @@ its server crashed within the 50 ms before the archive's write.
 | Wait for the record to converge, then log its time | Rejected. Both sides of a partition still log |
 | **The archive lists one record per event, by an index of actor, action, target and detail** | Built. No stored record or transfer changes |
 
-With that, hubs can log every change that they learn, which closes the loss. It stores up to six copies of a withdrawal or
-location, of which one is listed. Entries that dcdc0b6 stored have no index, and are merged only within one page.
+Entries that dcdc0b6 stored have no index, and are merged only within one page.
+
+A wrong guess: hubs also logged every change that they learned, in case its server crashed before the archive's write. No
+test failed without that, even with a crash 1 ms after the press, because an entry leaves for the archivists together with
+the alarm. It was removed, since each hub repeated every commit.
 
 ## Pinned alarms in a stream
 

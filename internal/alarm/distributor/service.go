@@ -146,8 +146,7 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 	if !isChanged && !isRestored {
 		return known
 	}
-	// The source may crash before it has stored its entry, so hubs record the change too.
-	if source.IsZero() || s.mesh.isHub && s.keepsResolutions() {
+	if source.IsZero() {
 		s.auditChange(known.getRecord(), merged)
 	}
 	changed := s.putRecord(merged, s.env.Scheduler.Now())
