@@ -42,3 +42,19 @@ the change, the profile never shows it, so it is dropped 30 s after the profile 
 
 `datetime-local` accepts six-digit years, on which `toISOString` threw, reports a partial entry as empty, which searched
 everything, and cannot express a whole day. A text field with one parser has none of these faults.
+
+## Session 1: statements, receive-only groups and small screens
+
+Open: a page that opens a link of dcdc0b6's enrollment while offline still shows the sign-in form until the attempt
+fails, because that account has no stored code. On a screen with room for one notice, an undismissed "Talk now goes
+to" hides "Alarm acknowledged" behind **+1**; its tone plays. `*9GROUP` to a receive-only group raises two alarms,
+because the first precedes the profile.
+
+- An alarm's state is current only while a usable gateway has reported it. "Online" was not enough after a reload.
+- A burst's time follows from its first frame's expiry, which is on the gateway's clock. A frozen page reads its messages late.
+- An emergency moves Talk out of a receive-only group, instead of borrowing another group for one burst, so that the
+  crew hears the answer. `Press` with an explicit group is not redirected: a program that filters events by group would
+  hold a floor without knowing. `PressEmergency` returns the group.
+- The SIP gateway first moved a call once, at its first profile. A test under the race detector then failed, most likely
+  because that profile lacked the group. The move is now retried after each event while the alarm is open.
+- At 568x320 a notice in one column wrapped to 11 lines. It now spans both columns.

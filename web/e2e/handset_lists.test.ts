@@ -1,4 +1,4 @@
-import { test } from "vitest";
+import { expect, test } from "vitest";
 import { checkLayout, Fixture } from "./fixture";
 
 const fixture = new Fixture(3);
@@ -42,4 +42,20 @@ test("History has the recordings of a closed incident, also of one that the page
     await page.locator(".display[data-state=replay]:has-text('Storm')").waitFor();
   }
   await checkLayout(user.page, "handset-history");
+});
+
+test("the handset's lists order numbers by value, ignore accents, and put the exact match first", async () => {
+  const depots = [1, 2, 7, 10, 17, 27, 70].map((number) => `Depot ${number} Lines`);
+  const groups = ["Área 7 Depot Lines", ...depots, "Núñez Trees"];
+  for (const group of groups) await cluster.runCommand("group", "create", group, "Truck 5");
+  const user = await fixture.signIn("Truck 5");
+  const { page } = user;
+  const listRows = () => page.locator(".card-select strong").allTextContents();
+  await expect.poll(listRows).toEqual(groups);
+  await page.getByLabel("Search groups").fill("depot 7 lines");
+  await expect.poll(async () => (await listRows())[0]).toBe("Depot 7 Lines");
+  await page.getByLabel("Search groups").fill("nunez");
+  await expect.poll(listRows).toEqual(["Núñez Trees"]);
+  await user.selectTab("History");
+  expect(await page.locator(".history-group option").allTextContents()).toEqual(groups);
 });

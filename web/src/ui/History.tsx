@@ -2,6 +2,7 @@ import { Play, Square } from "lucide-preact";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { MissedEntry } from "../core/account/account_format";
+import { sortByName } from "../core/base/search";
 import { FRAME_DURATION_MS, Priority, type RecordingInfo } from "../core/protocol/protocol";
 import { getBurstKey } from "../core/recording/catch_up";
 import { listRecordings, REFUSAL_TEXTS, type RecordedFrames } from "../core/recording/recordings";
@@ -29,8 +30,12 @@ export function History({ session }: { session: Session }) {
   const [chosenGroup, setChosenGroup] = useState<string>();
   const listedGroup = chosenGroup ?? selection.selected ?? formerGroups[0];
   const revision = useRecordingRevision(session, listedGroup ?? "");
-  const getText = ({ group, talker, startedAt }: RecordingInfo) =>
-    `${group} ${session.names.lookUpBoth(talker)} ${formatTime(startedAt)}`;
+  const getText = ({ group, talker, startedAt }: RecordingInfo) => [
+    group,
+    talker,
+    session.names.lookUp(talker),
+    formatTime(startedAt),
+  ];
   const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
     const { recordings, nextToken, isPartial } = await listRecordings(
       session.pool,
@@ -99,7 +104,7 @@ function GroupOptions({ label, groups }: { label: string; groups: string[] }) {
   if (groups.length === 0) return null;
   return (
     <optgroup label={label}>
-      {groups.map((group) => (
+      {sortByName(groups).map((group) => (
         <option key={group} value={group}>
           {group}
         </option>
