@@ -8,13 +8,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringtalk/internal/cluster/presence"
 	"ringtalk/internal/server/status"
 )
 
 func init() {
 	groupCommand.AddCommand(
 		newAdminCommand(cobra.Command{
-			Use: "show GROUP", Short: "Show a group's controller, epoch, holder, queue and tree", Args: cobra.ExactArgs(1),
+			Use: "show GROUP", Short: "Show a group's controller, epoch, holder, queue, tree and listeners", Args: cobra.ExactArgs(1),
 		}, showGroup),
 		newAdminCommand(cobra.Command{
 			Use: "revoke-holder GROUP", Short: "Take the floor from the current talker", Args: cobra.ExactArgs(1),
@@ -53,6 +54,13 @@ func showGroup(s *adminSession, args []string) error {
 				node.Server, node.Site, node.Role, node.IsReachable,
 				node.ListenerCount, node.StandbyCount, node.RelayCount, node.FramesSent)
 		}
+		if len(status.Presence) > 0 {
+			fmt.Fprintln(w, "\nMEMBER\tPRESENCE")
+		}
+		for _, member := range status.Presence {
+			fmt.Fprintf(w, "%s\t%s\n", member.Handset, describePresence(member))
+		}
+		printPartialPresence(w, status.Report)
 	})
 }
 
@@ -71,7 +79,12 @@ func printFloor(w io.Writer, groupStatus status.Group) {
 	fmt.Fprintf(w, "Controller:\t%s\nEpoch:\t%d\nToken:\t%d\nHolder:\t%s\n",
 		groupStatus.Controller, groupStatus.Epoch, groupStatus.Token, holder)
 	fmt.Fprintf(w, "Queue:\t%s\n", cmp.Or(strings.Join(queue, ", "), "empty"))
-	fmt.Fprintf(w, "Members:\t%d, of which %d connected\n", groupStatus.MemberCount, len(groupStatus.Connected))
+	fmt.Fprintf(w, "Members:\t%d, of which %d connected", groupStatus.MemberCount, len(groupStatus.Connected))
+	if groupStatus.Presence != nil { // A server of the previous release reports none.
+		isListening := func(state presence.State) bool { return state == presence.Listening }
+		fmt.Fprintf(w, " and %d listening", len(groupStatus.SelectNames(isListening)))
+	}
+	fmt.Fprintln(w)
 }
 
 func revokeHolder(s *adminSession, args []string) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/presence"
 	"ringtalk/internal/server/admin"
 )
 
@@ -78,9 +79,17 @@ func printIncident(s *adminSession, incident directory.IncidentInfo) error {
 		for _, name := range incident.Excluded {
 			fmt.Fprintln(w, "not added, because it was removed by name (--handset adds it):", name)
 		}
-		for _, name := range incident.NotReached {
-			fmt.Fprintln(w, "not reached:", name)
+		for _, member := range incident.Presence {
+			if member.State != presence.Listening {
+				fmt.Fprintf(w, "not reached: %s (%s)\n", member.Handset, describePresence(member))
+			}
 		}
+		if incident.Presence == nil { // A server of the previous release states no causes.
+			for _, name := range incident.NotReached {
+				fmt.Fprintln(w, "not reached:", name)
+			}
+		}
+		printPartialPresence(w, incident.Report)
 	})
 }
 

@@ -119,6 +119,7 @@ func (c *call) leave(reason Reason) {
 		return
 	}
 	c.leftAt = c.getTime()
+	delete(c.handset.user.mutedGroups, c.name)
 	c.player.Close()
 	c.handset.playoutHistory.add(c.leftAt, c.group, c.player.History())
 	c.handset.recordings.Leave(c.group)
@@ -156,6 +157,7 @@ func (c *call) emitEvent(event Event) {
 
 func (c *call) completeSubscribe(server wire.ID, request *wire.Subscribe) {
 	request.Site, request.UseHomeServer = c.handset.config.Site, c.handset.config.UseHomeServer
+	request.User = c.handset.buildUserReport(c.name)
 	request.RelayCapacity = uint32(c.handset.relay.getCapacity(c))
 	if sharing := c.handset.sharing; sharing.Sharing != nil {
 		request.SharingKey, request.SharingIndex = sharing.key, sharing.index

@@ -63,6 +63,7 @@ type Handset struct {
 	quality      qualityReporter
 	usesTunnel   bool
 	remoteUser   RemoteUser
+	user         userState
 	sharing      sharingMembership
 	isPassive    bool
 	isClosed     bool
@@ -93,6 +94,7 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	h.exchanges = exchange.NewTable(env, endpoint, h.link)
 	h.quality.handset = h
 	h.registration = registration.New(env, endpoint, h.pool, h.exchanges, &h.quality, h.handleProfile)
+	h.registration.BuildUserReport = func() *wire.UserReport { return h.buildUserReport("") }
 	h.startRecordingClient()
 	h.startConnectionMonitor()
 	h.registerHandlers()

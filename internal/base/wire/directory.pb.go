@@ -3663,6 +3663,7 @@ type RegistrationRequest struct {
 	ProfileRevision   *DirectoryRevision     `protobuf:"bytes,1,opt,name=profile_revision,json=profileRevision,proto3" json:"profile_revision,omitempty"`
 	IsAcknowledgement bool                   `protobuf:"varint,2,opt,name=is_acknowledgement,json=isAcknowledgement,proto3" json:"is_acknowledgement,omitempty"` // No RegistrationResponse is expected.
 	Quality           *QualityReport         `protobuf:"bytes,3,opt,name=quality,proto3" json:"quality,omitempty"`                                               // Absent in an acknowledgement.
+	User              *UserReport            `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`                                                    // Absent in an acknowledgement.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3714,6 +3715,13 @@ func (x *RegistrationRequest) GetIsAcknowledgement() bool {
 func (x *RegistrationRequest) GetQuality() *QualityReport {
 	if x != nil {
 		return x.Quality
+	}
+	return nil
+}
+
+func (x *RegistrationRequest) GetUser() *UserReport {
+	if x != nil {
+		return x.User
 	}
 	return nil
 }
@@ -4105,10 +4113,11 @@ type PresenceRequest struct {
 	Group            string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`                                                 // If not empty, selects the handsets that have acknowledged this membership.
 	SelectsListeners bool                   `protobuf:"varint,20,opt,name=selects_listeners,json=selectsListeners,proto3" json:"selects_listeners,omitempty"` // Selects the handsets that are subscribed to the group instead.
 	// Unless end_range is 0, selects the handsets of the ranges from first_range up to, and without, end_range.
-	FirstRange    uint32 `protobuf:"varint,45,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
-	EndRange      uint32 `protobuf:"varint,46,opt,name=end_range,json=endRange,proto3" json:"end_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstRange       uint32 `protobuf:"varint,45,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
+	EndRange         uint32 `protobuf:"varint,46,opt,name=end_range,json=endRange,proto3" json:"end_range,omitempty"`
+	RequestsEvidence bool   `protobuf:"varint,47,opt,name=requests_evidence,json=requestsEvidence,proto3" json:"requests_evidence,omitempty"` // Requests the evidence about the members of group instead of handset_ids.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PresenceRequest) Reset() {
@@ -4176,10 +4185,18 @@ func (x *PresenceRequest) GetEndRange() uint32 {
 	return 0
 }
 
+func (x *PresenceRequest) GetRequestsEvidence() bool {
+	if x != nil {
+		return x.RequestsEvidence
+	}
+	return false
+}
+
 type PresenceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	HandsetIds    []byte                 `protobuf:"bytes,2,opt,name=handset_ids,json=handsetIds,proto3" json:"handset_ids,omitempty"` // Concatenated.
+	Evidence      *PresenceEvidence      `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4224,6 +4241,13 @@ func (x *PresenceResponse) GetRequestId() uint64 {
 func (x *PresenceResponse) GetHandsetIds() []byte {
 	if x != nil {
 		return x.HandsetIds
+	}
+	return nil
+}
+
+func (x *PresenceResponse) GetEvidence() *PresenceEvidence {
+	if x != nil {
+		return x.Evidence
 	}
 	return nil
 }
@@ -4771,7 +4795,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\rrestore.proto\x1a\fsearch.proto\"\xb1\x03\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\rrestore.proto\x1a\x0epresence.proto\x1a\fsearch.proto\"\xb1\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -5173,11 +5197,12 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbf\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe9\x01\n" +
 	"\x13RegistrationRequest\x12F\n" +
 	"\x10profile_revision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x0fprofileRevision\x12-\n" +
 	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\x121\n" +
-	"\aquality\x18\x03 \x01(\v2\x17.ringtalk.QualityReportR\aquality\"}\n" +
+	"\aquality\x18\x03 \x01(\v2\x17.ringtalk.QualityReportR\aquality\x12(\n" +
+	"\x04user\x18\x0e \x01(\v2\x14.ringtalk.UserReportR\x04user\"}\n" +
 	"\rQualityReport\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vuses_tunnel\x18\x02 \x01(\bR\n" +
@@ -5207,7 +5232,7 @@ const file_directory_proto_rawDesc = "" +
 	"registrars\x18\x02 \x03(\v2\x1a.ringtalk.RegistrarAddressR\n" +
 	"registrars\x122\n" +
 	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\x125\n" +
-	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\"\xb1\x01\n" +
+	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\"\xde\x01\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -5215,12 +5240,14 @@ const file_directory_proto_rawDesc = "" +
 	"\x11selects_listeners\x18\x14 \x01(\bR\x10selectsListeners\x12\x1f\n" +
 	"\vfirst_range\x18- \x01(\rR\n" +
 	"firstRange\x12\x1b\n" +
-	"\tend_range\x18. \x01(\rR\bendRange\"R\n" +
+	"\tend_range\x18. \x01(\rR\bendRange\x12+\n" +
+	"\x11requests_evidence\x18/ \x01(\bR\x10requestsEvidence\"\x8a\x01\n" +
 	"\x10PresenceResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
 	"\vhandset_ids\x18\x02 \x01(\fR\n" +
-	"handsetIds\"\xd3\x01\n" +
+	"handsetIds\x126\n" +
+	"\bevidence\x18\x03 \x01(\v2\x1a.ringtalk.PresenceEvidenceR\bevidence\"\xd3\x01\n" +
 	"\x10RevocationStatus\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12)\n" +
 	"\x10expects_response\x18\x02 \x01(\bR\x0fexpectsResponse\x124\n" +
@@ -5310,6 +5337,8 @@ var file_directory_proto_goTypes = []any{
 	(*SearchQuery)(nil),             // 59: ringtalk.SearchQuery
 	(*SearchAnswer)(nil),            // 60: ringtalk.SearchAnswer
 	(*RestoreState)(nil),            // 61: ringtalk.RestoreState
+	(*UserReport)(nil),              // 62: ringtalk.UserReport
+	(*PresenceEvidence)(nil),        // 63: ringtalk.PresenceEvidence
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
@@ -5395,23 +5424,25 @@ var file_directory_proto_depIdxs = []int32{
 	61, // 80: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
 	37, // 81: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
 	39, // 82: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	40, // 83: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	40, // 84: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	37, // 85: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 86: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	6,  // 87: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	42, // 88: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	43, // 89: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	37, // 90: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	37, // 91: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	12, // 92: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 93: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	52, // 94: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	62, // 83: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
+	40, // 84: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	40, // 85: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	37, // 86: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 87: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	6,  // 88: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	42, // 89: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	43, // 90: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	63, // 91: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	37, // 92: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	37, // 93: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	12, // 94: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 95: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	52, // 96: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -5420,6 +5451,7 @@ func file_directory_proto_init() {
 		return
 	}
 	file_restore_proto_init()
+	file_presence_proto_init()
 	file_search_proto_init()
 	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
 	file_directory_proto_msgTypes[13].OneofWrappers = []any{}

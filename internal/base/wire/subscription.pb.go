@@ -104,7 +104,8 @@ type Subscribe struct {
 	// The servers of the sender's delegated route that do not answer it.
 	SilentParents [][]byte `protobuf:"bytes,11,rep,name=silent_parents,json=silentParents,proto3" json:"silent_parents,omitempty"`
 	// How many handsets a server sends each batch of the group. It is absent before protocol version 3.
-	ListenerCount *uint32 `protobuf:"varint,12,opt,name=listener_count,json=listenerCount,proto3,oneof" json:"listener_count,omitempty"`
+	ListenerCount *uint32     `protobuf:"varint,12,opt,name=listener_count,json=listenerCount,proto3,oneof" json:"listener_count,omitempty"`
+	User          *UserReport `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +236,13 @@ func (x *Subscribe) GetListenerCount() uint32 {
 		return *x.ListenerCount
 	}
 	return 0
+}
+
+func (x *Subscribe) GetUser() *UserReport {
+	if x != nil {
+		return x.User
+	}
+	return nil
 }
 
 // Parent is a server that a subscriber should subscribe to.
@@ -1086,7 +1094,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\x81\x04\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\x1a\x0epresence.proto\"\xab\x04\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1103,7 +1111,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\x10is_link_queueing\x18\n" +
 	" \x01(\bR\x0eisLinkQueueing\x12%\n" +
 	"\x0esilent_parents\x18\v \x03(\fR\rsilentParents\x12*\n" +
-	"\x0elistener_count\x18\f \x01(\rH\x00R\rlistenerCount\x88\x01\x01B\x11\n" +
+	"\x0elistener_count\x18\f \x01(\rH\x00R\rlistenerCount\x88\x01\x01\x12(\n" +
+	"\x04user\x18\x0e \x01(\v2\x14.ringtalk.UserReportR\x04userB\x11\n" +
 	"\x0f_listener_countJ\x04\b\t\x10\n" +
 	"J\x04\b#\x10$\"h\n" +
 	"\x06Parent\x12\x0e\n" +
@@ -1214,24 +1223,26 @@ var file_subscription_proto_goTypes = []any{
 	(*RelayOffer)(nil),        // 10: ringtalk.RelayOffer
 	(*RelayIntroduction)(nil), // 11: ringtalk.RelayIntroduction
 	(*RelayProbe)(nil),        // 12: ringtalk.RelayProbe
-	(*FloorEpoch)(nil),        // 13: ringtalk.FloorEpoch
-	(Reason)(0),               // 14: ringtalk.Reason
-	(*DirectoryRevision)(nil), // 15: ringtalk.DirectoryRevision
+	(*UserReport)(nil),        // 13: ringtalk.UserReport
+	(*FloorEpoch)(nil),        // 14: ringtalk.FloorEpoch
+	(Reason)(0),               // 15: ringtalk.Reason
+	(*DirectoryRevision)(nil), // 16: ringtalk.DirectoryRevision
 }
 var file_subscription_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.Subscribe.mode:type_name -> ringtalk.SubscribeMode
-	13, // 1: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
-	2,  // 2: ringtalk.Route.parents:type_name -> ringtalk.Parent
-	0,  // 3: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
-	14, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
-	3,  // 5: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
-	15, // 6: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
-	15, // 7: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 1: ringtalk.Subscribe.user:type_name -> ringtalk.UserReport
+	14, // 2: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
+	2,  // 3: ringtalk.Route.parents:type_name -> ringtalk.Parent
+	0,  // 4: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
+	15, // 5: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
+	3,  // 6: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
+	16, // 7: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	16, // 8: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_subscription_proto_init() }
@@ -1241,6 +1252,7 @@ func file_subscription_proto_init() {
 	}
 	file_directory_proto_init()
 	file_floor_proto_init()
+	file_presence_proto_init()
 	file_subscription_proto_msgTypes[0].OneofWrappers = []any{}
 	file_subscription_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -16,6 +16,7 @@ const (
 	ProtocolVersion3 ProtocolVersion = 3
 	// ProtocolVersion4 adds:
 	//
+	//   - PresenceRequest.RequestsEvidence, and the UserReport of Subscribe and RegistrationRequest;
 	//   - the refusal of peers below ProtocolVersion3.
 	//   - the resolutions, notes and confirmations of alarms.
 	//   - SearchQuery.ranking.

@@ -1,6 +1,10 @@
 package directory
 
-import "time"
+import (
+	"time"
+
+	"ringtalk/internal/cluster/presence"
+)
 
 // IncidentSpec names an incident and selects its members: the union of the three lists.
 type IncidentSpec struct {
@@ -39,10 +43,11 @@ type IncidentInfo struct {
 	OpenedBy    string    `json:"opened_by"`
 	MemberCount int       `json:"member_count"`
 	Retention   Retention `json:"retention"`
-	// ReachedCount counts the members that are subscribed to the incident's audio.
+	// ReachedCount counts the members that are listening to the incident.
 	ReachedCount int `json:"reached_count"`
 	// NotReached lists the other members, sorted. They are told when they connect.
 	NotReached []string `json:"not_reached"`
+	presence.Report
 	// IsClosed means that another request closed the incident after the change. Only IncidentChange is then set.
 	IsClosed bool `json:"is_closed,omitempty"`
 }

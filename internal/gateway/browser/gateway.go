@@ -140,6 +140,7 @@ func (g *Gateway) startTasks() {
 	go g.repeatTask(serverListInterval, g.refreshServers)
 	go g.repeatTask(rotationCheckInterval, g.sendRenewalNotices)
 	go g.repeatTask(loadSampleInterval, g.sampleLoad)
+	go g.repeatTask(userCheckInterval, g.checkUsers)
 	go g.repeatTask(floorTickInterval, g.floors.pollFloors)
 	context.AfterFunc(g.lifetime, func() {
 		// The delay lets the handsets of the disconnected pages leave their groups.

@@ -74,6 +74,7 @@ func (p *page) receiveHello() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.receivedAt.Store(int64(client.Now()))
 	// The page needs a clock sample before the first frame or lease.
 	p.sendPong(hello.SentAt)
 	p.isConsole = credentials.Role != identity.RoleCrew

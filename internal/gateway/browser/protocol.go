@@ -55,6 +55,8 @@ type pageMessage struct {
 	HasOtherTabs *bool `json:"hasOtherTabs"`
 	// LinkDelay belongs to "ping". It is half of the least round trip.
 	LinkDelay float64 `json:"linkDelay"`
+	// Output belongs to "hello" and "ping". It says why the page plays no audio, if it does not.
+	Output string `json:"output"`
 	// IsLate marks the "ping" with which the page says that audio has become overdue.
 	IsLate bool `json:"isLate"`
 	helloFields

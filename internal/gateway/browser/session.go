@@ -37,6 +37,7 @@ type session struct {
 	downloadID string
 	floors     floorSubscription
 	audio      audioOutput
+	user       userMonitor
 	// pressInputs has the open presses by group. It belongs to the loop's goroutine.
 	pressInputs map[string]*pressInput
 	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
@@ -66,6 +67,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		loop:        loop,
 		admin:       &adminProxy{handler: gateway.config.AdminHandler, remoteAddress: page.remoteAddress},
 		floors:      floorSubscription{page: page},
+		user:        userMonitor{isStandby: true},
 		pressInputs: map[string]*pressInput{},
 		audio:       audioOutput{page: page, isStandby: true, encoded: &loop.encodedFrame},
 		reception:   client.ReceptionStandby,
@@ -95,6 +97,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		return nil, err
 	}
 	s.applyOtherTabs(hello)
+	s.applyOutput(hello)
 	s.handset.DeferIncidents()
 	if err := s.reportMissedBursts(hello.LastTokens); err != nil {
 		page.disconnect(err)
@@ -135,6 +138,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 			s.page.sendProbes()
 		}
 		s.setLinkDelay(message.LinkDelay)
+		s.applyOutput(message)
 		if time.Since(s.page.delegationRequestedAt) >= delegationInterval {
 			return s.page.requestDelegation()
 		}
@@ -202,6 +206,7 @@ func (s *session) setMode(mode string, lastTokens [][2]string, openRanges [][3]s
 	s.countStandby(1)
 	s.handset.Post(func(inline *client.InlineHandset) { s.audio.setStandby(inline.Now(), mode == ModeStandby) })
 	s.handset.SetReception(reception)
+	s.changeUser(func(m *userMonitor) { m.isStandby = mode == ModeStandby })
 	if mode != ModePrimary {
 		return nil
 	}

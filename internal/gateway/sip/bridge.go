@@ -117,7 +117,12 @@ func (b *bridge) stop() (bursts []floorproxy.Burst) {
 }
 
 func (b *bridge) prepareEnd() (needsTick bool) {
-	b.updateState(func() { needsTick, b.hasEnded = b.proxy.PrepareEnd(), true })
+	b.updateState(func() {
+		needsTick, b.hasEnded = b.proxy.PrepareEnd(), true
+		if needsTick {
+			b.reportHearing()
+		}
+	})
 	return needsTick
 }
 
@@ -131,6 +136,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	defer b.mutex.Unlock()
 	b.handset, b.listener = &callHandset{handset, b.account, []string{b.proxy.AlarmGroup}}, listener
 	b.proxy.Handset, b.isRunning = b.handset, true
+	b.reportHearing()
 }
 
 func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
@@ -140,6 +146,14 @@ func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
 	b.control.setRemoteAddress(session.FloorAddress, signalling)
 	b.downlink.Session = session
 	b.proxy.SetSession(session)
+	b.reportHearing()
+}
+
+// reportHearing keeps a call that is on hold, or has ended, from counting as listening. It requires b.mutex.
+func (b *bridge) reportHearing() {
+	if b.isRunning {
+		b.handset.SetGroupMuted(b.proxy.Group, b.hasEnded || !b.downlink.Session.CallerReceives)
+	}
 }
 
 // updateState runs update under the mutex, if the bridge is running.

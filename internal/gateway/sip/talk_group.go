@@ -41,6 +41,7 @@ func (b *bridge) leaveReceiveOnlyGroup() {
 	}
 	b.account.logger.Info("an emergency moved the call from a receive-only group", "group", group, "previous", previous)
 	b.proxy.SetGroup(group)
+	b.reportHearing()
 	b.handset.alarmGroups = []string{group}
 	if hasAlarm { // A dispatcher listens to the group that an alarm names.
 		b.handset.alarmGroups = append(b.handset.alarmGroups, previous)

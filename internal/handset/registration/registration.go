@@ -40,6 +40,9 @@ type Reporter interface {
 
 // Registration is one handset's registration.
 type Registration struct {
+	// BuildUserReport must be set before the scheduler advances.
+	BuildUserReport func() *wire.UserReport
+
 	env       machine.Environment
 	pool      *sessionpool.Pool
 	reporter  Reporter
@@ -115,6 +118,7 @@ func (r *Registration) sendRequest() {
 	if r.exchange.BeginAttempt(session, retryPolicy) {
 		r.endInterval()
 		request := &wire.RegistrationRequest{ProfileRevision: r.revision, Quality: r.reporter.BuildReport()}
+		request.User = r.BuildUserReport()
 		session.SendProtoWithOptions(wire.KindRegistrationRequest, request,
 			transport.SendOptions{IsDeferrable: r.isRegistered})
 	}

@@ -6,6 +6,7 @@ import (
 	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/presence"
 	"ringtalk/internal/cluster/rpc"
 )
 
@@ -20,7 +21,7 @@ func (s *Service) FetchGroup(name string, done func(Group, error)) {
 		status := s.newGroupStatus(info)
 		steps := []func(*Group, func()){s.fillTree}
 		if err == nil {
-			steps = append(steps, s.fillFloor, s.fillConnected)
+			steps = append(steps, s.fillFloor, s.fillPresence)
 		}
 		runStep := func(step func(*Group, func()), finish func()) { step(status, finish) }
 		rpc.VisitAll(steps, runStep, func() { done(*status, nil) })
@@ -55,13 +56,10 @@ func describeRequest(entry *wire.FloorEntry) FloorRequest {
 	return FloorRequest{Handset: entry.Handset, Priority: int(entry.Priority)}
 }
 
-func (s *Service) fillConnected(status *Group, done func()) {
-	s.Directory.FetchPresence(status.Name, func(presence directory.Presence) {
-		for _, member := range status.Members {
-			if presence.Contains(member.Name) {
-				status.Connected = append(status.Connected, member.Name)
-			}
-		}
+func (s *Service) fillPresence(status *Group, done func()) {
+	s.Directory.FetchMemberPresence(status.GroupInfo, func(report presence.Report) {
+		status.Report = report
+		status.Connected = report.SelectNames(func(state presence.State) bool { return state != presence.Offline })
 		done()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/presence"
 	"ringtalk/internal/media/forwarder"
 	"ringtalk/internal/server/quality"
 )
@@ -127,7 +128,8 @@ type Group struct {
 	Queue  []FloorRequest `json:"queue"`
 	// Emergencies names the handsets whose emergency no dispatcher has acknowledged.
 	Emergencies []string `json:"emergencies"`
-	// Connected names the members that are registered.
+	presence.Report
+	// Connected names the members whose presence is not offline.
 	Connected []string   `json:"connected"`
 	Tree      []TreeNode `json:"tree"`
 }

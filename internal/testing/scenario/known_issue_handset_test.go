@@ -74,15 +74,6 @@ func TestQualityIsCountedOnceIfItsRegistrarFailsBeforeTheAcknowledgement(t *test
 	knownissue.ExpectFailure(t, "K25", func(t knownissue.T) { assert.EqualValues(t, len(f.members)-1, burstCount) })
 }
 
-func TestMemberWithoutCoverageForFiveSecondsIsNotReached(t *testing.T) {
-	f := startCluster(t, 3)
-	f.createGroup(true, f.AddHandsets(2, handset.RelayConfig{}))
-	f.InjectHandsetFault(sim.ActionDisconnect, f.members[0])
-	f.RunFor(5 * time.Second)
-	unreached := f.fetchUnreachedMembers()
-	knownissue.ExpectFailure(t, "K26", func(t knownissue.T) { assert.Contains(t, unreached, f.members[0].Name()) })
-}
-
 // With wrong wall clocks, these links look like symmetric ones, whose frames must play.
 func TestAsymmetricLinksWithWrongWallClocksPlayNoLateFrame(t *testing.T) {
 	f := startGroupOnLinks(t, sim.Config{HandsetLink: netem.Profile{Delay: 5 * time.Millisecond}}, 3)

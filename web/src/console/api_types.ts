@@ -149,6 +149,8 @@ export interface GroupStatus {
   holder: FloorRequest | null;
   queue: FloorRequest[] | null;
   emergencies: string[] | null;
+  presence: Member[] | null;
+  is_presence_partial?: boolean;
   connected: string[] | null;
   tree: TreeNode[] | null;
 }
@@ -179,6 +181,8 @@ export interface IncidentInfo {
   retention: string;
   reached_count: number;
   not_reached: string[] | null;
+  presence: Member[] | null;
+  is_presence_partial?: boolean;
   is_closed?: boolean;
 }
 
@@ -191,6 +195,12 @@ export interface KeyShare {
   epoch: number;
   latest_epoch: number;
   is_only_share?: boolean;
+}
+
+export interface Member {
+  handset: string;
+  state: string;
+  contact_age_ms?: number;
 }
 
 export interface MemberSpec {

@@ -22,6 +22,7 @@ import {
   type Floor,
   type Frame,
   type GatewayMessage,
+  type OutputState,
   type Profile,
   type Rejection,
 } from "./protocol/protocol";
@@ -59,6 +60,7 @@ export class Session implements ConnectionListener, MembershipListener {
   private readonly startedAt = readClock();
   private lastOnlineAt = this.startedAt;
   private nextRefreshAt = 0;
+  private isFrozen = false;
 
   constructor(
     readonly account: Account,
@@ -88,6 +90,11 @@ export class Session implements ConnectionListener, MembershipListener {
     this.transmitter.bursts.attachStore(new BurstStore(getBurstOwnerId(account), signal));
     for (const type of ["online", "offline"])
       addEventListener(type, () => this.pool.handleNetworkChange(), { signal });
+    const handleFreezeChange = ({ type }: Event) => {
+      this.isFrozen = type === "freeze";
+      this.pool.connections.forEach((connection) => connection.sendPing());
+    };
+    for (const type of ["freeze", "resume"]) document.addEventListener(type, handleFreezeChange, { signal });
     addEventListener("resize", () => this.notifyChange(), { signal });
     addEventListener("pagehide", () => this.reception.catchUp.saveState(!this.otherTabs.mayExist), {
       signal,
@@ -102,6 +109,11 @@ export class Session implements ConnectionListener, MembershipListener {
 
   get isButtonDown(): boolean {
     return this.transmitter.isButtonDown;
+  }
+
+  get outputState(): OutputState | undefined {
+    if (this.isFrozen) return "suspended";
+    return this.speaker.isBlocked ? "sound_off" : undefined;
   }
 
   isJoined(group: string): boolean {

@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/shard"
 	"ringtalk/internal/cluster/directory/state"
+	"ringtalk/internal/cluster/presence"
 	"ringtalk/internal/cluster/rpc"
 )
 
@@ -23,7 +24,7 @@ const incidentNameCount = 16
 type Service interface {
 	ChangeGroups(actor string, changes []directory.GroupChange, done func([]directory.Outcome))
 	FetchAccessHistory(group wire.ID, handsets []wire.ID, done func(directory.RecordingAccess, error))
-	FetchListeners(group string, done func(directory.Presence))
+	FetchMemberPresence(group directory.GroupInfo, done func(presence.Report))
 	FetchPresence(group string, done func(directory.Presence))
 	GetGroup(groupID wire.ID) *state.Group
 	ResolveRetention(retention directory.Retention) time.Duration
@@ -201,14 +202,13 @@ func (m *Manager) FetchIncident(name string, done func(directory.IncidentInfo, e
 			return
 		}
 		group := location.open
-		m.service.FetchListeners(group.Name, func(listeners directory.Presence) {
-			names := sliceutil.ConvertAll(group.Members, func(member directory.MemberSpec) string { return member.Name })
-			notReached := slices.DeleteFunc(names, listeners.Contains)
+		m.service.FetchMemberPresence(*group, func(report presence.Report) {
+			notReached := report.SelectNames(func(state presence.State) bool { return state != presence.Listening })
 			done(directory.IncidentInfo{
 				IncidentChange: directory.IncidentChange{Name: group.Name}, OpenedAt: group.CreatedAt, OpenedBy: group.CreatedBy,
 				MemberCount:  group.MemberCount,
 				ReachedCount: group.MemberCount - len(notReached), NotReached: notReached,
-				Retention: group.Retention,
+				Retention: group.Retention, Report: report,
 			}, nil)
 		})
 	})

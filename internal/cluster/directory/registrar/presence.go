@@ -8,6 +8,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/presence"
 	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
 )
@@ -20,11 +21,6 @@ const presenceTimeout = 900 * time.Millisecond
 // respond within a second are missing from the result.
 func (r *Registrar) FetchPresence(group string, done func(directory.Presence)) {
 	r.fetchPresence(&wire.PresenceRequest{Group: group}, done)
-}
-
-// FetchListeners is like FetchPresence for the handsets that are subscribed to the group's audio.
-func (r *Registrar) FetchListeners(group string, done func(directory.Presence)) {
-	r.fetchPresence(&wire.PresenceRequest{Group: group, SelectsListeners: true}, done)
 }
 
 // FetchPagePresence is FetchPresence for the handsets of one result of FetchHandsetPage.
@@ -53,35 +49,54 @@ func (r *Registrar) listPresenceServers(request *wire.PresenceRequest) (servers 
 }
 
 // SetListenerSource sets the function that returns this server's listeners of a group.
-func (r *Registrar) SetListenerSource(listListeners func(group wire.ID) []wire.ID) {
+func (r *Registrar) SetListenerSource(listListeners func(group wire.ID) []presence.Evidence) {
 	r.listListeners = listListeners
 }
 
-func (r *Registrar) listLocalHandsets(request *wire.PresenceRequest) []wire.ID {
-	if request.SelectsListeners {
-		return r.listListeners(wire.GroupID(request.Group))
+// answerPresence returns this server's part of the answer to request.
+func (r *Registrar) answerPresence(request *wire.PresenceRequest) *wire.PresenceResponse {
+	response := &wire.PresenceResponse{}
+	switch {
+	case request.RequestsEvidence:
+		evidence := append(r.listListeners(wire.GroupID(request.Group)), r.listRegisteredMembers(request.Group)...)
+		response.Evidence = presence.EncodeEvidence(evidence)
+	case request.SelectsListeners:
+		for _, listener := range r.listListeners(wire.GroupID(request.Group)) {
+			if listener.IsListening() {
+				response.HandsetIds = append(response.HandsetIds, listener.Handset[:]...)
+			}
+		}
+	default:
+		for _, id := range r.listPresentHandsets(request) {
+			response.HandsetIds = append(response.HandsetIds, id[:]...)
+		}
 	}
-	return r.listPresentHandsets(request)
+	return response
 }
 
 // fetchPresence gathers the registrations, which are soft state, from the servers.
 func (r *Registrar) fetchPresence(request *wire.PresenceRequest, done func(directory.Presence)) {
-	presence := directory.Presence{}
-	for _, id := range r.listLocalHandsets(request) {
-		presence[id] = true
-	}
+	connected := directory.Presence{}
+	r.askServers(request, func(response *wire.PresenceResponse) {
+		for id := range slices.Chunk(response.GetHandsetIds(), wire.IDSize) {
+			connected[wire.ParseID(id)] = true
+		}
+	}, func() { done(connected) })
+}
+
+// askServers calls visit with the response of each live server, which is nil if the server did not answer.
+func (r *Registrar) askServers(request *wire.PresenceRequest, visit func(*wire.PresenceResponse), done func()) {
+	visit(r.answerPresence(request))
 	isDown := func(server wire.ID) bool { return !r.Overlay.IsAlive(server) }
 	rpc.VisitAll(slices.DeleteFunc(r.listPresenceServers(request), isDown), func(server wire.ID, finish func()) {
 		call := rpc.Call[*wire.PresenceRequest, *wire.PresenceResponse]{
 			Server: server, Request: proto.CloneOf(request), Timeout: presenceTimeout,
 		}
 		r.presenceCalls.Start(call, func(response *wire.PresenceResponse, _ error) {
-			for id := range slices.Chunk(response.GetHandsetIds(), wire.IDSize) {
-				presence[wire.ParseID(id)] = true
-			}
+			visit(response)
 			finish()
 		})
-	}, func() { done(presence) })
+	}, done)
 }
 
 func (r *Registrar) initializePresenceCalls() {
@@ -96,9 +111,5 @@ func (r *Registrar) initializePresenceCalls() {
 func (r *Registrar) servePresence(
 	_ *transport.Session, request *wire.PresenceRequest, reply func(*wire.PresenceResponse, rpc.ReplyOptions),
 ) {
-	response := &wire.PresenceResponse{}
-	for _, id := range r.listLocalHandsets(request) {
-		response.HandsetIds = append(response.HandsetIds, id[:]...)
-	}
-	reply(response, rpc.ReplyOptions{})
+	reply(r.answerPresence(request), rpc.ReplyOptions{})
 }

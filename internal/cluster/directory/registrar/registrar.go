@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/shard"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/presence"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
@@ -35,7 +36,7 @@ type Registrar struct {
 	bindings      map[wire.ID][]*binding
 	handleQuality QualityHandler
 	presenceCalls *rpc.Table[*wire.PresenceRequest, *wire.PresenceResponse]
-	listListeners func(group wire.ID) []wire.ID
+	listListeners func(group wire.ID) []presence.Evidence
 }
 
 // QualityHandler gets the report of each registration request and deregistration, which is nil if the handset sends
@@ -52,6 +53,7 @@ type binding struct {
 	handsetID   wire.ID
 	session     *transport.Session
 	refreshedAt clock.Time
+	user        presence.User
 	// acknowledged is the revision of the profile that the handset has.
 	acknowledged *wire.DirectoryRevision
 	pushTimer    *clock.Timer
@@ -91,6 +93,9 @@ func (r *Registrar) handleRequest(session *transport.Session, request *wire.Regi
 	r.verifyLeader(r.Shards[rangeID].Replica)
 	b := r.ensureBinding(session)
 	b.refreshedAt, b.acknowledged = r.Env.Scheduler.Now(), request.ProfileRevision
+	if !request.IsAcknowledgement {
+		b.user = presence.DecodeUser(request.User)
+	}
 	if r.findUnacknowledgedProfile(b) != nil {
 		b.pushCount = 0
 		r.pushProfile(b)

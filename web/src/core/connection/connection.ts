@@ -14,6 +14,7 @@ import {
   type Hello,
   type Mode,
   type OpenRange,
+  type OutputState,
   type Rejection,
   type Reply,
   type Request,
@@ -48,6 +49,8 @@ export interface ConnectionListener {
   readonly isButtonDown: boolean;
   /** Why the servers refuse this page, if they do. */
   readonly rejection: Rejection | undefined;
+  /** Undefined while the page plays its audio. The hello and each ping state it. */
+  readonly outputState: OutputState | undefined;
   /** Resolves to undefined if the page refuses request. */
   signDelegation(request: string): Promise<Delegation | undefined>;
   getHello(): Hello;
@@ -110,6 +113,7 @@ export class Connection {
   private isBusy = false;
   private hasSentHello = false;
   private reportedDelay = 0;
+  private reportedOutput: OutputState | undefined;
   private lastCallId = 0;
   private selectionRevision = 0;
   private lastPingAt = readClock();
@@ -208,7 +212,8 @@ export class Connection {
       this.isResponsive = this.unansweredTime <= timeout + 2 * this.roundTripTime;
       if (this.unansweredTime > (this.roundTripTime ? CLOSE_TIMEOUT_MS : CONNECT_TIMEOUT_MS)) this.close();
     }
-    const isDue = readClock() - this.lastPingAt >= pingInterval;
+    const hasOutputChanged = this.hasSentHello && this.listener.outputState !== this.reportedOutput;
+    const isDue = readClock() - this.lastPingAt >= pingInterval || hasOutputChanged;
     if (isDue || getJumpTotal() - this.jumpTotalAtPing > MAX_UNMEASURED_JUMP_MS) this.sendPing();
   }
 
@@ -218,7 +223,8 @@ export class Connection {
     this.jumpTotalAtPing = getJumpTotal();
     this.unansweredTime ??= 0;
     this.reportedDelay = this.offset.estimateDelay();
-    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay, isLate });
+    const output = (this.reportedOutput = this.listener.outputState);
+    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay, isLate, output });
   }
 
   close(): void {
@@ -368,11 +374,13 @@ export class Connection {
       this.send({ type: "delegation", delegation });
     } else {
       this.hasSentHello = true;
+      this.reportedOutput = this.listener.outputState;
       this.send({
         type: "hello",
         version: PROTOCOL_VERSION,
         sentAt: readClock(),
         delegation,
+        output: this.reportedOutput,
         readsFragments: true,
         readsCompressed: true,
         confirmsIncidents: true,

@@ -39,6 +39,9 @@ export class CutOffServers {
     this.listener = {
       isButtonDown: false,
       rejection: undefined,
+      get outputState() {
+        return page.outputState;
+      },
       signDelegation: (request) => page.signDelegation(request),
       getHello: () => ({ instance: page.getHello().instance, selection: { ignoresIncidents: true } }),
       listOpenRanges: () => [],

@@ -232,6 +232,9 @@ export interface Delegation {
   signature: string;
 }
 
+/** Why the page plays no audio. */
+export type OutputState = "sound_off" | "suspended";
+
 export interface Hello {
   instance: string;
   /** If set, the gateway does not report that the handset has not joined a group. */
@@ -250,6 +253,7 @@ export type PageMessage =
       version: number;
       sentAt: number;
       delegation: Delegation;
+      output?: OutputState;
       /** A gateway of the previous release requires these three. */
       readsFragments: true;
       readsCompressed: true;
@@ -258,7 +262,7 @@ export type PageMessage =
   | { type: "delegation"; delegation: Delegation }
   /** Causes a "delegation_request". */
   | { type: "renewed" }
-  | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean }
+  | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean; output?: OutputState }
   | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens" | "hasOtherTabs">)
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
