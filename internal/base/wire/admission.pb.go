@@ -36,8 +36,10 @@ type LoadReport struct {
 	IsWarmingUp bool `protobuf:"varint,5,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
 	// This server has not yet told all of its handsets of a changed route.
 	HasPendingNotices bool `protobuf:"varint,6,opt,name=has_pending_notices,json=hasPendingNotices,proto3" json:"has_pending_notices,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By how much the interval to the next report exceeds the usual one.
+	ExtraIntervalMs uint32 `protobuf:"varint,7,opt,name=extra_interval_ms,json=extraIntervalMs,proto3" json:"extra_interval_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -112,6 +114,13 @@ func (x *LoadReport) GetHasPendingNotices() bool {
 	return false
 }
 
+func (x *LoadReport) GetExtraIntervalMs() uint32 {
+	if x != nil {
+		return x.ExtraIntervalMs
+	}
+	return 0
+}
+
 // LoadReservation tells a server of a burst that it will carry.
 type LoadReservation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -170,7 +179,7 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\bringtalk\"\xc6\x01\n" +
+	"\x0fadmission.proto\x12\bringtalk\"\xf2\x01\n" +
 	"\n" +
 	"LoadReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x01R\x04load\x12\x1a\n" +
@@ -178,7 +187,8 @@ const file_admission_proto_rawDesc = "" +
 	"\bheadroom\x18\x03 \x01(\x01R\bheadroom\x12\x18\n" +
 	"\astartup\x18\x04 \x01(\x01R\astartup\x12\"\n" +
 	"\ris_warming_up\x18\x05 \x01(\bR\visWarmingUp\x12.\n" +
-	"\x13has_pending_notices\x18\x06 \x01(\bR\x11hasPendingNotices\"U\n" +
+	"\x13has_pending_notices\x18\x06 \x01(\bR\x11hasPendingNotices\x12*\n" +
+	"\x11extra_interval_ms\x18\a \x01(\rR\x0fextraIntervalMs\"U\n" +
 	"\x0fLoadReservation\x12#\n" +
 	"\rdatagram_rate\x18\x01 \x01(\x01R\fdatagramRate\x12\x1d\n" +
 	"\n" +

@@ -93,7 +93,8 @@ type Subscribe struct {
 	RejectedRelay []byte `protobuf:"bytes,7,opt,name=rejected_relay,json=rejectedRelay,proto3" json:"rejected_relay,omitempty"`
 	// The handset asks to stay on this server instead of moving to the group's own servers.
 	UseHomeServer bool `protobuf:"varint,8,opt,name=use_home_server,json=useHomeServer,proto3" json:"use_home_server,omitempty"`
-	// The sender is a server that takes frames and membership checks from a fan-out server.
+	// The sender is a server that takes frames and membership checks from a fan-out server, or a handset that has not
+	// been assigned to the receiver, which may then only name the replicas.
 	IsEntry bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
 	// A secret of the handsets on one event loop of a gateway, which pass each other the batches of a SharedBatch.
 	SharingKey uint64 `protobuf:"fixed64,40,opt,name=sharing_key,json=sharingKey,proto3" json:"sharing_key,omitempty"`
@@ -420,6 +421,8 @@ type SubscribeReply struct {
 	IsBusy bool `protobuf:"varint,14,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	// The parent's link drops datagrams for lack of capacity, so requests must be repeated less often.
 	IsLinkFull bool `protobuf:"varint,15,opt,name=is_link_full,json=isLinkFull,proto3" json:"is_link_full,omitempty"`
+	// By how much an overload of the servers delays answers, or zero. Requests for which no user waits allow for it.
+	LatenessMs uint32 `protobuf:"varint,50,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
 	// The parent's Unix time minus its monotonic clock. Set only on a session with a long round trip.
 	WallClockOffsetNs int64 `protobuf:"varint,13,opt,name=wall_clock_offset_ns,json=wallClockOffsetNs,proto3" json:"wall_clock_offset_ns,omitempty"`
 	// As in AuthorizeReply, for group_version.
@@ -561,6 +564,13 @@ func (x *SubscribeReply) GetIsLinkFull() bool {
 		return x.IsLinkFull
 	}
 	return false
+}
+
+func (x *SubscribeReply) GetLatenessMs() uint32 {
+	if x != nil {
+		return x.LatenessMs
+	}
+	return 0
 }
 
 func (x *SubscribeReply) GetWallClockOffsetNs() int64 {
@@ -1126,7 +1136,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xf4\x05\n" +
+	"usesRelays\"\x95\x06\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1145,7 +1155,9 @@ const file_subscription_proto_rawDesc = "" +
 	"\bstall_ms\x18\f \x01(\rR\astallMs\x12\x17\n" +
 	"\ais_busy\x18\x0e \x01(\bR\x06isBusy\x12 \n" +
 	"\fis_link_full\x18\x0f \x01(\bR\n" +
-	"isLinkFull\x12/\n" +
+	"isLinkFull\x12\x1f\n" +
+	"\vlateness_ms\x182 \x01(\rR\n" +
+	"latenessMs\x12/\n" +
 	"\x14wall_clock_offset_ns\x18\r \x01(\x03R\x11wallClockOffsetNs\x120\n" +
 	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\x12$\n" +
 	"\vended_token\x18\x19 \x01(\x04H\x01R\n" +

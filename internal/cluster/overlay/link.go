@@ -50,17 +50,17 @@ type link struct {
 type linkTable struct {
 	links map[wire.ID]*link
 	// linkList holds the values of links in order of creation.
-	linkList        []*link
-	pingSequence    uint64
-	isDiskStalled   bool
-	isNearCapacity  func(servers ...wire.ID) bool
-	hasFastPeer     bool
-	linkFastAt      clock.Time
-	linkSlowAt      clock.Time
-	isLinkSlow      bool
-	lateAnswerCount float64
-	// lateSites are the sites whose late answers have counted in this tick.
-	lateSites []string
+	linkList       []*link
+	pingSequence   uint64
+	isDiskStalled  bool
+	isNearCapacity func(servers ...wire.ID) bool
+	hasFastPeer    bool
+	linkFastAt     clock.Time
+	linkSlowAt     clock.Time
+	isLinkSlow     bool
+	// lateness has the samples of ticks and answers, and tickLateness only those of ticks.
+	lateness, tickLateness latenessEstimator
+	healthAnnouncements    clock.WindowLimit
 }
 
 func (o *Overlay) initializeLinks() {
@@ -113,7 +113,7 @@ func (o *Overlay) EstimateRoundTrip(id wire.ID) time.Duration {
 	if id == o.self.ID || !o.IsAlive(id) {
 		return 0
 	}
-	return min(estimateRoundTrip(o.GetSession(id)), maxRoundTripAllowance)
+	return min(estimateRoundTrip(o.GetSession(id)), maxRoundTripAllowance) + o.GetExcessLateness()
 }
 
 // routeMessage returns an established session to id, or else the link that holds messages for it.

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -28,10 +27,6 @@ const (
 	fastRetryPeriod      = 30 * time.Second
 	retryIntervalPerPeer = 100 * time.Millisecond
 	maxRetryInterval     = 2500 * time.Millisecond
-	// An answer after the detection shows overload, which elections would make worse. Beyond the first,
-	// each one stretches probeInterval. Their count halves in about 6 s (journal/overlay.md).
-	maxProbeStretch = 10
-	lateAnswerDecay = 0.97
 	// A process that fails twice within stabilityPeriod is unstable for that period.
 	stabilityPeriod = 15 * time.Second
 )
@@ -55,9 +50,7 @@ type liveness struct {
 	dialedAt          clock.Time
 	restartSeenAt     clock.Time
 	unansweredCount   int
-	// downSequence is sentSequence at the time of the latest detection.
-	downSequence uint64
-	probeTimer   *clock.Timer
+	probeTimer        *clock.Timer
 	// failedAt and previouslyFailedAt are when the peer's process last became unhealthy, or zero.
 	failedAt, previouslyFailedAt clock.Time
 	// awaitedSince is when the first unanswered ping left, or zero. slowAnswers has a bit for each of the last 8 answers.
@@ -85,6 +78,11 @@ func (o *Overlay) Unwatch(id wire.ID) {
 		link.watchCount--
 		link.lastUsedAt = o.env.Scheduler.Now()
 	}
+}
+
+// IsWatched reports whether id is this server, or one with which it exchanges heartbeats.
+func (o *Overlay) IsWatched(id wire.ID) bool {
+	return id == o.self.ID || o.links[id] != nil && o.links[id].watchCount > 0
 }
 
 // IsAlive reports whether id is a member that is not known to be down. Only Watch, Suspect and Send
@@ -121,7 +119,7 @@ func (o *Overlay) IsUnstable(id wire.ID) bool {
 		link.failedAt.Sub(link.previouslyFailedAt) < stabilityPeriod && o.env.Scheduler.Since(link.failedAt) < stabilityPeriod
 }
 
-// SetDiskStalled sets the flag in this server's heartbeats, and tells connected servers at once.
+// SetDiskStalled sets the flag in this server's heartbeats, and announces it.
 func (o *Overlay) SetDiskStalled(isStalled bool) {
 	if isStalled == o.isDiskStalled {
 		return
@@ -130,10 +128,18 @@ func (o *Overlay) SetDiskStalled(isStalled bool) {
 	o.announceHealth()
 }
 
+// announceHealth tells the watched peers, which include all that share a range with this server. Other peers, and
+// further changes within a second, wait for the next ping.
 func (o *Overlay) announceHealth() {
+	const maxAnnouncementRate = 2 // The start and the end of one stall.
 	o.queueNotification(o.self.ID)
+	if !o.healthAnnouncements.TryAdd(o.env.Scheduler.Now(), 1, maxAnnouncementRate) {
+		return
+	}
 	for _, link := range o.linkList {
-		o.sendPing(link, o.selectSession(link), false)
+		if link.watchCount > 0 {
+			o.sendPing(link, o.selectSession(link), false)
+		}
 	}
 }
 
@@ -153,7 +159,7 @@ func (o *Overlay) PollPeer(id wire.ID) (unansweredCount int) {
 		return 0
 	}
 	if now := o.env.Scheduler.Now(); now >= link.nextPollAt {
-		link.pollCount, link.nextPollAt = link.pollCount+1, now.Add(probeInterval+estimateRoundTrip(session))
+		link.pollCount, link.nextPollAt = link.pollCount+1, now.Add(o.getProbeInterval()+estimateRoundTrip(session))
 		o.sendPing(link, session, true)
 	}
 	return max(link.pollCount-1, 0)
@@ -168,9 +174,10 @@ func (o *Overlay) scheduleProbe(link *link, start clock.Time) {
 
 func (o *Overlay) continueProbe(link *link) {
 	session := o.selectSession(link)
+	handshakeWait := handshakeTimeout - probeCount*probeInterval + 2*o.GetExcessLateness()
 	switch {
-	case session == nil && o.env.Scheduler.Since(link.dialedAt) < handshakeTimeout-probeCount*probeInterval:
-		link.probeTimer.ResetAfter(probeInterval)
+	case session == nil && o.env.Scheduler.Since(link.dialedAt) < handshakeWait:
+		link.probeTimer.ResetAfter(o.getProbeInterval())
 	case link.unansweredCount >= probeCount:
 		o.setHealth(link, true, link.isDiskStalled)
 	default:
@@ -185,7 +192,7 @@ func (o *Overlay) continueProbe(link *link) {
 }
 
 func (o *Overlay) getProbeInterval() time.Duration {
-	return time.Duration(max(1, o.lateAnswerCount) * float64(probeInterval))
+	return probeInterval + o.GetExcessLateness()/2
 }
 
 func estimateRoundTrip(session *transport.Session) time.Duration {
@@ -226,7 +233,7 @@ func (o *Overlay) sendHeartbeatIfDue(link *link, retryInterval time.Duration) {
 		link.nextHeartbeatAt = now.Add(o.env.AddJitter(retryInterval))
 	}
 	o.sendPing(link, link.outbound, true)
-	o.scheduleProbe(link, now.Add(o.getProbeInterval()+estimateRoundTrip(link.outbound)))
+	o.scheduleProbe(link, now.Add(max(probeInterval, o.lateness.estimate)+estimateRoundTrip(link.outbound)))
 }
 
 func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyRequested bool) {
@@ -269,9 +276,9 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	link.pingReceivedAt = now
 	o.observePeerClock(session, ping)
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
-	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.downSequence {
-		member, _ := o.GetMember(link.id)
-		o.countLateAnswer(member.Site)
+	if link.awaitedSince != 0 && ping.EchoedSequence == link.awaitedSequence && !ping.IsReplyRequested {
+		// The first unanswered ping and its answer have arrived, so no loss explains the wait.
+		o.lateness.addSample(link.id, now.Sub(link.awaitedSince)-min(session.BaseRoundTripTime(), maxProbeRoundTrip))
 	}
 	o.setHealth(link, link.isDown && !isRoundTrip, ping.IsDiskStalled)
 	if link.hasFastPeer = ping.HasFastPeer; link.isLinkSlow != ping.IsLinkSlow {
@@ -297,13 +304,6 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	}
 }
 
-// countLateAnswer counts one answer per site and tick, because the servers of a host or a site pause together.
-func (o *Overlay) countLateAnswer(site string) {
-	if !slices.Contains(o.lateSites, site) {
-		o.lateSites, o.lateAnswerCount = append(o.lateSites, site), min(o.lateAnswerCount+1, maxProbeStretch)
-	}
-}
-
 // reconcileRecords makes the two ends of a session agree on their own records without gossip.
 func (o *Overlay) reconcileRecords(session *transport.Session, ping *wire.OverlayPing) {
 	if ping.ReceiverVersion < o.self.Version {
@@ -322,7 +322,7 @@ func (o *Overlay) setHealth(link *link, isDown, isDiskStalled bool) {
 	}
 	if isDown && !link.isDown {
 		o.stats.DownDeclarations++
-		link.nextHeartbeatAt, link.downSequence = 0, link.sentSequence
+		link.nextHeartbeatAt = 0
 	}
 	if link.isDiskStalled && !isDiskStalled {
 		link.stallEndedAt = o.env.Scheduler.Now()

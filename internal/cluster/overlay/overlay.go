@@ -63,11 +63,12 @@ type Stats struct {
 
 // Overlay is one server's view of the ring.
 type Overlay struct {
-	env      machine.Environment
-	endpoint *transport.Endpoint
-	config   Config
-	stats    Stats
-	ticker   *clock.Timer
+	env        machine.Environment
+	endpoint   *transport.Endpoint
+	config     Config
+	stats      Stats
+	ticker     *clock.Timer
+	nextTickAt clock.Time
 
 	membership
 	linkTable
@@ -105,7 +106,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) (
 	transport.HandleProto(endpoint, wire.KindOverlayUpdate, transport.FromServers, o.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindOverlayDigest, transport.FromServers, o.handleDigest)
 	transport.HandleProto(endpoint, wire.KindOverlayConflict, transport.FromServers, o.handleConflict)
-	o.ticker = env.Scheduler.AfterFunc(0, o.handleTick)
+	o.ticker, o.nextTickAt = env.Scheduler.AfterFunc(0, o.handleTick), env.Scheduler.Now()
 	return o, nil
 }
 
@@ -119,8 +120,9 @@ func (o *Overlay) handleTick() {
 	// Servers with similar wall clocks tick together, so one wake-up receives many heartbeats. Only
 	// the phase comes from the wall clock: the delay is always 0.5 to 1.5 times tickInterval.
 	wallTime := o.env.WallClock()
-	o.ticker.ResetAfter(wallTime.Add(tickInterval).Round(tickInterval).Sub(wallTime))
-	o.lateAnswerCount, o.lateSites = o.lateAnswerCount*lateAnswerDecay, nil
+	o.updateLateness(o.env.Scheduler.Since(o.nextTickAt))
+	o.nextTickAt = o.env.Scheduler.Now().Add(wallTime.Add(tickInterval).Round(tickInterval).Sub(wallTime))
+	o.ticker.ResetAt(o.nextTickAt)
 	o.refuteIfRequired()
 	o.confirmFailures()
 	o.maintainBootstrapSessions()

@@ -12,7 +12,11 @@ import (
 
 const (
 	// diskStallTimeout is the duration of one write at which the server hands over its leadership.
-	diskStallTimeout   = 500 * time.Millisecond
+	diskStallTimeout = 500 * time.Millisecond
+	// It passes in that many runs of a timer. A write waits for a processor several times, and on an overloaded host
+	// so does each of those runs. A pause of the process uses up only one.
+	diskStallStepCount = 10
+	diskStallStep      = diskStallTimeout / diskStallStepCount
 	writeRetryInterval = 200 * time.Millisecond
 	// busyWriteInterval separates the writes of a busy server. An fsync costs as much CPU time as 50 datagrams.
 	busyWriteInterval = 10 * time.Millisecond
@@ -41,6 +45,7 @@ type diskWriter struct {
 	// spareBatch has the memory of the latest completed group.
 	spareBatch             storage.Batch
 	startTimer, stallTimer *clock.Timer
+	stallStepCount         int
 	isStalled              bool
 	syncCount, errorCount  uint64
 	// slowSince is the first timeout since the latest synchronous write without one, or zero.
@@ -50,11 +55,17 @@ type diskWriter struct {
 func newDiskWriter(env machine.Environment, disk storage.Disk, onStallChange func(bool)) *diskWriter {
 	w := &diskWriter{env: env, disk: disk, onStallChange: onStallChange, isBusy: func() bool { return false }}
 	w.startTimer = env.Scheduler.NewTimer(w.startWrite)
-	w.stallTimer = env.Scheduler.NewTimer(func() {
-		w.slowSince = cmp.Or(w.slowSince, env.Scheduler.Now())
-		w.reportStall("timeout", diskStallTimeout)
-	})
+	w.stallTimer = env.Scheduler.NewTimer(w.checkStall)
 	return w
+}
+
+func (w *diskWriter) checkStall() {
+	if w.stallStepCount++; w.stallStepCount < diskStallStepCount {
+		w.stallTimer.ResetAfter(diskStallStep)
+		return
+	}
+	w.slowSince = cmp.Or(w.slowSince, w.env.Scheduler.Now())
+	w.reportStall("timeout", diskStallTimeout)
 }
 
 // openGroup returns the group to which the caller adds changes before it returns to the event loop.
@@ -91,7 +102,8 @@ func (w *diskWriter) isBacklogged() bool {
 func (w *diskWriter) startWrite() {
 	if w.active == nil {
 		w.active, w.waiting, w.startedAt = w.waiting, nil, w.env.Scheduler.Now()
-		w.stallTimer.ResetAfter(diskStallTimeout)
+		w.stallStepCount = 0
+		w.stallTimer.ResetAfter(diskStallStep)
 	}
 	if mutation.IsRemoved(mutation.Fsync) {
 		w.active.batch.Sync = false

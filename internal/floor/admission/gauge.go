@@ -29,6 +29,8 @@ const (
 	pagePacketsPerDatagram = 2.5
 	// maxPacketsPerDatagram keeps the traffic of other programs from leaving a server no capacity at all.
 	maxPacketsPerDatagram = 10
+	// maxRunQueueDelay is the wait for a processor that frames can afford at each server.
+	maxRunQueueDelay = 40 * time.Millisecond
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
@@ -75,6 +77,8 @@ type gauge struct {
 	latest sample
 	// overhead is the datagram rate that the streams do not explain.
 	utilization, processorCapacity, overhead window
+	// lateness is that of the sample timer, in seconds.
+	lateness window
 	// packetsPerDatagram is the link's packet rate over the datagram rate. TCP and other servers of the host raise it.
 	packetsPerDatagram window
 	// streamRate is the part of the budget that streams use, and measuredStreamRate what the samples show.
@@ -115,6 +119,13 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 	if now >= g.headroomUntil {
 		g.headroomRate = 0
 	}
+}
+
+// getRunQueueLoad returns the utilization that the wait for a processor shows. A process that its neighbors starve is
+// rarely busy, but its timers are late in every sample, which a stall of the host does not cause. It limits
+// handshakes but not the capacity: one such server would refuse the presses of every group that it carries.
+func (g *gauge) getRunQueueLoad() float64 {
+	return min(g.lateness.sustained/maxRunQueueDelay.Seconds(), 1)
 }
 
 // countStreams follows a rise at once only as far as reservations explain it. After any delay, talkers

@@ -147,6 +147,9 @@ func (e *Exchange) BeginAttempt(session *transport.Session, policy Policy) bool 
 		}
 		t.link.Release(estimator)
 	}
+	if policy.IsBackground {
+		interval += t.link.GetRetryDelay()
+	}
 	e.timer.ResetAfter(interval)
 	return canTransmit
 }

@@ -122,7 +122,9 @@ func (r *Registration) sendRequest() {
 		session.SendProtoWithOptions(wire.KindRegistrationRequest, request,
 			transport.SendOptions{IsDeferrable: r.isRegistered})
 	}
-	r.serverAttemptCount++
+	if session == nil || !session.IsHandshakeQueued() {
+		r.serverAttemptCount++
+	}
 }
 
 // acquireCandidate returns a session to the next candidate, or nil if none is left.

@@ -180,7 +180,7 @@ func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
 func (p *Pool) PickEntry(attempt int) *transport.Session {
 	now := p.env.Scheduler.Now()
 	candidates := p.listLiveEntries()
-	if attempt > 0 || len(candidates) == 0 {
+	if len(candidates) == 0 || attempt > 0 && !p.isAwaitingBusyServers() {
 		p.startBootstrapSeries()
 		p.startFormerSearch()
 	}
@@ -200,6 +200,14 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 	}
 	picked.pickedAt = now
 	return picked.session
+}
+
+// isAwaitingBusyServers reports whether an overload explains why requests are unanswered. A further server would
+// only cost one more handshake.
+func (p *Pool) isAwaitingBusyServers() bool {
+	isQueued := func(entry *pooledSession) bool { return entry.session.IsHandshakeQueued() }
+	delay := p.endpoint.GetRetryDelay()
+	return slices.ContainsFunc(p.entries, isQueued) || p.env.Scheduler.Since(p.LastReceived()) < 2*delay
 }
 
 // ListLiveSessions returns the sessions among which PickEntry selects.

@@ -48,6 +48,8 @@ type stream struct {
 	// requiresReplicas keeps upstream from using fan-out servers.
 	requiresReplicas bool
 	checks           membershipChecks
+	// redirectedHandset is the latest one that tryAdmitEntry has refused, or zero.
+	redirectedHandset wire.ID
 	// talker is the handset or entry server whose frames were last passed upstream.
 	talker *transport.Session
 

@@ -38,8 +38,18 @@ func (s *Subscription) AddEntry(server wire.ID, address netip.AddrPort) {
 	})
 	entry := s.connectParent(server, address)
 	entry.requestedMode = ModeAll
-	s.parents, s.entryDeadline = append(s.parents, entry), s.env.Scheduler.Now().Add(entryTimeout)
+	s.parents = append(s.parents, entry)
+	s.entryDeadline = s.env.Scheduler.Now().Add(entryTimeout + s.config.Link.GetRetryDelay())
 	s.timer.ResetAfter(0)
+}
+
+// followRedirect leaves an entry server that only names the replicas. The backoff of the discovery stays.
+func (s *Subscription) followRedirect(entry *parent, route *wire.Route) {
+	s.parents = slices.DeleteFunc(s.parents, func(other *parent) bool { return other == entry })
+	s.disconnectParent(entry)
+	if len(route.GetParents()) > 0 {
+		s.OfferRoute(route)
+	}
 }
 
 // OfferRoute adopts a route from another source than a parent, unless a newer one is in force.

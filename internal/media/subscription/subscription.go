@@ -188,6 +188,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	if parent == nil {
 		return false
 	}
+	s.config.Link.ReportLateness(time.Duration(reply.LatenessMs) * time.Millisecond)
 	s.checkLateReply(now, parent, now.Sub(clock.Time(reply.Nonce)))
 	parent.Confirm(s.buildKey(wire.KindSubscribe, uint64(reply.Nonce)))
 	if parent.wasSuspended(now) {
@@ -208,6 +209,10 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 			s.refusedNonce = reply.Nonce
 			s.refusalCount++
 		}
+		return false
+	}
+	if reply.Mode == ModeNone && !parent.isAssigned {
+		s.followRedirect(parent, reply.Route)
 		return false
 	}
 	hasMoved := parent.report.observedAddress != "" && parent.report.observedAddress != reply.ObservedAddress
@@ -325,6 +330,10 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 		parent.nextSend = now.Add(replyAllowance)
 		return
 	}
+	if parent.IsHandshakeQueued() && !s.isUserWaiting(now) { // The end of the handshake causes a refresh.
+		parent.nextSend = now.Add(maxRetryInterval)
+		return
+	}
 	parent.sentAt = now
 	if parent.wasSuspended(now) {
 		parent.scheduleRefresh(now)
@@ -335,6 +344,7 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
 		request.IsLinkQueueing, request.SilentParents = s.config.Link.IsQueueing(), s.listSilentParents()
+		request.IsEntry = !parent.isAssigned && parent.confirmedMode == ModeNone
 		s.config.CompleteRequest(parent.Peer(), request)
 		if !isRetry || !session.IsReconnecting() { // The end of the handshake causes a refresh.
 			isDeferrable := isPeriodic || !s.isUrgent(now, parent) && (parent.IsSilent() || s.config.Link.IsSilent())
@@ -371,16 +381,29 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	if parent.HasFullLink() {
 		backoff = s.env.AddJitter(path.FullLinkRetryInterval)
 	}
-	parent.promptRetryAt = now.Add(roundTrip + backoff)
+	parent.promptRetryAt = now.Add(roundTrip + backoff + s.drawRetryDelay(now))
 	parent.nextSend = parent.promptRetryAt
 	if s.state != Joining && !s.isUrgent(now, parent) && (isSilent && isRetry || s.config.Link.IsSilent() && !parent.IsOvertaken()) {
-		parent.nextSend = parent.ScheduleRetry(s.env.AddJitter)
+		parent.nextSend = parent.ScheduleRetry(s.env.AddJitter).Add(s.config.Link.GetRetryDelay())
 	}
 }
 
 // isUrgent reports whether a user may be waiting for the reply of parent.
 func (s *Subscription) isUrgent(now clock.Time, parent *parent) bool {
-	return now < max(s.silentBurstUntil, s.urgentUntil) || s.state == Joining && parent.isResponsive()
+	return s.isUserWaiting(now) || s.state == Joining && parent.isResponsive()
+}
+
+// isUserWaiting reports whether a press or a burst depends on the subscription.
+func (s *Subscription) isUserWaiting(now clock.Time) bool {
+	return now < max(s.silentBurstUntil, s.urgentUntil)
+}
+
+// drawRetryDelay returns what a timeout adds for an overload of the servers.
+func (s *Subscription) drawRetryDelay(now clock.Time) time.Duration {
+	if delay := s.config.Link.GetRetryDelay(); delay > 0 && !s.isUserWaiting(now) {
+		return s.env.AddJitter(delay)
+	}
+	return 0
 }
 
 // expedite repeats the unanswered requests without the queueAllowance, for the next urgencyDuration.
@@ -408,7 +431,8 @@ func (s *Subscription) discoverParents(now clock.Time) {
 			retryCount = s.standbySearchCount - promptStandbySearchCount
 			s.standbySearchCount++
 		}
-		s.nextDiscovery = now.Add(s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, retryCount))
+		backoff := s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, retryCount)
+		s.nextDiscovery = now.Add(backoff + s.drawRetryDelay(now))
 		s.config.Discover(s.discoveryAttempt)
 		s.discoveryAttempt++
 	}

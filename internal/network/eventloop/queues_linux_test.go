@@ -86,6 +86,20 @@ func TestOnlyInitiationsThatAreNotUrgentWaitInTheHandshakeQueue(t *testing.T) {
 	}
 }
 
+func TestKernelSelectsTheSameQueueAsTheSimulator(t *testing.T) {
+	f := newSplitFixture(t)
+	for firstByte := range 256 {
+		for _, padding := range [][2]byte{{}, {machine.UrgencyNone}, {1}, {1, machine.SenderServer}} {
+			datagram := []byte{0: byte(firstByte), machine.UrgencyOffset: padding[0], machine.SenderOffset: padding[1]}
+			f.port.SendDatagram(f.port.Address(), datagram)
+			f.poller.flush()
+			require.NoError(t, f.poller.waitForEvent(Now(), Now().Add(testTimeout), false))
+			require.True(t, f.poller.isReadable(firstQueueIndex+int(machine.SelectQueue(datagram))), "%x", datagram)
+			f.poller.dispatchDatagrams(false)
+		}
+	}
+}
+
 func TestOrdinaryQueueIsShortWhileItHasABacklog(t *testing.T) {
 	f := newSplitFixture(t)
 	getCapacity := func() int { return f.Stats().Queues[machine.QueueOrdinary].CapacityBytes }

@@ -55,8 +55,11 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 	a := e.acceptor
 	handshake, isUrgent := a.handshakesByRemote[remote], datagram[urgencyOffset] == urgencyHigh
 	if handshake != nil && (!handshake.isQueued || handshake.isUrgent || !isUrgent) {
-		handshake.heardAt = e.now()
-		a.sendResponse(handshake)
+		if handshake.heardAt = e.now(); handshake.isQueued && !handshake.isUrgent && e.GetRetryDelay() > 0 {
+			a.sendCookie(remote) // The wait may be long, and the dialer would otherwise try further servers.
+		} else {
+			a.sendResponse(handshake)
+		}
 		return
 	}
 	queue, isLong := &a.queued, e.hasHandshakeBacklog(1)
@@ -98,16 +101,24 @@ func (e *Endpoint) hasHandshakeBacklog(share float64) bool {
 
 // requireCookie reports whether initiation carries the cookie of its source, and sends it if not.
 func (a *acceptor) requireCookie(remote remoteIndex, initiation []byte) bool {
+	hasCookie := hmac.Equal(a.computeCookie(remote), initiation[cookieOffset:ephemeralOffset])
+	if !hasCookie {
+		a.sendCookie(remote)
+	}
+	return hasCookie
+}
+
+func (a *acceptor) computeCookie(remote remoteIndex) []byte {
 	period := uint64(a.endpoint.now()) / uint64(cookieLifetime)
 	mac := hmac.New(sha256.New, a.cookieKey[:])
 	mac.Write(
 		remote.address.AppendTo(binary.BigEndian.AppendUint64(appendPrefix(nil, packetCookie, remote.index), period)))
-	cookie := mac.Sum(nil)[:cookieSize]
-	if hmac.Equal(cookie, initiation[cookieOffset:ephemeralOffset]) {
-		return true
-	}
-	a.endpoint.sendDatagram(remote.address, append(appendPrefix(nil, packetCookie, remote.index), cookie...))
-	return false
+	return mac.Sum(nil)[:cookieSize]
+}
+
+func (a *acceptor) sendCookie(remote remoteIndex) {
+	prefix := appendPrefix(nil, packetCookie, remote.index)
+	a.endpoint.sendDatagram(remote.address, append(prefix, a.computeCookie(remote)...))
 }
 
 // tryInviteHandshake reports whether the sender of a deferrable datagram may be told now that its session is unknown. During a backlog, peers are

@@ -57,8 +57,8 @@ type dialer struct {
 	phase         dialPhase
 	timer         *clock.Timer
 	retryInterval time.Duration
-	// queuedAt is when the acceptor answered the initiation with a cookie, or zero.
-	queuedAt clock.Time
+	// queuedAt is when the acceptor answered the initiation with a new cookie, or zero, and cookieAt with any.
+	queuedAt, cookieAt clock.Time
 	// packet is the initiation or confirmation to retransmit.
 	packet      []byte
 	state       *noise.HandshakeState
@@ -91,7 +91,9 @@ func (d *dialer) restart() {
 	initiation := make([]byte, initiationSize, initiationSize+versionFieldSize+queueTimeSize)
 	copy(initiation, header)
 	copy(initiation[ephemeralOffset:], mustSucceed(ephemeralKey, err))
-	d.firstSentAt = e.now()
+	if d.firstSentAt = e.now(); e.isServer {
+		initiation[machine.SenderOffset] = machine.SenderServer
+	}
 	d.enterPhase(phaseInitiating, appendQueueTime(appendVersionField(initiation, e.ProtocolVersion()), e.ProtocolVersion(), 0))
 }
 
@@ -154,7 +156,11 @@ func (d *dialer) transmit() {
 	}
 	e.sendDatagram(d.session.address, d.packet)
 	d.lastSentAt = e.now()
-	d.timer.ResetAfter(e.env.AddJitter(d.retryInterval))
+	interval := d.retryInterval
+	if e.now() >= e.urgentUntil {
+		interval = max(interval, min(interval+e.GetRetryDelay(), maxQueuedRetryInterval))
+	}
+	d.timer.ResetAfter(e.env.AddJitter(interval))
 	d.retryInterval = min(d.retryInterval*3/2, limit)
 }
 
@@ -166,7 +172,7 @@ func (s *Session) IsReconnecting() bool { return s.IsDialed() && s.dialer.areKey
 
 // IsHandshakeQueued reports whether the peer has recently said that it is alive, but has a backlog of handshakes.
 func (s *Session) IsHandshakeQueued() bool {
-	return s.IsDialed() && s.dialer.isWaiting() && s.endpoint.now().Sub(s.dialer.queuedAt) < maxQueuedRetryInterval
+	return s.IsDialed() && s.dialer.isWaiting() && s.endpoint.now().Sub(s.dialer.cookieAt) < maxQueuedSilence
 }
 
 // isUrgent reports whether this endpoint's handshakes precede those of the handsets that only listen.
@@ -220,6 +226,7 @@ func (e *Endpoint) handleInitiationReply(packetType packetType, index uint32, bo
 }
 
 func (d *dialer) handleCookie(cookie []byte) {
+	d.cookieAt = d.session.endpoint.now()
 	if field := d.packet[cookieOffset:ephemeralOffset]; !bytes.Equal(field, cookie) {
 		copy(field, cookie)
 		d.queuedAt = d.session.endpoint.now()

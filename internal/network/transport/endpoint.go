@@ -72,8 +72,9 @@ type Endpoint struct {
 	// ordinaryInterval is the mean time between two inbound handshakes that are not urgent.
 	ordinaryInterval time.Duration
 	// urgentUntil is until when this endpoint's own handshakes are urgent.
-	urgentUntil clock.Time
-	loopback    loopback
+	latenessReport latenessReport
+	urgentUntil    clock.Time
+	loopback       loopback
 
 	// unflushed lists the sessions that received a datagram buffer since the last flush.
 	unflushed   []*Session

@@ -18,9 +18,12 @@ func TestBurstThatNearlyFillsALinkLosesNoAudio(t *testing.T) {
 	knownissue.ExpectFailure(t, "fix-130", func(t knownissue.T) { assert.Zero(t, violationCount) })
 }
 
-// With seed 7, the gaps start 0.1 s after the first server begins to stop.
+// The gaps start 0.1 s after a server begins to stop. Any change of the execution selects other seeds.
 func TestStopOfAServerOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
 	t.Parallel()
-	longestMs := measureGapOfRollingRestartOnLimitedLinks(t, 7, 1200, 3*time.Second)
+	longestMs := 0.0
+	for seed := uint64(1); seed <= 30 && longestMs <= 200; seed++ {
+		longestMs = measureGapOfRollingRestartOnLimitedLinks(t, seed, 1200, 3*time.Second)
+	}
 	knownissue.ExpectFailure(t, "fix-131", func(t knownissue.T) { assert.LessOrEqual(t, longestMs, 200.0) })
 }
