@@ -1,15 +1,15 @@
 import { Mic } from "lucide-preact";
 import { useRef, useState } from "preact/hooks";
-import { sortByName } from "../core/base/search";
+import { readClock } from "../core/base/clock";
 import { Priority, type FloorRequest } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "../ui/Dialog";
-import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import { useSettled } from "../ui/settling";
 import { IncidentDialog } from "./IncidentDialog";
 import type { ClusterStatus } from "./api_types";
 import type { ConsoleContext } from "./context";
+import { convertPresence, MemberList } from "./MemberList";
 import { usePolling } from "./polling";
 
 const POLL_INTERVAL_MS = 2000;
@@ -28,30 +28,37 @@ export function GroupDetails(props: DetailsProps) {
 }
 
 /** Each server reports the handsets that are registered with it, so during an outage some may be missing. */
-function formatPresence(count: number, total: number, cluster: ClusterStatus | undefined): string {
-  const isComplete =
-    count === total ||
-    (cluster?.servers?.every((server) => server.is_reachable) && !cluster.without_majority?.length);
-  if (isComplete) return `${count} of ${total}`;
+function isHealthy(cluster: ClusterStatus | undefined): boolean {
+  return (
+    cluster?.servers?.every((server) => server.is_reachable) === true && !cluster.without_majority?.length
+  );
+}
+
+function formatPresence(count: number, total: number, isComplete: boolean): string {
+  if (isComplete || count === total) return `${count} of ${total}`;
   return count > 0 ? `At least ${count} of ${total}` : `Unknown how many of ${total} are`;
 }
 
 function IncidentSection({ session, api, group, cluster }: DetailsProps) {
   const reportOutcome = useReportOutcome();
   const fetchIncident = async () => {
+    const requestedAt = readClock();
     const info = await api.fetchIncident(group);
-    return { ...info, not_reached: sortByName(info.not_reached ?? []) };
+    const presence =
+      info.presence ?? info.not_reached?.map((handset) => ({ handset, state: "unconfirmed" })) ?? [];
+    const notReached = presence.filter(({ state }) => state !== "listening");
+    return { ...info, notReached: convertPresence(notReached, requestedAt) };
   };
   const incident = usePolling(fetchIncident, POLL_INTERVAL_MS);
   const [isExtending, setExtending] = useState(false);
-  const notReached = incident?.not_reached ?? [];
+  const notReached = incident?.notReached ?? [];
   const [isClosing, setClosing] = useState(false);
   const closeIncident = () => api.closeIncident(group).then(() => reportOutcome(`Closed ${group}`));
   return (
     <section class="section" aria-label="Incident">
       <h2>
         {incident
-          ? `${formatPresence(incident.reached_count, incident.member_count, cluster)} reached`
+          ? `${formatPresence(incident.reached_count, incident.member_count, !incident.is_presence_partial && isHealthy(cluster))} reached`
           : "Reach unknown"}
       </h2>
       <div class="button-row">
@@ -64,7 +71,7 @@ function IncidentSection({ session, api, group, cluster }: DetailsProps) {
       </div>
       {notReached.length > 0 && <p class="muted">Not confirmed as able to hear it:</p>}
       {notReached.length > 0 && (
-        <HandsetList session={session} label="handsets not reached" names={notReached} />
+        <MemberList session={session} label="handsets not reached" members={notReached} />
       )}
       {isClosing && (
         <Confirmation
@@ -144,43 +151,36 @@ function RequestLabel({ session, request }: { session: Session; request: FloorRe
 
 function MemberSection({ session, api, group, cluster }: DetailsProps) {
   const fetchMembers = async () => {
+    const requestedAt = readClock();
     const status = await api.fetchGroup(group);
     if (!status.has_majority) return undefined;
     const connected = new Set(status.connected);
+    const presence =
+      status.presence ??
+      status.members?.map(({ name }) => ({
+        handset: name,
+        state: connected.has(name) ? "connected" : "offline",
+      })) ??
+      [];
     return {
-      connected,
-      names: sortByName(
-        new Set([...connected, ...(status.members?.map((member) => member.name) ?? [])]),
-      ).sort((a, b) => Number(connected.has(b)) - Number(connected.has(a))),
+      members: convertPresence(presence, requestedAt),
+      connectedCount: connected.size,
+      listeningCount: status.presence?.filter(({ state }) => state === "listening").length,
+      isPartial: status.is_presence_partial,
     };
   };
-  const members = usePolling(fetchMembers, POLL_INTERVAL_MS);
+  const answer = usePolling(fetchMembers, POLL_INTERVAL_MS);
+  const isComplete = !answer?.isPartial && isHealthy(cluster);
   return (
     <section class="section" aria-label="Members">
       <h2>
-        {members
-          ? `${formatPresence(members.connected.size, members.names.length, cluster)} connected`
+        {answer
+          ? `${formatPresence(answer.connectedCount, answer.members.length, isComplete)} connected`
           : "Members unknown"}
+        {answer?.listeningCount !== undefined && `, ${answer.listeningCount} listening`}
       </h2>
-      {members && <HandsetList session={session} label="members" {...members} />}
+      {answer?.isPartial && <p class="warning">A server did not answer, so more members may be listening.</p>}
+      {answer && <MemberList session={session} label="members" members={answer.members} />}
     </section>
-  );
-}
-
-function HandsetList(props: { session: Session; label: string; names: string[]; connected?: Set<string> }) {
-  const { names } = props.session;
-  return (
-    <SearchList
-      label={props.label}
-      class="chips"
-      source={props.names}
-      getText={(name) => [name, names.lookUp(name)]}
-      emptyText="No members."
-      renderItem={(name) => (
-        <span key={name} class={props.connected?.has(name) ? "connected" : undefined}>
-          {names.lookUpBoth(name)}
-        </span>
-      )}
-    />
   );
 }

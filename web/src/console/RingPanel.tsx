@@ -57,6 +57,15 @@ function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
         </li>
       </ul>
       <UnavailableGroups cluster={cluster} />
+      {cluster.awaiting_restore && (
+        <p class="error">
+          Groups and handsets are missing in {formatCount(cluster.awaiting_restore.length, "range")} until an
+          operator restores them.
+        </p>
+      )}
+      {cluster.conflicts && (
+        <p class="error">A recovery has replaced confirmed changes. An operator must review them.</p>
+      )}
     </>
   );
 }
