@@ -10,12 +10,18 @@ type BurstStore = AlarmStore
 // BurstFile is a BurstStore in the file with this path. It creates the file when a burst is first at risk.
 type BurstFile = AlarmFile
 
-// selectBurstStore returns the store that Config.BurstStore documents, or nil.
-func selectBurstStore(config Config, alarms AlarmStore) BurstStore {
-	if file, isFile := alarms.(AlarmFile); isFile && config.BurstStore == nil {
-		return BurstFile(strings.TrimSuffix(string(file), ".alarms") + ".bursts")
+// ReceiptStore keeps what a handset has played until the servers have stored that. Its state has a few hundred bytes.
+type ReceiptStore = AlarmStore
+
+// ReceiptFile is a ReceiptStore in the file with this path.
+type ReceiptFile = AlarmFile
+
+// selectStore returns configured, or else the file with suffix beside alarms if that is a file, or else nil.
+func selectStore(configured, alarms AlarmStore, suffix string) AlarmStore {
+	if file, isFile := alarms.(AlarmFile); isFile && configured == nil {
+		return AlarmFile(strings.TrimSuffix(string(file), ".alarms") + suffix)
 	}
-	return config.BurstStore
+	return configured
 }
 
 // HasUnconfirmedBursts reports whether the handset talks, or still uploads a burst of this run or an earlier one.

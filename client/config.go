@@ -66,6 +66,9 @@ type Config struct {
 	// BurstStore keeps the speech that no server has confirmed, which the next run uploads. Nil selects a file
 	// beside that of the alarms, or none if AlarmStore is not an AlarmFile.
 	BurstStore BurstStore
+	// ReceiptStore lets the next run tell dispatchers which bursts this one did not play, also after a crash. It is
+	// written about twice for each burst. Nil selects a file like that of BurstStore. Logger gets its errors.
+	ReceiptStore ReceiptStore
 	// Renewal says how a Handset renews its certificate after half of its lifetime. With nil, it uses its
 	// session, and saves the result at Credentials.Path or else beside the default alarm file.
 	Renewal *RenewalConfig

@@ -103,6 +103,7 @@ func (h *InlineHandset) Close(done func()) {
 		h.loop.stateWriters.Go(func() {
 			h.alarmSaver.flush()
 			h.burstSaver.flush()
+			h.receiptSaver.flush()
 			_ = h.port.Post(done) // It fails only after Loop.Close.
 		})
 	})
@@ -128,4 +129,5 @@ func (h *InlineHandset) leaveLoop() {
 	}
 	h.alarmSaver.stop()
 	h.burstSaver.stop()
+	h.receiptSaver.stop()
 }

@@ -118,9 +118,13 @@ func (l *Loop) addHandset(
 	savers := load(config)
 	savers.alarmSaver.start(l, EventAlarmStoreFailed, config, port.Post)
 	savers.burstSaver.start(l, EventBurstStoreFailed, config, port.Post)
+	savers.receiptSaver.start(l, "", config, port.Post)
 	coreConfig.SaveAlarms = savers.alarmSaver.scheduleSave
 	if len(savers.burstSaver.slots) > 0 {
 		coreConfig.SaveBursts = savers.burstSaver.scheduleSave
+	}
+	if len(savers.receiptSaver.slots) > 0 {
+		coreConfig.SaveReceipts = savers.receiptSaver.scheduleSave
 	}
 	inline := &InlineHandset{loop: l, port: port, scheduler: port.Environment().Scheduler, stateSavers: savers}
 	env, attach := port.Environment(), func(core *handset.Handset) { port.Attach(core) }
@@ -134,6 +138,7 @@ func (l *Loop) addHandset(
 	}
 	savers.alarmSaver.restoreStates(inline.core.RestoreAlarms, port.Post)
 	savers.burstSaver.restoreStates(inline.core.RestoreBursts, port.Post)
+	savers.receiptSaver.restoreStates(inline.core.RestoreReceipts, port.Post)
 	servers.onResolved = func() { _ = port.Post(inline.core.NotifyNetworkChange) } // It fails only after Close.
 	attach(inline.core)
 	return inline, nil

@@ -20,9 +20,10 @@ const (
 	// EventBurstMissed says that only PlayedFrameCount frames of Recording were played, for Reason. If
 	// Recording is not complete, the event is repeated when it is.
 	EventBurstMissed = EventType(handset.EventBurstMissed)
-	// EventBurstUnjoined says that Recording came shortly before a join or around a leave. It requires
-	// Config.ReportsPlayout. Call ReportUnheard with ReasonNotJoined unless another gateway has delivered it.
-	EventBurstUnjoined = EventType(handset.EventBurstUnjoined)
+	// EventBurstUnjoined is never emitted.
+	//
+	// Deprecated: Remove the code that handles it.
+	EventBurstUnjoined EventType = "burst_unjoined"
 	// EventBurstStoreFailed says that Config.BurstStore has failed with Err.
 	EventBurstStoreFailed = EventType(handset.EventBurstStoreFailed)
 	// EventReplayEnded says that Handset.Replay has delivered the last frame.
@@ -40,8 +41,16 @@ const (
 	ReasonStorageFailed = Reason(recordingclient.ReasonStorageFailed) // No two sites have a working disk.
 )
 
-// ReasonNotJoined answers EventBurstUnjoined. No EventBurstMissed follows.
-const ReasonNotJoined = Reason(recordingclient.ReasonNotJoined)
+// Further arguments of ReportUnheard, which EventBurstMissed and dispatchers then give as the reason.
+const (
+	ReasonSoundOff  = Reason(recordingclient.ReasonSoundOff)  // The device's sound was off.
+	ReasonSuspended = Reason(recordingclient.ReasonSuspended) // The device had suspended the application.
+)
+
+// ReasonNotJoined answered EventBurstUnjoined.
+//
+// Deprecated: Remove the code that uses it.
+const ReasonNotJoined Reason = "not_joined"
 
 // ReasonUnsupported is never reported, because every supported server records.
 //
@@ -184,8 +193,8 @@ func (h *Handset) ReportReplayedFrames(group string, token uint64, frameCount in
 	h.runOnLoop(func() { h.inline.core.Recordings().ReportReplayedFrames(group, token, frameCount) })
 }
 
-// ReportUnheard says that the user did not hear one of the frames that OnFrame delivered, for
-// ReasonOtherGroup or ReasonFramesLost. EventBurstMissed follows. Priority scan calls it.
+// ReportUnheard says that the user did not hear one of the frames that OnFrame delivered, for ReasonOtherGroup,
+// ReasonSoundOff, ReasonSuspended or ReasonFramesLost. EventBurstMissed follows. Priority scan calls it.
 func (h *Handset) ReportUnheard(group string, token uint64, reason Reason) {
 	h.runOnLoop(func() { h.inline.ReportUnheard(group, token, reason) })
 }
@@ -208,6 +217,10 @@ func (h *Handset) ReportMissedAfter(group string, token uint64) {
 func (h *Handset) ReportPlayed(group string, token uint64, frameCount int) {
 	h.runOnLoop(func() { h.inline.ReportPlayed(group, token, frameCount) })
 }
+
+// ReportClosed says that the user has stopped listening, and will not continue through another gateway. It requires
+// Config.ReportsPlayout; any other handset reports that at Close. Call ReportPlayed for the bursts in progress first.
+func (h *Handset) ReportClosed() { h.runOnLoop(h.inline.core.Recordings().ReportClosed) }
 
 // Ticket is the opaque, binary proof of a grant.
 type Ticket string

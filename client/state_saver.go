@@ -44,13 +44,14 @@ type stateSaver struct {
 
 // stateSavers has the savers of one handset.
 type stateSavers struct {
-	alarmSaver, burstSaver *stateSaver
+	alarmSaver, burstSaver, receiptSaver *stateSaver
 }
 
 // closeSavers returns after the last attempt to write. The handset must have left its loop.
 func (s stateSavers) closeSavers() {
 	s.alarmSaver.close()
 	s.burstSaver.close()
+	s.receiptSaver.close()
 }
 
 // loadStates reads the stores of config, which may block. config.Credentials must not be nil.
@@ -64,7 +65,9 @@ func (l *Loop) loadStates(config Config) stateSavers {
 	ctx, cancel := config.createReadContext()
 	defer cancel()
 	return stateSavers{
-		loadState(ctx, config.AlarmStore, "alarms"), loadState(ctx, selectBurstStore(config, config.AlarmStore), "bursts"),
+		loadState(ctx, config.AlarmStore, "alarms"),
+		loadState(ctx, selectStore(config.BurstStore, config.AlarmStore, ".bursts"), "bursts"),
+		loadState(ctx, selectStore(config.ReceiptStore, config.AlarmStore, ".receipts"), "receipts"),
 	}
 }
 
@@ -81,14 +84,17 @@ func loadState(ctx context.Context, store AlarmStore, content string) *stateSave
 	return &stateSaver{slots: loadSlots(ctx, store), content: content}
 }
 
-// start makes the saver report errors as events of type failure. post runs a function on the handset's goroutine.
+// start makes the saver report errors as events of type failure, unless that is empty. post runs a function on the
+// handset's goroutine.
 func (s *stateSaver) start(loop *Loop, failure EventType, config Config, post func(func()) error) {
 	s.lifetime, s.stop = context.WithCancel(loop.lifetime)
 	s.loopWriters = &loop.stateWriters
 	s.reportError = func(err error) {
 		config.Logger.Error("a store of the handset failed", "error", err)
-		// The post fails only after Close. The loop itself may be the caller, and must not wait for it.
-		go func() { _ = post(func() { config.OnEvent(Event{Type: failure, Err: err}) }) }()
+		if failure != "" {
+			// The post fails only after Close. The loop itself may be the caller, and must not wait for it.
+			go func() { _ = post(func() { config.OnEvent(Event{Type: failure, Err: err}) }) }()
+		}
 	}
 }
 
@@ -182,8 +188,8 @@ func (s *stateSaver) close() {
 	s.writers.Wait()
 }
 
-// IsUsingStores reports whether a read or a write of Config.AlarmStore or Config.BurstStore is in progress, or is
-// being repeated.
+// IsUsingStores reports whether a read or a write of a store of Config is in progress, or is being repeated.
 func (h *Handset) IsUsingStores() bool {
-	return h.inline.alarmSaver.writerCount.Load() > 0 || h.inline.burstSaver.writerCount.Load() > 0
+	return h.inline.alarmSaver.writerCount.Load() > 0 || h.inline.burstSaver.writerCount.Load() > 0 ||
+		h.inline.receiptSaver.writerCount.Load() > 0
 }

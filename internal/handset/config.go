@@ -61,6 +61,9 @@ type Config struct {
 	// SavedBursts is the latest argument of SaveBursts, which is Save of recordingclient.Config, in an earlier run.
 	SavedBursts []byte
 	SaveBursts  func(state []byte)
+	// SavedReceipts and SaveReceipts are the same for what the handset has played.
+	SavedReceipts []byte
+	SaveReceipts  func(state []byte)
 	// OnEvent and OnFrame may be nil, and may call the methods of the Handset.
 	OnEvent func(Event)
 	OnFrame func(Frame)

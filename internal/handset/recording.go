@@ -13,7 +13,6 @@ const (
 	EventBurstStored    EventType = "burst_stored"     // The burst of FrameCount frames is durable in two sites.
 	EventBurstNotStored EventType = "burst_not_stored" // It is not confirmed as stored in this run, for Reason.
 	EventBurstMissed    EventType = "burst_missed"     // PlayedFrameCount frames of Recording played, for Reason.
-	EventBurstUnjoined  EventType = "burst_unjoined"   // Recording came shortly before a join or around a leave.
 )
 
 // EventBurstStoreFailed says that the bursts which an earlier run saved are lost, with Err.
@@ -26,6 +25,8 @@ func (h *Handset) startRecordingClient() {
 	h.recordings = recordingclient.New(h.env, h.endpoint, recordingclient.Config{
 		Sessions: h.pool, Exchanges: h.exchanges, Prefetch: h.config.PrefetchMissed, OnOutcome: h.quality.countBurst,
 		ReportsPlayout: h.config.ReportsPlayout, Save: h.config.SaveBursts, MayHaveQueue: h.link.MayHaveQueue,
+		// The handsets of a gateway's user share its instance.
+		SaveReceipts: h.config.SaveReceipts, RunID: h.config.Instance ^ uint64(h.env.WallClock().UnixNano()),
 		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {
 			event := Event{
 				Type: EventBurstStored, Group: outcome.Group, Token: outcome.Token, FrameCount: outcome.FrameCount,
@@ -35,9 +36,6 @@ func (h *Handset) startRecordingClient() {
 				event.Type = EventBurstNotStored
 			}
 			h.emitEvent(event)
-		},
-		OnUnjoined: func(info *wire.BurstInfo) {
-			h.emitEvent(Event{Type: EventBurstUnjoined, Group: info.Group, Token: info.Token, Recording: info})
 		},
 		OnMissed: func(info *wire.BurstInfo, playedFrameCount int, reason recordingclient.Reason) {
 			h.emitEvent(Event{
@@ -49,6 +47,14 @@ func (h *Handset) startRecordingClient() {
 		},
 	})
 	h.RestoreBursts(h.config.SavedBursts, false)
+	h.RestoreReceipts(h.config.SavedReceipts, false)
+}
+
+// RestoreReceipts adds the receipts of a further state like Config.SavedReceipts. Queuing them saves them.
+func (h *Handset) RestoreReceipts(state []byte, _ bool) {
+	if err := h.recordings.RestoreReceipts(state); err != nil {
+		h.env.Logger.Error("the receipts of an earlier run are lost", "error", err)
+	}
 }
 
 // RestoreBursts adds the bursts of a further state like Config.SavedBursts. With isChange it saves the result.

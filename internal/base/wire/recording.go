@@ -118,6 +118,9 @@ func (i *StoreInterval) Contains(token uint64) bool {
 	return i != nil && (token == 0 || i.FirstToken <= token && token <= i.LastToken)
 }
 
+// StateDateTolerance is how far apart two servers may date one change of a handset's state.
+const StateDateTolerance = 250 * time.Millisecond
+
 // GetEndMillis returns the Unix time of the end of the burst's frames.
 func (b *BurstInfo) GetEndMillis() int64 {
 	return b.StartedAtMs + int64(b.FrameCount)*FrameDuration.Milliseconds()

@@ -104,24 +104,31 @@ const (
 	ReceiptType_RECEIPT_TYPE_OTHER_GROUP ReceiptType = 3
 	ReceiptType_RECEIPT_TYPE_FRAMES_LOST ReceiptType = 4
 	ReceiptType_RECEIPT_TYPE_REPLAYED    ReceiptType = 5
+	ReceiptType_RECEIPT_TYPE_SOUND_OFF   ReceiptType = 9
+	ReceiptType_RECEIPT_TYPE_SUSPENDED   ReceiptType = 10
 	// The handset's state in the group from the receipt's time on. These have no token.
 	ReceiptType_RECEIPT_TYPE_JOINED     ReceiptType = 6
 	ReceiptType_RECEIPT_TYPE_NOT_JOINED ReceiptType = 7
 	ReceiptType_RECEIPT_TYPE_CLOSED     ReceiptType = 8
+	// The receipt's join has ended. The time is that of its last known contact, which can be long before the end.
+	ReceiptType_RECEIPT_TYPE_JOIN_ENDED ReceiptType = 11
 )
 
 // Enum value maps for ReceiptType.
 var (
 	ReceiptType_name = map[int32]string{
-		0: "RECEIPT_TYPE_UNSPECIFIED",
-		1: "RECEIPT_TYPE_LIVE",
-		2: "RECEIPT_TYPE_OFFLINE",
-		3: "RECEIPT_TYPE_OTHER_GROUP",
-		4: "RECEIPT_TYPE_FRAMES_LOST",
-		5: "RECEIPT_TYPE_REPLAYED",
-		6: "RECEIPT_TYPE_JOINED",
-		7: "RECEIPT_TYPE_NOT_JOINED",
-		8: "RECEIPT_TYPE_CLOSED",
+		0:  "RECEIPT_TYPE_UNSPECIFIED",
+		1:  "RECEIPT_TYPE_LIVE",
+		2:  "RECEIPT_TYPE_OFFLINE",
+		3:  "RECEIPT_TYPE_OTHER_GROUP",
+		4:  "RECEIPT_TYPE_FRAMES_LOST",
+		5:  "RECEIPT_TYPE_REPLAYED",
+		9:  "RECEIPT_TYPE_SOUND_OFF",
+		10: "RECEIPT_TYPE_SUSPENDED",
+		6:  "RECEIPT_TYPE_JOINED",
+		7:  "RECEIPT_TYPE_NOT_JOINED",
+		8:  "RECEIPT_TYPE_CLOSED",
+		11: "RECEIPT_TYPE_JOIN_ENDED",
 	}
 	ReceiptType_value = map[string]int32{
 		"RECEIPT_TYPE_UNSPECIFIED": 0,
@@ -130,9 +137,12 @@ var (
 		"RECEIPT_TYPE_OTHER_GROUP": 3,
 		"RECEIPT_TYPE_FRAMES_LOST": 4,
 		"RECEIPT_TYPE_REPLAYED":    5,
+		"RECEIPT_TYPE_SOUND_OFF":   9,
+		"RECEIPT_TYPE_SUSPENDED":   10,
 		"RECEIPT_TYPE_JOINED":      6,
 		"RECEIPT_TYPE_NOT_JOINED":  7,
 		"RECEIPT_TYPE_CLOSED":      8,
+		"RECEIPT_TYPE_JOIN_ENDED":  11,
 	}
 )
 
@@ -990,6 +1000,79 @@ func (x *DownloadReply) GetInfo() *BurstInfo {
 	return nil
 }
 
+// JoinInterval names a period in which one run of a handset could receive a group's audio, and bounds the tokens that
+// it played: after_token < token <= last_token.
+type JoinInterval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Counts the run's joins of the group.
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Zero until the handset knows it. It then repeats RECEIPT_TYPE_JOINED.
+	AfterToken uint64 `protobuf:"varint,3,opt,name=after_token,json=afterToken,proto3" json:"after_token,omitempty"`
+	// Only with RECEIPT_TYPE_JOIN_ENDED. Zero if the join played nothing.
+	LastToken     uint64 `protobuf:"varint,4,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinInterval) Reset() {
+	*x = JoinInterval{}
+	mi := &file_recording_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinInterval) ProtoMessage() {}
+
+func (x *JoinInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinInterval.ProtoReflect.Descriptor instead.
+func (*JoinInterval) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *JoinInterval) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *JoinInterval) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *JoinInterval) GetAfterToken() uint64 {
+	if x != nil {
+		return x.AfterToken
+	}
+	return 0
+}
+
+func (x *JoinInterval) GetLastToken() uint64 {
+	if x != nil {
+		return x.LastToken
+	}
+	return 0
+}
+
 type Receipt struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Type             ReceiptType            `protobuf:"varint,1,opt,name=type,proto3,enum=ringtalk.ReceiptType" json:"type,omitempty"`
@@ -1001,17 +1084,20 @@ type Receipt struct {
 	// The server sets handset. A receipt from archive format 1 has handset_id instead.
 	Handset   string `protobuf:"bytes,6,opt,name=handset,proto3" json:"handset,omitempty"`
 	HandsetId []byte `protobuf:"bytes,7,opt,name=handset_id,json=handsetId,proto3" json:"handset_id,omitempty"`
-	// The burst may overlap another run of the handset, which may have played more.
+	// Another run of the handset, or a later join of this one, may have played more.
 	IsLowerBound bool `protobuf:"varint,8,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
 	// Of a replay: the frames that the recording had then. Zero if that is unknown.
 	ReplayedFrameCount uint32 `protobuf:"varint,9,opt,name=replayed_frame_count,json=replayedFrameCount,proto3" json:"replayed_frame_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Of RECEIPT_TYPE_JOINED and RECEIPT_TYPE_JOIN_ENDED. With is_lower_bound, the count includes all that this join and
+	// the earlier ones of its run have played. Handsets and servers of protocol version 3 omit it.
+	Join          *JoinInterval `protobuf:"bytes,10,opt,name=join,proto3" json:"join,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_recording_proto_msgTypes[9]
+	mi := &file_recording_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1109,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[9]
+	mi := &file_recording_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1122,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{9}
+	return file_recording_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetType() ReceiptType {
@@ -1102,6 +1188,13 @@ func (x *Receipt) GetReplayedFrameCount() uint32 {
 	return 0
 }
 
+func (x *Receipt) GetJoin() *JoinInterval {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
 type ReceiptsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1115,7 +1208,7 @@ type ReceiptsRequest struct {
 
 func (x *ReceiptsRequest) Reset() {
 	*x = ReceiptsRequest{}
-	mi := &file_recording_proto_msgTypes[10]
+	mi := &file_recording_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1220,7 @@ func (x *ReceiptsRequest) String() string {
 func (*ReceiptsRequest) ProtoMessage() {}
 
 func (x *ReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[10]
+	mi := &file_recording_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1233,7 @@ func (x *ReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{10}
+	return file_recording_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReceiptsRequest) GetId() uint64 {
@@ -1180,7 +1273,7 @@ type ReceiptsReply struct {
 
 func (x *ReceiptsReply) Reset() {
 	*x = ReceiptsReply{}
-	mi := &file_recording_proto_msgTypes[11]
+	mi := &file_recording_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1285,7 @@ func (x *ReceiptsReply) String() string {
 func (*ReceiptsReply) ProtoMessage() {}
 
 func (x *ReceiptsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[11]
+	mi := &file_recording_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1298,7 @@ func (x *ReceiptsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptsReply.ProtoReflect.Descriptor instead.
 func (*ReceiptsReply) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{11}
+	return file_recording_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReceiptsReply) GetId() uint64 {
@@ -1228,7 +1321,7 @@ type BurstNotice struct {
 
 func (x *BurstNotice) Reset() {
 	*x = BurstNotice{}
-	mi := &file_recording_proto_msgTypes[12]
+	mi := &file_recording_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1333,7 @@ func (x *BurstNotice) String() string {
 func (*BurstNotice) ProtoMessage() {}
 
 func (x *BurstNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[12]
+	mi := &file_recording_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1346,7 @@ func (x *BurstNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BurstNotice.ProtoReflect.Descriptor instead.
 func (*BurstNotice) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{12}
+	return file_recording_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BurstNotice) GetGroup() []byte {
@@ -1302,7 +1395,7 @@ type ArchiveCall struct {
 
 func (x *ArchiveCall) Reset() {
 	*x = ArchiveCall{}
-	mi := &file_recording_proto_msgTypes[13]
+	mi := &file_recording_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1407,7 @@ func (x *ArchiveCall) String() string {
 func (*ArchiveCall) ProtoMessage() {}
 
 func (x *ArchiveCall) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[13]
+	mi := &file_recording_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1420,7 @@ func (x *ArchiveCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall.ProtoReflect.Descriptor instead.
 func (*ArchiveCall) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13}
+	return file_recording_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveCall) GetId() uint64 {
@@ -1554,7 +1647,7 @@ type ArchiveResult struct {
 
 func (x *ArchiveResult) Reset() {
 	*x = ArchiveResult{}
-	mi := &file_recording_proto_msgTypes[14]
+	mi := &file_recording_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1659,7 @@ func (x *ArchiveResult) String() string {
 func (*ArchiveResult) ProtoMessage() {}
 
 func (x *ArchiveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[14]
+	mi := &file_recording_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1672,7 @@ func (x *ArchiveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveResult.ProtoReflect.Descriptor instead.
 func (*ArchiveResult) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14}
+	return file_recording_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveResult) GetId() uint64 {
@@ -1685,7 +1778,7 @@ type StoreInterval struct {
 
 func (x *StoreInterval) Reset() {
 	*x = StoreInterval{}
-	mi := &file_recording_proto_msgTypes[15]
+	mi := &file_recording_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1790,7 @@ func (x *StoreInterval) String() string {
 func (*StoreInterval) ProtoMessage() {}
 
 func (x *StoreInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[15]
+	mi := &file_recording_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1803,7 @@ func (x *StoreInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreInterval.ProtoReflect.Descriptor instead.
 func (*StoreInterval) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{15}
+	return file_recording_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreInterval) GetServer() []byte {
@@ -1750,7 +1843,7 @@ type GroupLocation struct {
 
 func (x *GroupLocation) Reset() {
 	*x = GroupLocation{}
-	mi := &file_recording_proto_msgTypes[16]
+	mi := &file_recording_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1855,7 @@ func (x *GroupLocation) String() string {
 func (*GroupLocation) ProtoMessage() {}
 
 func (x *GroupLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[16]
+	mi := &file_recording_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1868,7 @@ func (x *GroupLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLocation.ProtoReflect.Descriptor instead.
 func (*GroupLocation) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{16}
+	return file_recording_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupLocation) GetGroup() []byte {
@@ -1824,7 +1917,7 @@ type Locations struct {
 
 func (x *Locations) Reset() {
 	*x = Locations{}
-	mi := &file_recording_proto_msgTypes[17]
+	mi := &file_recording_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1929,7 @@ func (x *Locations) String() string {
 func (*Locations) ProtoMessage() {}
 
 func (x *Locations) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[17]
+	mi := &file_recording_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1942,7 @@ func (x *Locations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locations.ProtoReflect.Descriptor instead.
 func (*Locations) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{17}
+	return file_recording_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Locations) GetFormatVersion() uint32 {
@@ -1885,7 +1978,7 @@ type SavedUpload struct {
 
 func (x *SavedUpload) Reset() {
 	*x = SavedUpload{}
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1990,7 @@ func (x *SavedUpload) String() string {
 func (*SavedUpload) ProtoMessage() {}
 
 func (x *SavedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2003,7 @@ func (x *SavedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedUpload.ProtoReflect.Descriptor instead.
 func (*SavedUpload) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{18}
+	return file_recording_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SavedUpload) GetGroup() []byte {
@@ -1979,7 +2072,7 @@ type SavedUploads struct {
 
 func (x *SavedUploads) Reset() {
 	*x = SavedUploads{}
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2084,7 @@ func (x *SavedUploads) String() string {
 func (*SavedUploads) ProtoMessage() {}
 
 func (x *SavedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2097,7 @@ func (x *SavedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedUploads.ProtoReflect.Descriptor instead.
 func (*SavedUploads) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{19}
+	return file_recording_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SavedUploads) GetFormatVersion() uint32 {
@@ -2019,6 +2112,68 @@ func (x *SavedUploads) GetUploads() []*SavedUpload {
 		return x.Uploads
 	}
 	return nil
+}
+
+// SavedReceipts has what the next run of a handset must report if this one ends now.
+type SavedReceipts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Groups        []*SavedReceipts_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The CRC-32 of the other fields' encoding.
+	Checksum      uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedReceipts) Reset() {
+	*x = SavedReceipts{}
+	mi := &file_recording_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedReceipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedReceipts) ProtoMessage() {}
+
+func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
+func (*SavedReceipts) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SavedReceipts) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *SavedReceipts) GetGroups() []*SavedReceipts_Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *SavedReceipts) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // DeliveryReport is a set of receipts: those for one burst, or the states that began in one hour.
@@ -2039,7 +2194,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2206,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2219,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{20}
+	return file_recording_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeliveryReport) GetGroup() []byte {
@@ -2130,7 +2285,7 @@ type ArchiveRecord struct {
 
 func (x *ArchiveRecord) Reset() {
 	*x = ArchiveRecord{}
-	mi := &file_recording_proto_msgTypes[21]
+	mi := &file_recording_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2297,7 @@ func (x *ArchiveRecord) String() string {
 func (*ArchiveRecord) ProtoMessage() {}
 
 func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[21]
+	mi := &file_recording_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2310,7 @@ func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
 func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{21}
+	return file_recording_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchiveRecord) GetInfo() *BurstInfo {
@@ -2233,7 +2388,7 @@ type ArchiveCall_Lookup struct {
 
 func (x *ArchiveCall_Lookup) Reset() {
 	*x = ArchiveCall_Lookup{}
-	mi := &file_recording_proto_msgTypes[22]
+	mi := &file_recording_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2400,7 @@ func (x *ArchiveCall_Lookup) String() string {
 func (*ArchiveCall_Lookup) ProtoMessage() {}
 
 func (x *ArchiveCall_Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[22]
+	mi := &file_recording_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2413,7 @@ func (x *ArchiveCall_Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Lookup.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Lookup) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 0}
+	return file_recording_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ArchiveCall_Lookup) GetGroup() []byte {
@@ -2293,7 +2448,7 @@ type ArchiveCall_Read struct {
 
 func (x *ArchiveCall_Read) Reset() {
 	*x = ArchiveCall_Read{}
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2460,7 @@ func (x *ArchiveCall_Read) String() string {
 func (*ArchiveCall_Read) ProtoMessage() {}
 
 func (x *ArchiveCall_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2473,7 @@ func (x *ArchiveCall_Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Read.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Read) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 1}
+	return file_recording_proto_rawDescGZIP(), []int{14, 1}
 }
 
 func (x *ArchiveCall_Read) GetGroup() []byte {
@@ -2353,7 +2508,7 @@ type ArchiveCall_Copy struct {
 
 func (x *ArchiveCall_Copy) Reset() {
 	*x = ArchiveCall_Copy{}
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2520,7 @@ func (x *ArchiveCall_Copy) String() string {
 func (*ArchiveCall_Copy) ProtoMessage() {}
 
 func (x *ArchiveCall_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2533,7 @@ func (x *ArchiveCall_Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Copy.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Copy) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 2}
+	return file_recording_proto_rawDescGZIP(), []int{14, 2}
 }
 
 func (x *ArchiveCall_Copy) GetInfo() *BurstInfo {
@@ -2437,7 +2592,7 @@ type ArchiveCall_Search struct {
 
 func (x *ArchiveCall_Search) Reset() {
 	*x = ArchiveCall_Search{}
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2604,7 @@ func (x *ArchiveCall_Search) String() string {
 func (*ArchiveCall_Search) ProtoMessage() {}
 
 func (x *ArchiveCall_Search) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2617,7 @@ func (x *ArchiveCall_Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Search.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Search) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 3}
+	return file_recording_proto_rawDescGZIP(), []int{14, 3}
 }
 
 func (x *ArchiveCall_Search) GetGroup() string {
@@ -2514,7 +2669,7 @@ type ArchiveCall_Receipts struct {
 
 func (x *ArchiveCall_Receipts) Reset() {
 	*x = ArchiveCall_Receipts{}
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2681,7 @@ func (x *ArchiveCall_Receipts) String() string {
 func (*ArchiveCall_Receipts) ProtoMessage() {}
 
 func (x *ArchiveCall_Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2694,7 @@ func (x *ArchiveCall_Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Receipts.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Receipts) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 4}
+	return file_recording_proto_rawDescGZIP(), []int{14, 4}
 }
 
 func (x *ArchiveCall_Receipts) GetGroup() []byte {
@@ -2588,7 +2743,7 @@ type ArchiveCall_Ticket struct {
 
 func (x *ArchiveCall_Ticket) Reset() {
 	*x = ArchiveCall_Ticket{}
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2755,7 @@ func (x *ArchiveCall_Ticket) String() string {
 func (*ArchiveCall_Ticket) ProtoMessage() {}
 
 func (x *ArchiveCall_Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2768,7 @@ func (x *ArchiveCall_Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Ticket.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Ticket) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 5}
+	return file_recording_proto_rawDescGZIP(), []int{14, 5}
 }
 
 func (x *ArchiveCall_Ticket) GetGroup() []byte {
@@ -2643,7 +2798,7 @@ type ArchiveCall_Digests struct {
 
 func (x *ArchiveCall_Digests) Reset() {
 	*x = ArchiveCall_Digests{}
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2810,7 @@ func (x *ArchiveCall_Digests) String() string {
 func (*ArchiveCall_Digests) ProtoMessage() {}
 
 func (x *ArchiveCall_Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2823,7 @@ func (x *ArchiveCall_Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Digests.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Digests) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 6}
+	return file_recording_proto_rawDescGZIP(), []int{14, 6}
 }
 
 func (x *ArchiveCall_Digests) GetHourAtMs() int64 {
@@ -2698,7 +2853,7 @@ type ArchiveCall_Reports struct {
 
 func (x *ArchiveCall_Reports) Reset() {
 	*x = ArchiveCall_Reports{}
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2865,7 @@ func (x *ArchiveCall_Reports) String() string {
 func (*ArchiveCall_Reports) ProtoMessage() {}
 
 func (x *ArchiveCall_Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2878,7 @@ func (x *ArchiveCall_Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Reports.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Reports) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 7}
+	return file_recording_proto_rawDescGZIP(), []int{14, 7}
 }
 
 func (x *ArchiveCall_Reports) GetReports() []*DeliveryReport {
@@ -2764,7 +2919,7 @@ type ArchiveCall_Extend struct {
 
 func (x *ArchiveCall_Extend) Reset() {
 	*x = ArchiveCall_Extend{}
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2931,7 @@ func (x *ArchiveCall_Extend) String() string {
 func (*ArchiveCall_Extend) ProtoMessage() {}
 
 func (x *ArchiveCall_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2944,7 @@ func (x *ArchiveCall_Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Extend.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Extend) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 8}
+	return file_recording_proto_rawDescGZIP(), []int{14, 8}
 }
 
 func (x *ArchiveCall_Extend) GetGroup() []byte {
@@ -2809,7 +2964,7 @@ type ArchiveCall_CatchUp struct {
 
 func (x *ArchiveCall_CatchUp) Reset() {
 	*x = ArchiveCall_CatchUp{}
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2976,7 @@ func (x *ArchiveCall_CatchUp) String() string {
 func (*ArchiveCall_CatchUp) ProtoMessage() {}
 
 func (x *ArchiveCall_CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2989,7 @@ func (x *ArchiveCall_CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_CatchUp.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_CatchUp) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13, 9}
+	return file_recording_proto_rawDescGZIP(), []int{14, 9}
 }
 
 func (x *ArchiveCall_CatchUp) GetBootId() uint64 {
@@ -2842,6 +2997,59 @@ func (x *ArchiveCall_CatchUp) GetBootId() uint64 {
 		return x.BootId
 	}
 	return 0
+}
+
+type SavedReceipts_Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A state has changed_at_ms, by the handset's wall clock.
+	Receipts      []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedReceipts_Group) Reset() {
+	*x = SavedReceipts_Group{}
+	mi := &file_recording_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedReceipts_Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedReceipts_Group) ProtoMessage() {}
+
+func (x *SavedReceipts_Group) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedReceipts_Group.ProtoReflect.Descriptor instead.
+func (*SavedReceipts_Group) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{21, 0}
+}
+
+func (x *SavedReceipts_Group) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SavedReceipts_Group) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
 }
 
 var File_recording_proto protoreflect.FileDescriptor
@@ -2931,7 +3139,14 @@ const file_recording_proto_rawDesc = "" +
 	"\vchunk_index\x18\x05 \x01(\rR\n" +
 	"chunkIndex\x12\x14\n" +
 	"\x05chunk\x18\x06 \x01(\fR\x05chunk\x12'\n" +
-	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xc4\x02\n" +
+	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"}\n" +
+	"\fJoinInterval\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1f\n" +
+	"\vafter_token\x18\x03 \x01(\x04R\n" +
+	"afterToken\x12\x1d\n" +
+	"\n" +
+	"last_token\x18\x04 \x01(\x04R\tlastToken\"\xf0\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.ringtalk.ReceiptTypeR\x04type\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
@@ -2942,7 +3157,9 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"handset_id\x18\a \x01(\fR\thandsetId\x12$\n" +
 	"\x0eis_lower_bound\x18\b \x01(\bR\fisLowerBound\x120\n" +
-	"\x14replayed_frame_count\x18\t \x01(\rR\x12replayedFrameCount\"\x7f\n" +
+	"\x14replayed_frame_count\x18\t \x01(\rR\x12replayedFrameCount\x12*\n" +
+	"\x04join\x18\n" +
+	" \x01(\v2\x16.ringtalk.JoinIntervalR\x04join\"\x7f\n" +
 	"\x0fReceiptsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12-\n" +
@@ -3062,7 +3279,14 @@ const file_recording_proto_rawDesc = "" +
 	"\t_checksum\"f\n" +
 	"\fSavedUploads\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
-	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\xc0\x01\n" +
+	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\xd5\x01\n" +
+	"\rSavedReceipts\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1d.ringtalk.SavedReceipts.GroupR\x06groups\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x1aJ\n" +
+	"\x05Group\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
+	"\breceipts\x18\x02 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\"\xc0\x01\n" +
 	"\x0eDeliveryReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1c\n" +
@@ -3092,17 +3316,21 @@ const file_recording_proto_rawDesc = "" +
 	"\x1bRECORDING_REFUSAL_DISK_FULL\x10\x05\x12\x1f\n" +
 	"\x1bRECORDING_REFUSAL_TOO_LARGE\x10\x06\x12\"\n" +
 	"\x1eRECORDING_REFUSAL_EXCEEDS_HOLD\x10\a\x12\"\n" +
-	"\x1eRECORDING_REFUSAL_STORE_FAILED\x10\b*\x82\x02\n" +
+	"\x1eRECORDING_REFUSAL_STORE_FAILED\x10\b*\xd7\x02\n" +
 	"\vReceiptType\x12\x1c\n" +
 	"\x18RECEIPT_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RECEIPT_TYPE_LIVE\x10\x01\x12\x18\n" +
 	"\x14RECEIPT_TYPE_OFFLINE\x10\x02\x12\x1c\n" +
 	"\x18RECEIPT_TYPE_OTHER_GROUP\x10\x03\x12\x1c\n" +
 	"\x18RECEIPT_TYPE_FRAMES_LOST\x10\x04\x12\x19\n" +
-	"\x15RECEIPT_TYPE_REPLAYED\x10\x05\x12\x17\n" +
+	"\x15RECEIPT_TYPE_REPLAYED\x10\x05\x12\x1a\n" +
+	"\x16RECEIPT_TYPE_SOUND_OFF\x10\t\x12\x1a\n" +
+	"\x16RECEIPT_TYPE_SUSPENDED\x10\n" +
+	"\x12\x17\n" +
 	"\x13RECEIPT_TYPE_JOINED\x10\x06\x12\x1b\n" +
 	"\x17RECEIPT_TYPE_NOT_JOINED\x10\a\x12\x17\n" +
-	"\x13RECEIPT_TYPE_CLOSED\x10\bB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\x13RECEIPT_TYPE_CLOSED\x10\b\x12\x1b\n" +
+	"\x17RECEIPT_TYPE_JOIN_ENDED\x10\vB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_recording_proto_rawDescOnce sync.Once
@@ -3117,7 +3345,7 @@ func file_recording_proto_rawDescGZIP() []byte {
 }
 
 var file_recording_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_recording_proto_goTypes = []any{
 	(RecordingRefusal)(0),        // 0: ringtalk.RecordingRefusal
 	(ReceiptType)(0),             // 1: ringtalk.ReceiptType
@@ -3130,30 +3358,33 @@ var file_recording_proto_goTypes = []any{
 	(*ListReply)(nil),            // 8: ringtalk.ListReply
 	(*DownloadRequest)(nil),      // 9: ringtalk.DownloadRequest
 	(*DownloadReply)(nil),        // 10: ringtalk.DownloadReply
-	(*Receipt)(nil),              // 11: ringtalk.Receipt
-	(*ReceiptsRequest)(nil),      // 12: ringtalk.ReceiptsRequest
-	(*ReceiptsReply)(nil),        // 13: ringtalk.ReceiptsReply
-	(*BurstNotice)(nil),          // 14: ringtalk.BurstNotice
-	(*ArchiveCall)(nil),          // 15: ringtalk.ArchiveCall
-	(*ArchiveResult)(nil),        // 16: ringtalk.ArchiveResult
-	(*StoreInterval)(nil),        // 17: ringtalk.StoreInterval
-	(*GroupLocation)(nil),        // 18: ringtalk.GroupLocation
-	(*Locations)(nil),            // 19: ringtalk.Locations
-	(*SavedUpload)(nil),          // 20: ringtalk.SavedUpload
-	(*SavedUploads)(nil),         // 21: ringtalk.SavedUploads
-	(*DeliveryReport)(nil),       // 22: ringtalk.DeliveryReport
-	(*ArchiveRecord)(nil),        // 23: ringtalk.ArchiveRecord
-	(*ArchiveCall_Lookup)(nil),   // 24: ringtalk.ArchiveCall.Lookup
-	(*ArchiveCall_Read)(nil),     // 25: ringtalk.ArchiveCall.Read
-	(*ArchiveCall_Copy)(nil),     // 26: ringtalk.ArchiveCall.Copy
-	(*ArchiveCall_Search)(nil),   // 27: ringtalk.ArchiveCall.Search
-	(*ArchiveCall_Receipts)(nil), // 28: ringtalk.ArchiveCall.Receipts
-	(*ArchiveCall_Ticket)(nil),   // 29: ringtalk.ArchiveCall.Ticket
-	(*ArchiveCall_Digests)(nil),  // 30: ringtalk.ArchiveCall.Digests
-	(*ArchiveCall_Reports)(nil),  // 31: ringtalk.ArchiveCall.Reports
-	(*ArchiveCall_Extend)(nil),   // 32: ringtalk.ArchiveCall.Extend
-	(*ArchiveCall_CatchUp)(nil),  // 33: ringtalk.ArchiveCall.CatchUp
-	nil,                          // 34: ringtalk.ArchiveResult.DigestsEntry
+	(*JoinInterval)(nil),         // 11: ringtalk.JoinInterval
+	(*Receipt)(nil),              // 12: ringtalk.Receipt
+	(*ReceiptsRequest)(nil),      // 13: ringtalk.ReceiptsRequest
+	(*ReceiptsReply)(nil),        // 14: ringtalk.ReceiptsReply
+	(*BurstNotice)(nil),          // 15: ringtalk.BurstNotice
+	(*ArchiveCall)(nil),          // 16: ringtalk.ArchiveCall
+	(*ArchiveResult)(nil),        // 17: ringtalk.ArchiveResult
+	(*StoreInterval)(nil),        // 18: ringtalk.StoreInterval
+	(*GroupLocation)(nil),        // 19: ringtalk.GroupLocation
+	(*Locations)(nil),            // 20: ringtalk.Locations
+	(*SavedUpload)(nil),          // 21: ringtalk.SavedUpload
+	(*SavedUploads)(nil),         // 22: ringtalk.SavedUploads
+	(*SavedReceipts)(nil),        // 23: ringtalk.SavedReceipts
+	(*DeliveryReport)(nil),       // 24: ringtalk.DeliveryReport
+	(*ArchiveRecord)(nil),        // 25: ringtalk.ArchiveRecord
+	(*ArchiveCall_Lookup)(nil),   // 26: ringtalk.ArchiveCall.Lookup
+	(*ArchiveCall_Read)(nil),     // 27: ringtalk.ArchiveCall.Read
+	(*ArchiveCall_Copy)(nil),     // 28: ringtalk.ArchiveCall.Copy
+	(*ArchiveCall_Search)(nil),   // 29: ringtalk.ArchiveCall.Search
+	(*ArchiveCall_Receipts)(nil), // 30: ringtalk.ArchiveCall.Receipts
+	(*ArchiveCall_Ticket)(nil),   // 31: ringtalk.ArchiveCall.Ticket
+	(*ArchiveCall_Digests)(nil),  // 32: ringtalk.ArchiveCall.Digests
+	(*ArchiveCall_Reports)(nil),  // 33: ringtalk.ArchiveCall.Reports
+	(*ArchiveCall_Extend)(nil),   // 34: ringtalk.ArchiveCall.Extend
+	(*ArchiveCall_CatchUp)(nil),  // 35: ringtalk.ArchiveCall.CatchUp
+	nil,                          // 36: ringtalk.ArchiveResult.DigestsEntry
+	(*SavedReceipts_Group)(nil),  // 37: ringtalk.SavedReceipts.Group
 }
 var file_recording_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.UploadReply.refusal:type_name -> ringtalk.RecordingRefusal
@@ -3165,35 +3396,38 @@ var file_recording_proto_depIdxs = []int32{
 	0,  // 6: ringtalk.DownloadReply.refusal:type_name -> ringtalk.RecordingRefusal
 	2,  // 7: ringtalk.DownloadReply.info:type_name -> ringtalk.BurstInfo
 	1,  // 8: ringtalk.Receipt.type:type_name -> ringtalk.ReceiptType
-	11, // 9: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
-	24, // 10: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
-	24, // 11: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
-	25, // 12: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
-	26, // 13: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
-	27, // 14: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
-	28, // 15: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
-	29, // 16: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
-	30, // 17: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
-	31, // 18: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
-	32, // 19: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
-	33, // 20: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
-	26, // 21: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
-	0,  // 22: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 23: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
-	11, // 24: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	34, // 25: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
-	17, // 26: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
-	18, // 27: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	20, // 28: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	2,  // 29: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	22, // 30: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 31: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	22, // 32: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 9: ringtalk.Receipt.join:type_name -> ringtalk.JoinInterval
+	12, // 10: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
+	26, // 11: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
+	26, // 12: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
+	27, // 13: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
+	28, // 14: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
+	29, // 15: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
+	30, // 16: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
+	31, // 17: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
+	32, // 18: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
+	33, // 19: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
+	34, // 20: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
+	35, // 21: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
+	28, // 22: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
+	0,  // 23: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 24: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
+	12, // 25: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
+	36, // 26: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	18, // 27: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	19, // 28: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	21, // 29: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	37, // 30: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
+	2,  // 31: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	24, // 32: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 33: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	24, // 34: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	12, // 35: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -3202,7 +3436,7 @@ func file_recording_proto_init() {
 		return
 	}
 	file_recording_proto_msgTypes[6].OneofWrappers = []any{}
-	file_recording_proto_msgTypes[13].OneofWrappers = []any{
+	file_recording_proto_msgTypes[14].OneofWrappers = []any{
 		(*ArchiveCall_Lookup_)(nil),
 		(*ArchiveCall_Read_)(nil),
 		(*ArchiveCall_Copy_)(nil),
@@ -3215,14 +3449,14 @@ func file_recording_proto_init() {
 		(*ArchiveCall_CatchUp_)(nil),
 		(*ArchiveCall_Handover)(nil),
 	}
-	file_recording_proto_msgTypes[18].OneofWrappers = []any{}
+	file_recording_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recording_proto_rawDesc), len(file_recording_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

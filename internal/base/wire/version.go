@@ -21,6 +21,7 @@ const (
 	//   - the resolutions, notes and confirmations of alarms.
 	//   - SearchQuery.ranking.
 	//   - RestoreState, RestoreCommand and ImportPlan; the revocation list's bucket digests; uploads in parts.
+	//   - the tokens of each join in receipts, and the reasons sound_off and suspended. Version 3 ignores both.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

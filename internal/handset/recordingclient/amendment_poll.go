@@ -28,10 +28,12 @@ func (g *groupState) observeRefusal(refusal wire.Reason) {
 			g.limitDepartures(g.latestToken)
 		}
 		g.isRefused = false
-	case isPermanent && !g.isRefused:
-		g.isRefused = true
-		g.addDeparture()
-		g.startPolling()
+	case isPermanent:
+		if g.endJoin(); !g.isRefused {
+			g.isRefused = true
+			g.addDeparture()
+			g.startPolling()
+		}
 	}
 }
 

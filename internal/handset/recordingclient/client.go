@@ -49,10 +49,10 @@ const (
 	ReasonOffline    Reason = "offline"
 	ReasonOtherGroup Reason = "other_group"
 	ReasonFramesLost Reason = "frames_lost"
+	// Only ReportUnheard gives these two.
+	ReasonSoundOff  Reason = "sound_off"
+	ReasonSuspended Reason = "suspended"
 )
-
-// ReasonNotJoined is the argument of ReportUnheard that answers Config.OnUnjoined.
-const ReasonNotJoined Reason = "not_joined"
 
 // Sessions gives access to the handset's sessions to servers.
 type Sessions interface {
@@ -71,12 +71,14 @@ type Config struct {
 	// ReportsPlayout counts frames as played only by ReportPlayed.
 	ReportsPlayout bool
 	// Save, if not nil, replaces the argument of RestoreUploads for the next run. It must not block.
-	Save          func(state []byte)
+	Save func(state []byte)
+	// SaveReceipts is like Save for RestoreReceipts.
+	SaveReceipts func(state []byte)
+	// RunID distinguishes this run from every other of the handset.
+	RunID         uint64
 	OnUploadEnded func(UploadOutcome)
 	// OnMissed reports a burst that was not played whole; again if info was not complete at first.
 	OnMissed func(info *wire.BurstInfo, playedFrameCount int, reason Reason)
-	// OnUnjoined reports a burst around a join or a leave that this handset did not receive, with ReportsPlayout.
-	OnUnjoined func(info *wire.BurstInfo)
 	// OnOutcome, if not nil, is called once for each burst that the user should have heard live in this run.
 	OnOutcome func(isMissed bool)
 }
@@ -105,9 +107,9 @@ type Client struct {
 	// partialDownloads has the frame counts of the bursts whose latest download was incomplete.
 	partialDownloads             map[burstID]int
 	savedVersions                []savedVersion
-	saveTimer                    *clock.Timer
+	saveTimer, receiptSaveTimer  *clock.Timer
 	isStandby, hasOtherInstances bool
-	isClosing                    bool
+	isClosing, hasUserLeft       bool
 	lastLiveAudio                clock.Time
 	uploadWindow, downloadWindow window
 	profileGroups                []string
@@ -134,9 +136,9 @@ type groupState struct {
 	completeTokens []uint64
 	// outcomeTokens has the latest bursts of Config.OnOutcome, whose ranges the application can reopen.
 	outcomeTokens [8]uint64
-	// observedTokens has the bursts with a playable batch or a receipt in this run.
-	observedTokens recentTokens
-	unjoined       *unjoinedQuery
+	// join is nil while no audio can arrive. joinCount numbers the joins.
+	join      *join
+	joinCount uint32
 	listener
 	receiptQueue
 }
@@ -149,6 +151,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 	}
 	c.profileAt = c.startedAt
 	c.stateTimer, c.saveTimer = env.Scheduler.NewTimer(c.repeatStates), env.Scheduler.NewTimer(c.saveUploads)
+	c.receiptSaveTimer = env.Scheduler.NewTimer(c.saveReceipts)
 	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)
 	handleReplies[wire.ListReply](c, endpoint, wire.KindListReply)
 	handleReplies[wire.DownloadReply](c, endpoint, wire.KindDownloadReply)
@@ -242,10 +245,12 @@ func (c *Client) Close() {
 		pending.finish(ReasonOffline)
 	}
 	for _, id := range wire.SortedIDs(c.groups) {
+		c.groups[id].queueLastReceipts()
+	}
+	c.saveReceipts() // No reply confirms them.
+	c.config.SaveReceipts = nil
+	for _, id := range wire.SortedIDs(c.groups) {
 		c.groups[id].sendLastReceipts()
-		if query := c.groups[id].unjoined; query != nil {
-			query.timer.Stop()
-		}
 	}
 	for _, open := range c.requests {
 		open.close()

@@ -138,6 +138,7 @@ func (d *departure) addRange(lastToken uint64) {
 	if live := g.findTokenRange(lastToken); d.afterToken+1 < lastToken || live == nil || live.lastArrival == 0 {
 		missed := g.addTokenRange(d.afterToken, lastToken)
 		missed.notBefore, missed.mayPrecedeAssignment, missed.unassignedAt = d.joinedAt, d.mayPrecedeAssignment, d.unassignedAt
+		missed.wasJoined = true
 		missed.queryAfter(0)
 	}
 	if !g.hasLatestToken || g.latestToken >= d.afterToken { // ReportMissedAfter can ask for earlier bursts.

@@ -93,7 +93,7 @@ func (c *Client) SetTracking(isTracking bool) {
 		}
 		if state.hasLatestToken = false; state.joinedAt != 0 {
 			state.joinedAt = c.getTime()
-			state.reportState(wire.ReceiptType_RECEIPT_TYPE_JOINED)
+			state.beginJoin()
 		}
 	}
 	c.repeatStates()
@@ -103,11 +103,8 @@ func (c *Client) SetTracking(isTracking bool) {
 func (c *Client) Join(group string) {
 	if state := c.getOrCreateGroup(group); state.joinedAt == 0 {
 		state.joinedAt = c.getTime()
-		state.reportState(wire.ReceiptType_RECEIPT_TYPE_JOINED)
+		state.beginJoin()
 		state.reportMissedSinceAssignment()
-		if state.getTrackingStart().Sub(c.startedAt) > slowJoinDuration {
-			state.scheduleUnjoinedQuery()
-		}
 	}
 }
 
@@ -117,25 +114,26 @@ func (c *Client) Leave(group wire.ID) {
 	if state == nil || state.joinedAt == 0 {
 		return
 	}
-	clear(c.liveBursts[:])
 	latest := state.findTokenRange(state.latestToken)
-	if latest != nil && latest.isPlaying() && !latest.hasEnd && latest.reason == "" && !c.isClosing {
+	isArriving := latest != nil && latest.lastArrival != 0 && latest.isPlaying() && !latest.hasEnd
+	if isArriving && latest.reason == "" && !c.isClosing {
 		latest.reason = ReasonOtherGroup
 	}
 	state.addDeparture()
 	state.reviewProvisionalReceipts(true)
 	state.joinedAt, state.unjoinedAt, state.hasLatestToken, state.isResumed = 0, c.getTime(), false, false
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
-	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+	if state.endJoin(); !c.isClosing {
+		state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+	}
 	state.queryEnded(state.latestToken)
 	state.startPolling()
-	state.scheduleUnjoinedQuery()
 }
 
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.
 func (c *Client) ReportMissedAfter(group string, token uint64) {
 	if state := c.addNamedGroup(group); state != nil {
-		state.earlierToken, state.knowsEarlierRuns, state.reportedTokens = 0, true, nil
+		state.knowsEarlierRuns, state.reportedTokens = true, nil
 		state.reportMissedAfter(token)
 		state.resumeClosedGroup()
 	}
@@ -183,6 +181,7 @@ func (g *groupState) observeRefresh(reply *wire.SubscribeReply) {
 	if !g.isTracked() {
 		return
 	}
+	g.recordReply(reply.GetEndedToken())
 	g.endedToken = max(g.endedToken, reply.GetEndedToken())
 	g.advanceTo(reply.GetEndedToken(), reply.GetEndedToken())
 	g.queryEnded(reply.GetEndedToken())
@@ -256,7 +255,7 @@ func (g *groupState) noteGrantedToken(token uint64) {
 	if g.firstTokenAt == 0 {
 		g.firstTokenAt = g.client.getTime()
 	}
-	if g.client.env.Scheduler.Since(g.firstTokenAt) < maxParentLag && !g.knowsEarlierRuns {
+	if g.client.env.Scheduler.Since(g.firstTokenAt) < maxParentLag {
 		g.earlierToken = max(g.earlierToken, token)
 	}
 }
@@ -278,6 +277,7 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 		if start := g.getTrackingStart(); baseline > resolvedToken && g.client.env.Scheduler.Since(start) > slowJoinDuration {
 			duringJoin := g.addTokenRange(resolvedToken, baseline)
 			duringJoin.notBefore, duringJoin.mayPrecedeAssignment, duringJoin.unassignedAt = start, true, start
+			duringJoin.wasJoined = true
 			duringJoin.queryAfter(0)
 		}
 	}

@@ -41,9 +41,12 @@ func (c *Client) ObserveBatch(peer wire.ID, batch *wire.FrameBatch) {
 	}
 	c.lastLiveAudio = c.getTime()
 	state.preferServer(peer)
-	state.reportJoinNow()
-	if observed := state.openLiveRange(batch); observed != nil {
-		if observed.addBatch(c, batch); len(batch.Frames) > 0 && !state.isJoinUnreported {
+	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > c.getTime()
+	if isPlayable {
+		state.recordPlayableToken(batch.Token)
+	}
+	if observed := state.openLiveRange(batch, isPlayable); observed != nil {
+		if observed.addBatch(c, batch); isPlayable && !state.isJoinUnreported {
 			copy(c.liveBursts[1:], c.liveBursts[:])
 			c.liveBursts[0] = liveBurst{batch.Group, peer, batch.Token, observed}
 		}
@@ -51,20 +54,16 @@ func (c *Client) ObserveBatch(peer wire.ID, batch *wire.FrameBatch) {
 }
 
 // openLiveRange returns the range of exactly the batch's token, or nil if that is resolved or precedes the join.
-func (g *groupState) openLiveRange(batch *wire.FrameBatch) *tokenRange {
+func (g *groupState) openLiveRange(batch *wire.FrameBatch, isPlayable bool) *tokenRange {
 	now, endedToken := g.client.getTime(), batch.Token-1
 	if len(batch.Frames) == 0 && batch.Flags&wire.BatchEndsBurst != 0 {
 		endedToken = batch.Token // A new subscriber also gets the end of a burst whose frames have expired.
 	}
 	g.advanceTo(batch.Token, endedToken)
-	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
-	if isPlayable {
-		g.observedTokens.addToken(batch.Token)
-	}
 	if len(batch.Frames) > 0 && g.firstLiveToken == 0 {
 		g.firstLiveToken = batch.Token
 	}
-	isUntracked := batch.Token <= g.earlierToken || g.hasLeft && batch.Token > g.leftToken
+	isUntracked := batch.Token <= g.earlierToken && !g.knowsEarlierRuns || g.hasLeft && batch.Token > g.leftToken
 	if isPlayable && isUntracked && batch.Token <= g.firstToken { // Its hold ended before the join.
 		g.lowerFirstToken(batch.Token - 1)
 	}
@@ -145,13 +144,8 @@ func (c *Client) SetOutputQueue(isPending func(queuedBy clock.Time) bool) {
 // Config.ReportsPlayout it only gives the reason.
 func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
 	state := c.groups[wire.GroupID(group)]
-	switch {
-	case state == nil || token == 0 || c.isStandby:
-		return
-	case reason == ReasonNotJoined:
-		state.addUnjoinedReceipt(token)
-		return
-	case token > state.latestToken:
+	// A gateway's user can have received the burst through another gateway.
+	if state == nil || token == 0 || c.isStandby || token > state.latestToken && !c.config.ReportsPlayout {
 		return
 	}
 	unheard := state.reopenToken(token)

@@ -34,8 +34,8 @@ type receiptQueue struct {
 	receiptsSentAt   clock.Time
 	receiptRequest   *request
 	provisional      []provisionalReceipts
-	reportedState    wire.ReceiptType
-	// isJoinUnreported says that the latest join has been neither acknowledged nor sent by reportJoinNow.
+	hasReportedState bool
+	// isJoinUnreported says that the latest join has been neither acknowledged nor sent by recordPlayableToken.
 	isJoinUnreported bool
 }
 
@@ -48,7 +48,7 @@ type queuedReceipt struct {
 func (c *Client) SetProfileGroups(names []string) {
 	for _, name := range names {
 		state := c.getOrCreateGroup(name)
-		if state.reportedState == wire.ReceiptType_RECEIPT_TYPE_UNSPECIFIED {
+		if !state.hasReportedState {
 			state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 		}
 		isNew := !slices.Contains(c.profileGroups, name)
@@ -85,8 +85,13 @@ func (c *Client) ReportReplayedFrames(group string, token uint64, frameCount int
 
 // SendReceipts sends the receipts of group to server, for which a datagram is about to leave.
 func (c *Client) SendReceipts(server, group wire.ID) {
+	state := c.groups[group]
+	if state == nil {
+		return
+	}
+	state.reportAfterToken()
 	// Otherwise each parent of a join would store and acknowledge the same receipts.
-	if state := c.groups[group]; state != nil && (state.sentReceiptCount == 0 || c.env.Scheduler.Since(state.receiptsSentAt) > minReceiptInterval) {
+	if state.sentReceiptCount == 0 || c.env.Scheduler.Since(state.receiptsSentAt) > minReceiptInterval {
 		state.sendReceiptsTo(server)
 	}
 }
@@ -116,33 +121,31 @@ func (c *Client) repeatStates() {
 	}
 }
 
-// reportJoinNow runs before audio is played, which the servers' latest state of the handset must not exclude.
-func (g *groupState) reportJoinNow() {
-	if g.isJoinUnreported && len(g.servers) > 0 {
-		g.isJoinUnreported = false
-		for _, server := range g.servers {
-			g.sendReceiptsTo(server)
-		}
-	}
+// mayReportJoins reports whether this handset speaks for its user. That of a gateway may continue on another handset.
+func (c *Client) mayReportJoins() bool {
+	return !c.isStandby && !c.hasUserLeft && (!c.isClosing || !c.config.ReportsPlayout)
 }
 
+// mayReportAbsence reports whether the user hears nothing that this handset does not receive.
+func (c *Client) mayReportAbsence() bool { return c.mayReportJoins() && !c.hasOtherInstances }
+
+// reportState reports RECEIPT_TYPE_NOT_JOINED or RECEIPT_TYPE_CLOSED.
 func (g *groupState) reportState(state wire.ReceiptType) {
-	// The user of a gateway's handset may continue on another.
-	if c := g.client; c.isStandby || c.isClosing && c.config.ReportsPlayout {
+	if !g.client.mayReportAbsence() {
 		return
 	}
-	if g.client.hasOtherInstances && state != wire.ReceiptType_RECEIPT_TYPE_JOINED {
-		return
-	}
-	g.isJoinUnreported = state == wire.ReceiptType_RECEIPT_TYPE_JOINED
-	if g.reportedState = state; state == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED {
+	if g.isJoinUnreported, g.hasReportedState = false, true; state == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED {
 		g.client.stateTimer.ResetIfEarlier(g.client.getTime().Add(stateRepeatInterval))
 	}
 	g.addReceipt(&wire.Receipt{Type: state})
 }
 
 func (g *groupState) addReceipt(receipt *wire.Receipt) {
-	g.observedTokens.addToken(receipt.Token)
+	g.queueReceipt(queuedReceipt{receipt, g.client.getTime()})
+}
+
+func (g *groupState) queueReceipt(receipt queuedReceipt) {
+	g.client.scheduleReceiptSave()
 	if g.receiptRequest == nil {
 		g.receiptRequest = newRequest(g, g.sendOverdueReceipts, g.handleReceiptsReply)
 	}
@@ -152,7 +155,7 @@ func (g *groupState) addReceipt(receipt *wire.Receipt) {
 		index := max(slices.IndexFunc(g.receipts, isDispensable), 0)
 		g.receipts, g.sentReceiptCount = slices.Delete(g.receipts, index, index+1), max(g.sentReceiptCount-1, 0)
 	}
-	g.receipts = append(g.receipts, queuedReceipt{receipt, g.client.getTime()})
+	g.receipts = append(g.receipts, receipt)
 	if len(g.receipts) == 1 || receipt.Token == 0 {
 		g.scheduleReceipts()
 	}
@@ -164,7 +167,7 @@ func (g *groupState) scheduleReceipts() {
 	case len(g.receipts) == 0:
 		g.isJoinUnreported = false
 		g.receiptRequest.close()
-	case g.joinedAt == 0 || len(g.receipts) >= wire.MaxReceiptsPerRequest:
+	case g.joinedAt == 0 || countReceiptsOfRequest(g.receipts) < len(g.receipts):
 		g.receiptRequest.startRound(unjoinedReceiptDelay)
 	default:
 		g.receiptRequest.startRound(joinedReceiptDelay)
@@ -177,9 +180,24 @@ func (g *groupState) sendOverdueReceipts() {
 	}
 }
 
+// countReceiptsOfRequest returns the length of the longest prefix of receipts that fits in one datagram.
+func countReceiptsOfRequest(receipts []queuedReceipt) int {
+	size := 0
+	for index, queued := range receipts {
+		// A receipt with a join takes up to three times the bytes of another.
+		if size++; queued.Join != nil {
+			size += 2
+		}
+		if size > wire.MaxReceiptsPerRequest {
+			return index
+		}
+	}
+	return len(receipts)
+}
+
 func (g *groupState) transmitReceipts(session *transport.Session) {
 	if g.sentReceiptCount == 0 {
-		g.sentReceiptCount = min(len(g.receipts), wire.MaxReceiptsPerRequest)
+		g.sentReceiptCount = countReceiptsOfRequest(g.receipts)
 	}
 	g.receiptsSentAt = g.client.getTime()
 	request := &wire.ReceiptsRequest{Id: g.receiptRequest.id, Group: g.id.Bytes(), SentAt: int64(g.client.getTime())}
@@ -196,24 +214,45 @@ func (g *groupState) handleReceiptsReply(reply *wire.ReceiptsReply) {
 	if reply != nil {
 		g.addProvisionalReceipts(g.receipts[:g.sentReceiptCount])
 	}
+	// The next run would date a saved state by its own wall clock. Any other receipt can be repeated without effect.
+	if slices.ContainsFunc(g.receipts[:g.sentReceiptCount], func(queued queuedReceipt) bool { return queued.Token == 0 }) {
+		g.client.scheduleReceiptSave()
+	}
 	g.receipts = slices.Delete(g.receipts, 0, g.sentReceiptCount)
 	g.scheduleReceipts()
 }
 
-// sendLastReceipts sends all receipts without waiting for a reply, and says that the handset is closed.
-func (g *groupState) sendLastReceipts() {
+// ReportClosed says that a gateway's user has stopped listening, and will not continue on another gateway.
+func (c *Client) ReportClosed() {
+	for _, id := range wire.SortedIDs(c.groups) {
+		c.groups[id].queueLastReceipts()
+	}
+	c.hasUserLeft = true
+}
+
+// queueLastReceipts reports every count that is open, and that the handset is closed.
+func (g *groupState) queueLastReceipts() {
+	c := g.client
+	g.endJoin()
 	for _, open := range slices.Clone(g.tokenRanges) {
 		switch {
 		case open.isPlayedWhole():
 			open.resolveAsLive()
 		case open.completeInfo != nil:
 			open.addMissedReceipt(open.completeInfo.FrameCount, open.mayPrecedeRun(open.completeInfo))
-		case open.getPlayedCount() > 0:
-			open.addMissedReceipt(open.frameCount, open.precedesRun || !open.hasEnd || open.isPlaying())
+		case open.getPlayedCount() == 0 && open.lastArrival == 0:
+		case open.hasEnd && !open.isPlaying():
+			open.addMissedReceipt(open.frameCount, open.precedesRun)
+		default: // A gateway's user reports a burst in progress only before ReportClosed.
+			open.addCountReceipt(open.precedesRun, c.mayReportJoins() || c.hasUserLeft)
 		}
 	}
 	g.reviewProvisionalReceipts(true)
 	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)
+}
+
+// sendLastReceipts sends all receipts without waiting for a reply.
+func (g *groupState) sendLastReceipts() {
 	if len(g.receipts) == 0 {
 		return
 	}

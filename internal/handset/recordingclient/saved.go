@@ -109,9 +109,9 @@ func (u *upload) encode() *wire.SavedUpload {
 	return saved
 }
 
-// computeChecksum requires that saved.Checksum is nil.
-func computeChecksum(saved *wire.SavedUpload) uint32 {
-	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(saved) // It has no string.
+// computeChecksum requires that the checksum field of saved is not set.
+func computeChecksum(saved proto.Message) uint32 {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(saved) // Its strings are valid UTF-8.
 	return crc32.ChecksumIEEE(encoded)
 }
 

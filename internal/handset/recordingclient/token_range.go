@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
@@ -41,6 +43,8 @@ var missedReceiptTypes = map[Reason]wire.ReceiptType{
 	ReasonOffline:    wire.ReceiptType_RECEIPT_TYPE_OFFLINE,
 	ReasonOtherGroup: wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP,
 	ReasonFramesLost: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST,
+	ReasonSoundOff:   wire.ReceiptType_RECEIPT_TYPE_SOUND_OFF,
+	ReasonSuspended:  wire.ReceiptType_RECEIPT_TYPE_SUSPENDED,
 }
 
 // tokenRange has the tokens with afterToken < token <= lastToken whose outcome is open.
@@ -49,6 +53,8 @@ type tokenRange struct {
 	afterToken, lastToken uint64
 	// notBefore, if not zero, excludes the bursts that ended earlier.
 	notBefore clock.Time
+	// wasJoined says that the handset was joined during the bursts, although it did not know their tokens then.
+	wasJoined bool
 	state     rangeState
 	request   *request
 	// mayPrecedeAssignment limits the range to the bursts of the present membership, and of any other since unassignedAt.
@@ -219,7 +225,7 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 func (r *tokenRange) copyRange(afterToken, lastToken uint64) *tokenRange {
 	added := r.group.addTokenRange(afterToken, lastToken)
 	added.notBefore, added.mayPrecedeAssignment, added.retryCount = r.notBefore, r.mayPrecedeAssignment, r.retryCount
-	added.pollCount, added.unassignedAt = r.pollCount, r.unassignedAt
+	added.pollCount, added.unassignedAt, added.wasJoined = r.pollCount, r.unassignedAt, r.wasJoined
 	return added
 }
 
@@ -237,7 +243,9 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 		}
 		// An existing range has the played count. It may belong to a later join, whose query excludes the burst.
 		if existing := r.group.findTokenRange(info.Token); existing == nil {
-			r.group.addTokenRange(info.Token-1, info.Token).applyInfo(info, reply.IsPartial)
+			listed := r.group.addTokenRange(info.Token-1, info.Token)
+			listed.wasJoined = r.wasJoined
+			listed.applyInfo(info, reply.IsPartial)
 		} else if (existing.notBefore != 0 || existing.mayPrecedeAssignment) && existing.lastArrival == 0 && existing.completeInfo == nil {
 			existing.notBefore, existing.mayPrecedeAssignment = 0, false
 			existing.queryAfter(0)
@@ -254,7 +262,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	c := r.group.client
 	r.mayPrecedeAssignment = false // A later membership must not hide a burst that was listed.
 	age := time.Duration(info.AgeMs) * time.Millisecond
-	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt) && !r.group.knowsEarlierRuns
+	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt)
 	if r.reason == "" && r.lastArrival == 0 && r.completeInfo == nil && !r.isDuplicate() && r.group.wasUnjoined(info) {
 		r.reason = ReasonOtherGroup
 	}
@@ -332,14 +340,11 @@ func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 	age := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
 	isDatedInRun := age >= 0 && age <= c.env.Scheduler.Since(c.startedAt)
 	followsLiveAudio := g.firstLiveToken != 0 && info.Token >= g.firstLiveToken
-	// The earlier run may have crashed during the first burst after the one that the application has named.
-	followsEarlierRuns := g.knowsEarlierRuns &&
-		(c.config.ReportsPlayout || slices.ContainsFunc(g.reportedTokens, func(token uint64) bool { return token < info.Token }))
-	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !followsEarlierRuns
+	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio
 }
 
 func (r *tokenRange) getReason() Reason {
-	if r.reason == "" && r.group.leftToken < r.lastToken && r.lastToken <= r.group.rejoinToken {
+	if r.reason == "" && !r.wasJoined && r.group.leftToken < r.lastToken && r.lastToken <= r.group.rejoinToken {
 		return ReasonOtherGroup
 	}
 	if r.reason == "" && (!r.hasStart || !r.isPlayedCountKnown()) && r.getPlayedCount() == 0 {
@@ -351,25 +356,31 @@ func (r *tokenRange) getReason() Reason {
 	return r.reason
 }
 
-// addMissedReceipt reports a burst of frameCount frames that was not played whole.
-func (r *tokenRange) addMissedReceipt(frameCount uint32, isLowerBound bool) {
+// addMissedReceipt reports a burst of frameCount frames that has ended, and was not played whole.
+func (r *tokenRange) addMissedReceipt(frameCount uint32, mayPrecedeRun bool) {
 	// After ReportMissedAfter, the application has said that no earlier run played the burst whole.
-	if !isLowerBound || r.group.knowsEarlierRuns && r.getPlayedCount() == 0 {
+	if !mayPrecedeRun || r.group.knowsEarlierRuns && r.getPlayedCount() == 0 {
 		r.reportOutcome(frameCount)
 	}
-	r.addCountReceipt(isLowerBound)
+	r.addCountReceipt(mayPrecedeRun, false)
 }
 
-// addCountReceipt reports the played count if that is new or has become final. The servers compare it with whatever
-// the burst has later.
-func (r *tokenRange) addCountReceipt(isLowerBound bool) {
-	hasBecomeFinal := r.receipt.GetIsLowerBound() && !isLowerBound && r.getPlayedCount() > 0
-	if r.isPlayedCountKnown() && (r.receipt == nil || r.receipt.PlayedFrameCount != r.getPlayedCount() || hasBecomeFinal) {
-		r.receipt = &wire.Receipt{
-			Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
-			IsLowerBound: isLowerBound && !r.group.client.config.ReportsPlayout,
-		}
-		r.group.addReceipt(r.receipt)
+// addCountReceipt reports the played count unless that repeats the previous receipt. The servers compare it with
+// whatever the burst has later. mayContinue says that the burst may be in progress. A gateway's user counts the frames of
+// its earlier runs too, so mayPrecedeRun does not apply to it.
+func (r *tokenRange) addCountReceipt(mayPrecedeRun, mayContinue bool) {
+	g, previous := r.group, r.receipt
+	receipt := &wire.Receipt{
+		Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
+		IsLowerBound: mayContinue || mayPrecedeRun && !g.client.config.ReportsPlayout,
+	}
+	if receipt.IsLowerBound && (!mayContinue || g.join == nil) {
+		receipt.Join = g.identifyLatestJoin()
+	}
+	isMoreExact := previous.GetIsLowerBound() && receipt.PlayedFrameCount > 0 && !proto.Equal(previous, receipt)
+	if r.isPlayedCountKnown() && (previous == nil || previous.PlayedFrameCount != receipt.PlayedFrameCount || isMoreExact) {
+		r.receipt = receipt
+		g.addReceipt(receipt)
 	}
 }
 

@@ -11,7 +11,7 @@ func (r *tokenRange) reportUnlisted(isRefused bool) (isWaiting bool) {
 	g, c := r.group, r.group.client
 	hasHoldEnded := r.lastToken <= g.endedToken || c.env.Scheduler.Since(r.lastArrival) > maxHoldDuration
 	switch {
-	case !r.hasEnd && (r.getPlayedCount() == 0 || r.lastArrival == 0 || c.config.ReportsPlayout):
+	case !r.hasEnd && (r.getPlayedCount() == 0 || r.lastArrival == 0):
 		return false
 	case r.isPlaying():
 		r.queryAfter(r.getPlayoutEnd().Sub(c.getTime()))
@@ -21,13 +21,13 @@ func (r *tokenRange) reportUnlisted(isRefused bool) (isWaiting bool) {
 		}
 		return false
 	case hasHoldEnded: // frameCount is too low for reportOutcome.
-		r.addCountReceipt(r.precedesRun)
+		r.addCountReceipt(r.precedesRun, false)
 		return false
 	case g.expectsRefresh() && !isRefused:
 		r.state = awaitingEnd
 		r.request.Stop()
 	default: // The handset may still return to the burst.
-		r.addCountReceipt(true)
+		r.addCountReceipt(r.precedesRun, true)
 		r.state = awaitingEnd
 		r.schedulePoll()
 	}

@@ -58,7 +58,8 @@ func GetHandset(receipt *wire.Receipt) wire.ID {
 	return wire.HandsetID(receipt.Handset)
 }
 
-// ListReceipts returns the receipts for a burst, the states that began during it, and each handset's state before.
+// ListReceipts returns the receipts for a burst, the states that began during it, and each handset's last states
+// before it, whose order wire.StateDateTolerance leaves open.
 func (a *Archive) ListReceipts(query *wire.ArchiveCall_Receipts) ([]*wire.Receipt, error) {
 	group := wire.ParseID(query.Group)
 	key := newRecordKey(reportPrefix, group, query.Token)
@@ -95,8 +96,9 @@ func selectReceipts(receipts []*wire.Receipt, query *wire.ArchiveCall_Receipts) 
 		case len(query.Handset) > 0 && handset != wire.ParseID(query.Handset), receipt.ChangedAtMs > query.ToMs:
 		case receipt.Token != 0 || receipt.ChangedAtMs > query.FromMs:
 			selected = append(selected, receipt)
-		case receipt.ChangedAtMs >= lastChangeBefore[handset]:
-			selected, lastChangeBefore[handset] = append(selected, receipt), receipt.ChangedAtMs
+		case receipt.ChangedAtMs >= lastChangeBefore[handset]-wire.StateDateTolerance.Milliseconds():
+			selected = append(selected, receipt)
+			lastChangeBefore[handset] = max(lastChangeBefore[handset], receipt.ChangedAtMs)
 		}
 	}
 	return selected

@@ -125,7 +125,10 @@ func normalizeReceipt(receipt *wire.Receipt, handset string, sentAt int64) {
 	*receipt = wire.Receipt{
 		Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount,
 		IsLowerBound: receipt.IsLowerBound, ReplayedFrameCount: receipt.ReplayedFrameCount,
-		ChangedAtMs: changedAt, Handset: handset,
+		ChangedAtMs: changedAt, Handset: handset, Join: receipt.Join,
+	}
+	if receipt.Join != nil {
+		receipt.Join.ProtoReflect().SetUnknown(nil)
 	}
 }
 

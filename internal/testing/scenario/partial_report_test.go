@@ -52,13 +52,13 @@ func TestAddedMemberThatLosesCoverageReportsWhatItPlayed(t *testing.T) {
 	f.requirePlayedCount(listener, press, receipt.OutcomeFramesLost)
 }
 
-func TestAddedMemberThatLeavesReportsALowerBoundUntilItLearnsOfTheEnd(t *testing.T) {
+func TestAddedMemberThatLeavesReportsWhatItPlayed(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	listener, press := f.members[1], f.addMemberDuringBurst()
 	listener.Call(func() { listener.Core.Leave(f.group.Name) })
 	f.RunFor(2 * time.Second)
 	press.ReleaseButton()
-	f.requirePlayedCount(listener, press, receipt.OutcomeUnknown)
+	f.requirePlayedCount(listener, press, receipt.OutcomeOtherGroup)
 	listener.Call(func() { require.NoError(t, listener.Core.Join(f.group.Name)) })
 	f.requirePlayedCount(listener, press, receipt.OutcomeOtherGroup)
 }
@@ -67,7 +67,7 @@ func TestMemberThatIsRemovedDuringABurstReportsWhatItPlayed(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	listener, press := f.members[1], f.removeMemberDuringBurst()
 	press.ReleaseButton()
-	f.requirePlayedCount(listener, press, receipt.OutcomeUnknown)
+	f.requirePlayedCount(listener, press, receipt.OutcomeFramesLost)
 }
 
 func TestMemberThatIsRemovedAndAddedDuringABurstReportsBothParts(t *testing.T) {

@@ -31,8 +31,8 @@ type Handset struct {
 	OnFrame func(handset.Frame)
 	// PlayedFrames and RelayedFrames count over all groups.
 	PlayedFrames, RelayedFrames int
-	// SavedAlarms and SavedBursts are what the handset keeps across restarts.
-	SavedAlarms, SavedBursts []byte
+	// SavedAlarms, SavedBursts and SavedReceipts are what the handset keeps across restarts.
+	SavedAlarms, SavedBursts, SavedReceipts []byte
 
 	cluster     *Cluster
 	relay       handset.RelayConfig
@@ -121,6 +121,7 @@ func (h *Handset) startCore() {
 		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
 		SavedBursts: h.SavedBursts, SaveBursts: func(state []byte) { h.SavedBursts = state },
+		SavedReceipts: h.SavedReceipts, SaveReceipts: func(state []byte) { h.SavedReceipts = state },
 	}))
 	h.isClosing, h.knownServers = false, nil
 	h.addKnownServers(h.bootstrap...)

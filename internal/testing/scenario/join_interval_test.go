@@ -8,7 +8,6 @@ import (
 
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/recording/receipt"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -23,16 +22,7 @@ func TestMemberThatIsRemovedWithoutCoverageWasOffline(t *testing.T) {
 	deadZone.End()
 	f.RunFor(time.Minute)
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
-	knownissue.ExpectFailure(t, "heard-2", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeOffline, outcome) })
-}
-
-func TestMemberThatIsRemovedDuringABurstHasADefiniteOutcome(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-	press := f.removeMemberDuringBurst()
-	press.ReleaseButton()
-	f.RunFor(time.Minute)
-	outcome := f.fetchDelivery(press.Token, f.members[1].Name()).Outcome
-	knownissue.ExpectFailure(t, "fix-203", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeFramesLost, outcome) })
+	assert.Equal(t, receipt.OutcomeOffline, outcome)
 }
 
 func TestFirstBurstAfterACrashWasMissedOffline(t *testing.T) {
@@ -47,12 +37,12 @@ func TestFirstBurstAfterACrashWasMissedOffline(t *testing.T) {
 	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
 	f.RunFor(30 * time.Second)
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
-	knownissue.ExpectFailure(t, "heard-3", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeOffline, outcome) })
+	assert.Equal(t, receipt.OutcomeOffline, outcome)
 }
 
 func TestBurstThatAnEarlierRunHadNotJoinedStaysInAnotherGroup(t *testing.T) {
 	outcome := startRecordedGroup(t, sim.Config{ServerCount: 3}).restartAfterUnjoinedBursts(2)
-	knownissue.ExpectFailure(t, "heard-1", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeOtherGroup, outcome) })
+	assert.Equal(t, receipt.OutcomeOtherGroup, outcome)
 }
 
 func TestBurstOfACrashThatFollowsAMissedBurstIsUnknown(t *testing.T) {
@@ -63,5 +53,25 @@ func TestBurstOfACrashThatFollowsAMissedBurstIsUnknown(t *testing.T) {
 	deadZone.End()
 	f.RunFor(15 * time.Second)
 	outcome := f.crashDuringBurst(heard)
-	knownissue.ExpectFailure(t, "fix-201", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeUnknown, outcome) })
+	assert.Equal(t, receipt.OutcomeUnknown, outcome)
+}
+
+func TestNextRunAnswersForTheBurstsAfterACrashWithoutReportMissedAfter(t *testing.T) {
+	for name, expected := range map[string]receipt.Outcome{"saved": receipt.OutcomeOffline, "lost": receipt.OutcomeUnknown} {
+		t.Run("the receipts are "+name, func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			listener, heard := f.members[1], f.storeBurst(f.members[0])
+			f.RunFor(3 * time.Second) // The receipt waits for the next refresh.
+			crash := f.InjectHandsetFault(workload.ActionKill, listener)
+			missed := f.storeBurst(f.members[0])
+			if f.RunFor(10 * time.Second); name == "lost" {
+				listener.SavedReceipts = nil
+			}
+			crash.End()
+			f.requireOutcome(listener, missed, expected)
+			if name == "saved" {
+				f.requireOutcome(listener, heard, receipt.OutcomeLive)
+			}
+		})
+	}
 }

@@ -1,0 +1,123 @@
+package recordingclient
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+)
+
+// join is a period in which the handset can receive a group's audio. Its receipts bound the tokens that it played, so
+// the servers can answer for the bursts of which the handset never learns.
+//
+// Invariant: a frame is played only during a join, and after its token is within firstToken and lastToken.
+type join struct {
+	// receipt is the join's RECEIPT_TYPE_JOINED.
+	receipt queuedReceipt
+	// firstToken and lastToken are the lowest and the highest token with a playable frame, or zero.
+	firstToken, lastToken uint64
+	// endedToken is the latest hold that had ended according to the first reply, which arrived at answeredAt.
+	endedToken uint64
+	answeredAt clock.Time
+	// contactAt precedes every burst after lastToken that the join has missed.
+	contactAt clock.Time
+}
+
+// beginJoin replaces the open join, if any, without reporting its end.
+func (g *groupState) beginJoin() {
+	c := g.client
+	g.joinCount++
+	receipt := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOINED, Join: g.identifyLatestJoin()}
+	if g.join = (&join{receipt: queuedReceipt{receipt, c.getTime()}, contactAt: c.getTime()}); c.mayReportJoins() {
+		g.isJoinUnreported, g.hasReportedState = true, true
+		g.queueReceipt(g.join.receipt)
+		c.receiptSaveTimer.ResetIfEarlier(c.getTime())
+	}
+}
+
+func (g *groupState) identifyLatestJoin() *wire.JoinInterval {
+	return &wire.JoinInterval{RunId: g.client.config.RunID, Number: g.joinCount}
+}
+
+func (g *groupState) endJoin() {
+	if g.join == nil {
+		return
+	}
+	clear(g.client.liveBursts[:]) // A further batch must begin another join.
+	if g.client.mayReportAbsence() {
+		for _, receipt := range g.join.describeEnd() {
+			g.queueReceipt(receipt)
+		}
+	}
+	g.join = nil
+}
+
+// describeEnd returns the receipts that are true if no further frame arrives.
+func (j *join) describeEnd() []queuedReceipt {
+	interval := proto.CloneOf(j.receipt.Join)
+	interval.AfterToken, interval.LastToken = j.getUnplayedToken(), j.lastToken
+	receipts := []queuedReceipt{{&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, Join: interval}, j.contactAt}}
+	if j.receipt.Join.AfterToken == 0 { // The servers read only the receipts that are dated near a burst.
+		receipts = append(receipts, queuedReceipt{&wire.Receipt{Type: j.receipt.Type, Join: interval}, j.receipt.createdAt})
+	}
+	return receipts
+}
+
+// getUnplayedToken returns the highest token up to which the join has played nothing so far.
+func (j *join) getUnplayedToken() uint64 {
+	if j.firstToken == 0 {
+		return math.MaxUint64
+	}
+	return j.firstToken - 1
+}
+
+// recordReply takes the latest ended hold according to a parent that has accepted the subscription.
+func (g *groupState) recordReply(endedToken uint64) {
+	if g.join == nil {
+		g.beginJoin()
+	}
+	j, now := g.join, g.client.getTime()
+	if j.answeredAt == 0 {
+		j.endedToken, j.answeredAt = endedToken, now
+	} else if endedToken <= max(j.lastToken, j.endedToken) {
+		j.contactAt = now
+	}
+}
+
+// recordPlayableToken runs before a frame of token is played. One parent can still send audio after another's refusal.
+func (g *groupState) recordPlayableToken(token uint64) {
+	if g.join == nil {
+		g.beginJoin()
+	}
+	j := g.join
+	if j.firstToken, j.contactAt = min(cmp.Or(j.firstToken, token), token), g.client.getTime(); token > j.lastToken {
+		j.lastToken = token
+		g.client.saveReceipts()
+	}
+	if g.isJoinUnreported && len(g.servers) > 0 { // The servers' latest state of the handset must not exclude the audio.
+		g.isJoinUnreported = false
+		for _, server := range g.servers {
+			g.sendReceiptsTo(server)
+		}
+	}
+}
+
+// reportAfterToken completes the receipt of the open join once no frame of endedToken can arrive in time. It repeats a
+// receipt that has been sent.
+func (g *groupState) reportAfterToken() {
+	c, j := g.client, g.join
+	if j == nil || j.answeredAt == 0 || c.env.Scheduler.Since(j.answeredAt) <= floor.MaxFrameLifetime {
+		return
+	}
+	afterToken := min(j.endedToken, j.getUnplayedToken())
+	if j.receipt.Join.AfterToken != afterToken && c.mayReportJoins() {
+		if j.receipt.Join.AfterToken = afterToken; !slices.Contains(g.receipts[g.sentReceiptCount:], j.receipt) {
+			g.queueReceipt(j.receipt)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package recordingclient
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+// A run saves the receipts that are due if it ends at once: those that no store is known to have, and the end of each
+// open join. It does so at the first frame of each burst, so the next run can state which tokens were not played.
+
+const (
+	savedReceiptsVersion = 1
+	// receiptSaveDelay lets several receipts share a write.
+	receiptSaveDelay = time.Second
+)
+
+func (c *Client) scheduleReceiptSave() {
+	if c.config.SaveReceipts != nil {
+		c.receiptSaveTimer.ResetIfEarlier(c.getTime().Add(receiptSaveDelay))
+	}
+}
+
+func (c *Client) saveReceipts() {
+	if c.receiptSaveTimer.Stop(); c.config.SaveReceipts == nil {
+		return
+	}
+	saved := &wire.SavedReceipts{FormatVersion: savedReceiptsVersion}
+	for _, id := range wire.SortedIDs(c.groups) {
+		if g := c.groups[id]; g.join != nil || len(g.receipts)+len(g.provisional) > 0 {
+			saved.Groups = append(saved.Groups, g.encodeReceipts())
+		}
+	}
+	saved.Checksum = computeChecksum(saved)
+	encoded, _ := proto.Marshal(saved) // The names of groups are valid UTF-8.
+	c.config.SaveReceipts(encoded)
+}
+
+func (g *groupState) encodeReceipts() *wire.SavedReceipts_Group {
+	c, due := g.client, slices.Clone(g.receipts)
+	for _, acknowledged := range g.provisional {
+		due = append(due, acknowledged.receipts...)
+	}
+	if g.join != nil && c.mayReportAbsence() {
+		due = append(due, g.join.describeEnd()...)
+	}
+	saved := &wire.SavedReceipts_Group{Name: g.name}
+	for _, queued := range due {
+		receipt := queued.Receipt
+		if receipt.Token == 0 {
+			changedAt := c.env.WallClock().Add(-c.env.Scheduler.Since(queued.createdAt))
+			receipt = &wire.Receipt{Type: receipt.Type, Join: receipt.Join, ChangedAtMs: changedAt.UnixMilli()}
+		}
+		saved.Receipts = append(saved.Receipts, receipt)
+	}
+	return saved
+}
+
+// RestoreReceipts reports what an earlier run has passed to Config.SaveReceipts last. After an error it reports
+// nothing, so the bursts around the end of that run stay unknown.
+func (c *Client) RestoreReceipts(state []byte) error {
+	saved := &wire.SavedReceipts{}
+	err := proto.Unmarshal(state, saved)
+	checksum := saved.Checksum
+	saved.Checksum = 0
+	switch {
+	case saved.FormatVersion > savedReceiptsVersion:
+		return fmt.Errorf("the saved receipts have format version %d, expected %d", saved.FormatVersion, savedReceiptsVersion)
+	case err != nil || checksum != computeChecksum(saved):
+		return fmt.Errorf("the saved receipts of %d bytes are damaged", len(state))
+	}
+	for _, group := range saved.Groups {
+		g := c.getOrCreateGroup(group.Name)
+		for _, receipt := range group.Receipts {
+			// A wall clock that was set back must not date a state in this run.
+			createdAt := min(c.getTime().Add(time.UnixMilli(receipt.ChangedAtMs).Sub(c.env.WallClock())), c.startedAt)
+			receipt.ChangedAtMs = 0
+			g.queueReceipt(queuedReceipt{receipt, createdAt})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package receipt
+
+import (
+	"cmp"
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+// joinHistory is what one handset's states say about one burst. Dates select the joins that overlap the burst, and the
+// tokens of each decide whether it may have played any of it.
+type joinHistory struct {
+	info *wire.BurstInfo
+	// states has the last ones before the burst and those during it, oldest first.
+	states []*wire.Receipt
+	// playing has the joins that may have played the burst. That of a protocol version 3 handset is nil.
+	playing []*wire.JoinInterval
+	// hasLateJoin says that one of those began after the burst did.
+	hasLateJoin bool
+	// isComplete says that no other join can have played it.
+	isComplete bool
+}
+
+// getPlayoutEndMillis returns the Unix time after which a new join can play nothing of a burst.
+func getPlayoutEndMillis(info *wire.BurstInfo) int64 {
+	return info.GetEndMillis() + wire.PlayoutAllowance.Milliseconds()
+}
+
+func isSameJoin(a, b *wire.JoinInterval) bool {
+	return a != nil && b != nil && a.RunId == b.RunId && a.Number == b.Number
+}
+
+func newJoinHistory(info *wire.BurstInfo, receipts []*wire.Receipt) joinHistory {
+	h := joinHistory{info: info}
+	var lastChangeBefore int64
+	for _, receipt := range receipts {
+		// A server of protocol version 3 stores the end of a join without its tokens.
+		if receipt.Token == 0 && (receipt.Join != nil || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED) {
+			if h.states = append(h.states, receipt); receipt.ChangedAtMs <= info.StartedAtMs {
+				lastChangeBefore, h.isComplete = max(lastChangeBefore, receipt.ChangedAtMs), true
+			}
+		}
+	}
+	h.states = slices.DeleteFunc(h.states, func(state *wire.Receipt) bool {
+		return state.ChangedAtMs < lastChangeBefore-wire.StateDateTolerance.Milliseconds()
+	})
+	slices.SortStableFunc(h.states, func(a, b *wire.Receipt) int { return cmp.Compare(a.ChangedAtMs, b.ChangedAtMs) })
+	for _, state := range h.states {
+		isEnd := state.Type == wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED
+		isStart := state.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && state.ChangedAtMs <= getPlayoutEndMillis(info)
+		if (isStart || isEnd && state.ChangedAtMs <= getPlayoutEndMillis(info)) && !h.excludesBurst(state.Join) {
+			h.playing = append(h.playing, state.Join)
+			h.hasLateJoin = h.hasLateJoin || isStart && state.Join != nil && state.ChangedAtMs > info.StartedAtMs
+		}
+		// The start of that join has expired, so it was the state before the burst.
+		h.isComplete = h.isComplete || isEnd && !slices.ContainsFunc(h.states, func(start *wire.Receipt) bool {
+			return start.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && isSameJoin(start.Join, state.Join)
+		})
+	}
+	return h
+}
+
+// excludesBurst reports whether a receipt of join says that the burst's token is outside of its interval.
+func (h joinHistory) excludesBurst(join *wire.JoinInterval) bool {
+	return slices.ContainsFunc(h.states, func(state *wire.Receipt) bool {
+		isEnd := state.Type == wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED
+		return isSameJoin(state.Join, join) &&
+			(h.info.Token <= state.Join.AfterToken || isEnd && h.info.Token > state.Join.LastToken)
+	})
+}
+
+// isExact reports whether bound, one of receipts, counts all frames: each join that may have played the burst is
+// covered by bound, or by a count of zero.
+func (h joinHistory) isExact(bound *wire.Receipt, receipts []*wire.Receipt) bool {
+	isUncounted := func(join *wire.JoinInterval) bool {
+		return !slices.ContainsFunc(receipts, func(count *wire.Receipt) bool {
+			return (count == bound || count.IsLowerBound && count.PlayedFrameCount == 0) && coversJoin(count, join)
+		})
+	}
+	isOwn := func(join *wire.JoinInterval) bool { return coversJoin(bound, join) }
+	return h.isComplete && slices.ContainsFunc(h.playing, isOwn) && !slices.ContainsFunc(h.playing, isUncounted)
+}
+
+func coversJoin(count *wire.Receipt, join *wire.JoinInterval) bool {
+	return count.Join != nil && join != nil && join.RunId == count.Join.RunId && join.Number <= count.Join.Number
+}
+
+// explainAbsence returns why the handset played nothing of the burst, if that follows from its joins.
+func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
+	if !h.isComplete || len(h.playing) > 0 || len(h.states) == 0 {
+		return finding{}, false
+	}
+	// The last state before the burst decides. If the handset was joined then, the last one during the burst does.
+	var cause *wire.Receipt
+	for _, state := range h.states {
+		isIdle := state.Type == wire.ReceiptType_RECEIPT_TYPE_CLOSED || state.Type == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED
+		wasIdle := cause != nil && cause.ChangedAtMs <= h.info.StartedAtMs
+		if isIdle && (state.ChangedAtMs <= h.info.StartedAtMs || !wasIdle && state.ChangedAtMs <= h.info.GetEndMillis()) {
+			cause = state
+		}
+	}
+	switch cause.GetType() {
+	case wire.ReceiptType_RECEIPT_TYPE_CLOSED:
+		return finding{OutcomeOffline, "had disconnected before the burst reached it", cause}, true
+	case wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED:
+		return finding{OutcomeOtherGroup, "was not listening to this group", cause}, true
+	}
+	return finding{OutcomeOffline, "was out of contact or not running", h.states[0]}, true
+}

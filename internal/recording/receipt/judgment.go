@@ -1,0 +1,163 @@
+package receipt
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+const unknownPhrase = "may or may not have heard the burst: "
+
+// finding is the answer about a burst's live audio.
+type finding struct {
+	outcome Outcome
+	// phrase follows the handset's name.
+	phrase string
+	// state is the receipt from whose date the outcome follows, or nil.
+	state *wire.Receipt
+}
+
+// judge combines the receipts of handset. A count of played frames outranks what follows from its joins.
+func (e *evidence) judge(handset string) Delivery {
+	receipts := e.receipts[wire.HandsetID(handset)]
+	replayedCount, isReplayed := e.countReplayedFrames(receipts)
+	delivery := Delivery{
+		Handset: handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
+		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), IsMembershipUnknown: len(e.members) == 0,
+		MayLackReports: e.mayLackReports, PlayedFrameCount: e.countPlayedFrames(receipts),
+	}
+	live := e.explainLiveAudio(delivery, receipts)
+	if delivery.Outcome = live.outcome; live.state != nil {
+		delivery.Since = time.UnixMilli(live.state.ChangedAtMs).UTC()
+	}
+	switch phrase := &live.phrase; {
+	case live.outcome == OutcomeLive || live.outcome == OutcomeTalker:
+	case isReplayed && (live.outcome == OutcomeUnknown || live.outcome == OutcomeNotMember):
+		delivery.Outcome, *phrase = OutcomeReplayed, "replayed the recording"
+	case isReplayed:
+		delivery.Outcome, *phrase = OutcomeReplayed, *phrase+", and replayed the recording"
+	case replayedCount > 0 && (live.outcome == OutcomeSoundOff || live.outcome == OutcomeSuspended):
+		*phrase += fmt.Sprintf(", and replayed the recording when it had only %d", replayedCount)
+	case replayedCount > 0:
+		delivery.Outcome, delivery.Since = OutcomeFramesLost, time.Time{}
+		*phrase = fmt.Sprintf("played %d of %d frames live, and replayed the recording when it had only %d",
+			delivery.PlayedFrameCount, delivery.FrameCount, replayedCount)
+	case live.outcome != OutcomeUnknown && live.outcome != OutcomeNotMember:
+		*phrase += "; it has reported no replay"
+	}
+	delivery.Explanation = fmt.Sprintf("%s %s.", handset, live.phrase)
+	return delivery
+}
+
+func hasReceipt(receipts []*wire.Receipt, receiptType wire.ReceiptType) bool {
+	return slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool { return receipt.Type == receiptType })
+}
+
+// countReplayedFrames returns the frames of the longest replay, and whether those are all that the recording has now.
+func (e *evidence) countReplayedFrames(receipts []*wire.Receipt) (frameCount uint32, isWhole bool) {
+	for _, receipt := range receipts {
+		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_REPLAYED { // Stored receipts of protocol version 2 have no count.
+			frameCount = max(frameCount, cmp.Or(receipt.ReplayedFrameCount, e.info.PresentFrameCount))
+			isWhole = frameCount >= e.info.PresentFrameCount
+		}
+	}
+	return frameCount, isWhole
+}
+
+func (e *evidence) countPlayedFrames(receipts []*wire.Receipt) (frameCount int) {
+	for _, receipt := range receipts {
+		playedCount := receipt.PlayedFrameCount
+		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_LIVE { // Stored receipts of protocol version 1 have no count.
+			playedCount = cmp.Or(playedCount, e.info.FrameCount)
+		}
+		frameCount = max(frameCount, int(playedCount))
+	}
+	return frameCount
+}
+
+func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt) finding {
+	_, isMember := slices.BinarySearch(e.members, delivery.Handset)
+	isOutsider := len(e.members) > 0 && !isMember
+	joins, gap := newJoinHistory(e.info, receipts), e.explainGap()
+	// A handset that was no member at the grant had no join then.
+	joins.isComplete = (joins.isComplete || isOutsider) && gap == ""
+	absence, isAbsent := joins.explainAbsence()
+	counts := selectCounts(receipts, joins)
+	if isAbsent && delivery.PlayedFrameCount == 0 {
+		counts = slices.DeleteFunc(counts, (*wire.Receipt).GetIsLowerBound)
+	}
+	switch reported := e.explainCounts(delivery, counts); {
+	case reported.phrase != "":
+		return reported
+	case isOutsider && !joins.hasLateJoin:
+		phrase := "was not a member of the group at the start of the burst, and has reported nothing"
+		return finding{outcome: OutcomeNotMember, phrase: phrase}
+	case isAbsent:
+		return absence
+	}
+	return finding{outcome: OutcomeUnknown, phrase: unknownPhrase + cmp.Or(gap, "it has reported nothing about it")}
+}
+
+// explainGap returns why a receipt of any handset may be missing, or the empty string.
+func (e *evidence) explainGap() string {
+	switch {
+	case !e.info.IsRecorded():
+		return "recording is off for the group"
+	case len(e.unreachable) > 0 || e.mayLackReports:
+		return "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
+	case e.isRecent:
+		return fmt.Sprintf("it has not reported yet, which takes up to %.0f s with coverage", reportDuration.Seconds())
+	}
+	return ""
+}
+
+// selectCounts returns the receipts about the live audio. A lower bound becomes exact if it covers every join that may
+// have played the burst. It is omitted if an exact count reaches it, because the run of that count covered the burst.
+func selectCounts(receipts []*wire.Receipt, joins joinHistory) (counts []*wire.Receipt) {
+	for _, receipt := range receipts {
+		if receipt.IsLowerBound && joins.isExact(receipt, receipts) {
+			receipt = proto.CloneOf(receipt)
+			receipt.IsLowerBound = false
+		}
+		if receipt.Token != 0 && receipt.Type != wire.ReceiptType_RECEIPT_TYPE_REPLAYED {
+			counts = append(counts, receipt)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(counts), func(bound *wire.Receipt) bool {
+		return bound.IsLowerBound && slices.ContainsFunc(counts, func(other *wire.Receipt) bool {
+			return !other.IsLowerBound && other.PlayedFrameCount >= bound.PlayedFrameCount
+		})
+	})
+}
+
+// explainCounts returns what the handset has said about the burst's live audio. The phrase is empty if that is nothing.
+func (e *evidence) explainCounts(delivery Delivery, counts []*wire.Receipt) (found finding) {
+	share := fmt.Sprintf("played %d of %d frames live", delivery.PlayedFrameCount, delivery.FrameCount)
+	switch hasPlayedAll := delivery.PlayedFrameCount >= max(delivery.FrameCount, 1); {
+	case e.info.Talker == delivery.Handset:
+		found.outcome, found.phrase = OutcomeTalker, "is the talker"
+	case hasPlayedAll && (e.info.IsFinal || hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_LIVE)):
+		found.outcome, found.phrase = OutcomeLive, "played the whole burst live"
+	case hasPlayedAll:
+		found.outcome, found.phrase = OutcomeLive, "played live all that reached the servers; the talker may have said more"
+	case slices.ContainsFunc(counts, (*wire.Receipt).GetIsLowerBound):
+		found.outcome, found.phrase = OutcomeUnknown, unknownPhrase+"no report covers all of it, and one run "+share
+	case hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_SUSPENDED):
+		found.outcome, found.phrase = OutcomeSuspended, "was suspended by its device and "+share
+	case hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_SOUND_OFF):
+		found.outcome, found.phrase = OutcomeSoundOff, "had its sound off and "+share
+	case hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP):
+		found.outcome, found.phrase = OutcomeOtherGroup, "was on another group and "+share
+	case hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST), delivery.PlayedFrameCount > 0:
+		found.outcome, found.phrase = OutcomeFramesLost, "lost frames and "+share
+	case hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_OFFLINE):
+		found.outcome, found.phrase = OutcomeOffline, "was out of contact and played nothing of the burst live"
+	}
+	return found
+}
