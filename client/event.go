@@ -60,7 +60,7 @@ const (
 	EventLeaseRenewed   = EventType(handset.EventLeaseRenewed)   // The hold may continue for Lease.
 	EventRefused        = EventType(handset.EventRefused)        // Request ended without the floor, for Reason.
 	EventFloorEnded     = EventType(handset.EventFloorEnded)     // The hold ended for Reason, after FrameCount frames.
-	EventLiveLost       = EventType(handset.EventLiveLost)       // Frames of Token reach no server in time to play.
+	EventLiveLost       = EventType(handset.EventLiveLost)       // No server confirms the frames of Token in time.
 	EventLiveRestored   = EventType(handset.EventLiveRestored)   // Frames of Token reach a server in time again.
 	EventBurstStarted   = EventType(handset.EventBurstStarted)   // Talker's burst with Token is arriving.
 	EventBurstEnded     = EventType(handset.EventBurstEnded)     // The burst with Token ended, at FrameCount if known.

@@ -63,7 +63,7 @@ const (
 	EventLeaseRenewed   EventType = "lease_renewed"   // The hold may continue for Lease.
 	EventRefused        EventType = "refused"         // Request ended without the floor, for Reason.
 	EventFloorEnded     EventType = "floor_ended"     // The hold ended for Reason, after FrameCount frames.
-	EventLiveLost       EventType = "live_lost"       // Frames of Token reach no server in time to play.
+	EventLiveLost       EventType = "live_lost"       // No server confirms the frames of Token in time.
 	EventLiveRestored   EventType = "live_restored"   // The frames of Token are reaching a server in time again.
 	EventBurstStarted   EventType = "burst_started"   // Talker's burst with Token is arriving.
 	EventBurstEnded     EventType = "burst_ended"     // The burst with Token ended, at FrameCount if known.

@@ -111,7 +111,7 @@ test("a talker and a listener are told when their link is too slow for live audi
   await slow.pressTalkKey("Not going out live");
   await checkLayout(slow.page, "handset-not-live");
   await slow.releaseTalkKey();
-  await slow.waitForText(".display", "Your burst did not all go out live");
+  await slow.waitForText(".display", "Your burst may not all have gone out live");
   await fast.pressTalkKey();
   await slow.waitForText(".display", "Truck 9is talking, but you cannot hear it");
 });

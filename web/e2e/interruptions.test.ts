@@ -28,11 +28,11 @@ async function stallDownlink({ page }: User) {
 }
 
 test.each([
-  ["Frozen", freezePage],
-  ["Stalled", stallDownlink],
+  ["Frozen", freezePage, /suspended/],
+  ["Stalled", stallDownlink, /frames_lost|offline/],
 ])(
   "%s: a burst that reached only the gateway is missed, and never counts as heard",
-  async (group, interrupt) => {
+  async (group, interrupt, expectedOutcome) => {
     const [talker, listener] = await fixture.signInPair(group, `${group} talker`, `${group} listener`);
     const resume = await interrupt(listener);
     await talker.talkAndStore(50);
@@ -45,16 +45,16 @@ test.each([
     await expect.poll(() => fetchOutcome(group, 2, `${group} listener`), REPORT_POLLING).toBe("live");
     await expect
       .poll(() => fetchOutcome(group, 1, `${group} listener`), REPORT_POLLING)
-      .toMatch(/frames_lost|offline/);
+      .toMatch(expectedOutcome);
   },
 );
 
 test.each([
-  ["After the release", false, "Your burst did not all go out live. It is stored"],
+  ["After the release", false, "Your burst may not all have gone out live. It is stored"],
   [
     "While talking",
     true,
-    "The end of your burst is missing: say it again. The start did not all go out live, and is stored",
+    "The end of your burst is missing: say it again. The start may not all have gone out live, and is stored",
   ],
 ])("%s: speech from a dead zone survives a reload", async (group, isTalking, expectedNotice) => {
   const [talker] = await fixture.signInPair(group, `${group} 1`, `${group} 2`);
@@ -86,7 +86,7 @@ test("a release just before the page unloads keeps the whole burst", async () =>
   await talker.keepTalking(15);
   const { encodedFrameCount } = await talker.readProbe();
   await talker.page.reload();
-  await talker.waitForText(".notice", "Your burst did not all go out live. It is stored");
+  await talker.waitForText(".notice", "Your burst may not all have gone out live. It is stored");
   const listing = JSON.stringify(await cluster.runCommand("recording", "list", "--group", "Reload"));
   expect(Number(/"frame_count":(\d+)/.exec(listing)?.[1])).toBeGreaterThanOrEqual(encodedFrameCount);
 });

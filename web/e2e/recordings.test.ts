@@ -62,7 +62,7 @@ test("speech that a talker could not send is stored after it reconnects", async 
   await talker.releaseTalkKey();
   await talker.page.evaluate(() => window.setCoverage(true));
   await talker.waitForText(".display", "The end of your burst is missing");
-  await talker.waitForText(".display", "The start did not all go out live, and is stored");
+  await talker.waitForText(".display", "The start may not all have gone out live, and is stored");
   await listener.selectTab("History");
   await listener.waitForText("[aria-label=Missed]", "Partly missed");
   await expect.poll(() => listener.page.locator("[aria-label=Missed] .badge").count()).toBe(0);

@@ -104,7 +104,7 @@ export class User {
     // A stall of the test host can delay some frames.
     await expect
       .poll(async () => (await this.page.locator(".display").allTextContents()).join())
-      .toMatch(/Your burst( did not all go out live\. It)? is stored/);
+      .toMatch(/Your burst( may not all have gone out live\. It)? is stored/);
   }
 
   /** Raises one alarm in each of groups at once, as a page does that returns from a dead zone. */

@@ -53,6 +53,8 @@ type pageMessage struct {
 	OpenRanges [][3]string `json:"openRanges"`
 	// HasOtherTabs belongs to "hello" and "mode". If it is nil, the previous value applies.
 	HasOtherTabs *bool `json:"hasOtherTabs"`
+	// IsClosing belongs to "mode". The page is unloading, and has reported all that it played.
+	IsClosing bool `json:"isClosing"`
 	// LinkDelay belongs to "ping". It is half of the least round trip.
 	LinkDelay float64 `json:"linkDelay"`
 	// Output belongs to "hello" and "ping". It says why the page plays no audio, if it does not.

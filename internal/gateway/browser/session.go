@@ -143,7 +143,9 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 			return s.page.requestDelegation()
 		}
 	case "mode":
-		s.applyOtherTabs(message)
+		if s.applyOtherTabs(message); message.IsClosing {
+			s.handset.ReportClosed()
+		}
 		return s.setMode(message.Mode, message.LastTokens, message.OpenRanges)
 	case "selection":
 		return s.setSelection(message.selectionFields)

@@ -378,7 +378,9 @@ func (r *tokenRange) addCountReceipt(mayPrecedeRun, mayContinue bool) {
 		receipt.Join = g.identifyLatestJoin()
 	}
 	isMoreExact := previous.GetIsLowerBound() && receipt.PlayedFrameCount > 0 && !proto.Equal(previous, receipt)
-	if r.isPlayedCountKnown() && (previous == nil || previous.PlayedFrameCount != receipt.PlayedFrameCount || isMoreExact) {
+	hasChanged := previous == nil || previous.PlayedFrameCount != receipt.PlayedFrameCount ||
+		previous.Type != receipt.Type && r.hasPlayoutReport
+	if r.isPlayedCountKnown() && (hasChanged || isMoreExact) {
 		r.receipt = receipt
 		g.addReceipt(receipt)
 	}

@@ -96,9 +96,13 @@ export class Session implements ConnectionListener, MembershipListener {
     };
     for (const type of ["freeze", "resume"]) document.addEventListener(type, handleFreezeChange, { signal });
     addEventListener("resize", () => this.notifyChange(), { signal });
-    addEventListener("pagehide", () => this.reception.catchUp.saveState(!this.otherTabs.mayExist), {
-      signal,
-    });
+    addEventListener(
+      "pagehide",
+      ({ persisted }) => this.reception.handleUnload(this.pool.primary, !persisted),
+      {
+        signal,
+      },
+    );
     this.ticker.onmessage = () => this.handleTick();
     this.handleTick();
   }
@@ -297,11 +301,7 @@ export class Session implements ConnectionListener, MembershipListener {
     this.updatePrimary();
     this.transmitter.checkDeadlines();
     this.updateStatus();
-    this.reception.handleTick(
-      this.status === "online" ? this.pool.connections : [],
-      this.pool.primary,
-      this.otherTabs.mayExist,
-    );
+    this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
     const hasLostAccess =
       this.status !== "online" && (this.rejection === "revoked" || this.rejection === "expired");
     this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, hasLostAccess);

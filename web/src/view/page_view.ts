@@ -124,13 +124,14 @@ export function describeTalkGroupChange({ account, membership, transmitter }: Se
     : `${causeText} Talk now goes to ${selected}.`;
 }
 
+/** A missing confirmation does not prove that a frame was lost: a server can fail after it has forwarded it. */
 export function describeBurstOutcome({ storage, wasDelayed, isTruncated, hasGap }: BurstOutcome): string {
   const storageText = STORAGE_TEXTS[storage] ?? "is not stored";
-  const liveText = wasDelayed ? "did not all go out live, and " : "";
+  const liveText = wasDelayed ? "may not all have gone out live, and " : "";
   if (hasGap) return `Part of your burst is missing: say it again. The rest ${liveText}${storageText}`;
   if (isTruncated)
     return `The end of your burst is missing: say it again. The start ${liveText}${storageText}`;
-  return `${wasDelayed ? "Your burst did not all go out live. It" : "Your burst"} ${storageText}`;
+  return `${wasDelayed ? "Your burst may not all have gone out live. It" : "Your burst"} ${storageText}`;
 }
 
 /** Explains the reason for which the latest press ended with what else the page knows. */

@@ -202,12 +202,20 @@ func (p *Page) SendFrame(name string, payload []byte) error {
 	return p.findGroup(name).press.sendFrame(payload)
 }
 
-// Close ends the presses, and calls done.
+// Close ends the presses, reports that the page is closed, and calls done.
 func (p *Page) Close(done func()) {
 	for _, g := range p.groups {
 		if g.press != nil {
 			g.press.end(client.ReasonOffline)
 		}
+	}
+	if p.primary != nil {
+		for _, g := range p.groups {
+			if g.highestToken != 0 && !g.reportedTokens[g.highestToken] && g.playedCounts[g.highestToken] > 0 {
+				g.reportPlayout(g.highestToken)
+			}
+		}
+		p.primary.send(message{"type": "mode", "mode": browser.ModePrimary, "isClosing": true})
 	}
 	p.NewTimer(done).ResetAfter(responseTimeout) // The releases are still on the link.
 }

@@ -46,9 +46,10 @@ export interface Account {
   openRanges?: OpenRange[];
   /** How many frames have been played of the bursts that have not been accounted for, by getBurstKey. */
   playedCounts?: [burstKey: string, frameCount: number][];
-  /** The Date.now() up to which playedCounts is complete. */
+  /** The bursts of which more may have been played than playedCounts says. Each is stored before its first frame plays. */
+  playingBursts?: Pick<Replay, "group" | "token">[];
+  /** The previous release stores these in place of playingBursts. They are equal if its page was closed. */
   playedCountsSavedAt?: number;
-  /** Equals playedCountsSavedAt if that save was the last action of a page load. */
   closedAt?: number;
   missedBursts?: MissedEntry[];
   burstOutcomes?: BurstOutcome[];
@@ -77,7 +78,7 @@ export interface BurstOutcome {
   startedAt: string;
   /** "storing" until a gateway reports "stored" or the reason why it is not; "unknown" if none does in time. */
   storage: string;
-  /** Whether some of it did not go out live. */
+  /** Whether some of it was not confirmed in time, and so may not have gone out live. */
   wasDelayed: boolean;
   /** Whether the end of what the user said is missing. */
   isTruncated: boolean;
@@ -120,6 +121,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   departedGroups: checkList(isString),
   openRanges: checkList(checkTuple(isString, isToken, isToken)),
   playedCounts: checkList(checkTuple((key) => /^\d+ /.test(String(key)), isNumber)),
+  playingBursts: checkList(checkObject({ group: isString, token: isToken })),
   playedCountsSavedAt: isNumber,
   closedAt: isNumber,
   pendingJoins: checkList(

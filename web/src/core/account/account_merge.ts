@@ -1,7 +1,13 @@
 import type { Account } from "./account_format";
 
 /** The lists whose entries belong to one burst each. */
-const BURST_FIELDS = ["burstOutcomes", "missedBursts", "unreportedReplays", "unreportedPlayouts"] as const;
+const BURST_FIELDS = [
+  "burstOutcomes",
+  "missedBursts",
+  "unreportedReplays",
+  "unreportedPlayouts",
+  "playingBursts",
+] as const;
 
 type BurstEntry = NonNullable<Account[(typeof BURST_FIELDS)[number]]>[number];
 type TokenState = Required<Pick<Account, "lastTokens" | "openRanges" | "playedCounts">>;

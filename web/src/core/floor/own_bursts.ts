@@ -66,7 +66,7 @@ export class OwnBursts {
     if (burst.payloads.push(payload) % FRAMES_PER_CHUNK === 0) this.saveBurst(burst);
   }
 
-  /** Records that some of the speech of press is not going out live. */
+  /** Records that some of the speech of press is not confirmed in time. */
   markDelayed(press: Press): void {
     if (this.latest?.press === press && !this.latest.wasDelayed)
       this.changeBurst(this.latest, { wasDelayed: true });

@@ -133,7 +133,6 @@ export interface HandsetEvent {
     | "burst_stored"
     | "burst_not_stored"
     | "burst_missed"
-    | "burst_unjoined"
     | "alarm_changed";
   group: string;
   token: string;
@@ -264,6 +263,8 @@ export type PageMessage =
   | { type: "renewed" }
   | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean; output?: OutputState }
   | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens" | "hasOtherTabs">)
+  /** The page is unloading, and has reported all that it played. */
+  | { type: "mode"; mode: "primary"; isClosing: true }
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
   /** request is set if the press was made through another gateway. */

@@ -1,21 +1,72 @@
-import { expect, test, vi } from "vitest";
+import { beforeEach, expect, test, vi } from "vitest";
 import type { Account } from "../account/account_format";
 import { readClock } from "../base/clock";
-import type { CatchUp } from "../recording/catch_up";
+import { CatchUp } from "../recording/catch_up";
+import { Burst } from "./group_receiver";
 import { PlayoutReports } from "./playout_reports";
 
 vi.mock("../base/clock", () => ({ readClock: vi.fn() }));
 
-test.each([
-  { hasOtherTabs: false, expectedCount: 1 },
-  { hasOtherTabs: true, expectedCount: 0 },
-])("only a sole tab reports a burst as not joined: %j", ({ hasOtherTabs, expectedCount }) => {
-  const reports = new PlayoutReports({} as Account, { getPlayedCount: () => 0 } as unknown as CatchUp);
-  const connection = { isUsable: true, send: vi.fn() };
+const NAME = { group: "north", token: "1" };
+const connection = { isUsable: true, send: vi.fn<(message: object) => void>() };
+
+function createReports(change: Partial<Account> = {}): PlayoutReports {
+  const account: Account = { id: "1", name: "truck", role: "crew", servers: [], ...change };
+  return new PlayoutReports(account, new CatchUp(account));
+}
+
+function createBurst(change: Partial<Burst>): Burst {
+  return Object.assign(new Burst(1n), { frameCount: 50, arrivedCount: 50, isActive: false }, change);
+}
+
+function takeDueMessages(reports: PlayoutReports): object[] {
+  vi.mocked(readClock).mockReturnValue(readClock() + 1000);
+  connection.send.mockClear();
+  reports.sendDueReports(connection);
+  return connection.send.mock.calls.map(([message]) => message);
+}
+
+beforeEach(() => {
   vi.mocked(readClock).mockReturnValue(0);
-  reports.scheduleUnjoinedReport({ group: "north", token: "1" });
-  vi.mocked(readClock).mockReturnValue(1000);
-  reports.sendDueReports(connection, hasOtherTabs);
-  reports.sendDueReports(connection, false);
-  expect(connection.send).toHaveBeenCalledTimes(expectedCount);
+  connection.send.mockClear();
+});
+
+test.each<[Partial<Burst>, string]>([
+  [{ inaudibleReason: "sound_off", wasMuted: true }, "sound_off"],
+  [{ inaudibleReason: "suspended" }, "suspended"],
+  [{ wasMuted: true }, "other_group"],
+  [{}, "frames_lost"],
+])("a burst that arrived with %j is reported as %s", (change, reason) => {
+  const reports = createReports();
+  reports.scheduleReport("north", "1", createBurst(change));
+  expect(takeDueMessages(reports)).toEqual([
+    { type: "unheard", ...NAME, reason },
+    { type: "played", ...NAME, frameCount: 0 },
+  ]);
+});
+
+test("a report is repeated once if the burst turns out to overlap a suspension", () => {
+  const reports = createReports();
+  reports.scheduleReport("north", "1", createBurst({ arrivedCount: 0 }));
+  expect(takeDueMessages(reports)).toEqual([{ type: "played", ...NAME, frameCount: 0 }]);
+  reports.scheduleFirstReport(NAME, true);
+  expect(takeDueMessages(reports)).toContainEqual({ type: "unheard", ...NAME, reason: "suspended" });
+  reports.scheduleFirstReport(NAME, true);
+  expect(takeDueMessages(reports)).toEqual([]);
+});
+
+test("no count is reported of a burst that an earlier page load was playing when it ended", () => {
+  const reports = createReports({ playingBursts: [NAME] });
+  reports.scheduleReport("north", "1", createBurst({ arrivedCount: 0 }));
+  expect(takeDueMessages(reports)).toEqual([]);
+});
+
+test("a closing page sends its counts at once, and then says that it is closing", () => {
+  const reports = createReports();
+  reports.scheduleReport("north", "1", createBurst({ arrivedCount: 0 }));
+  reports.sendLastReports(connection);
+  expect(connection.send.mock.calls).toEqual([
+    [{ type: "played", ...NAME, frameCount: 0 }],
+    [{ type: "mode", mode: "primary", isClosing: true }],
+  ]);
 });

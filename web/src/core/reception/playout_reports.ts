@@ -18,8 +18,8 @@ interface Report {
   burst: Burst | undefined;
   /** If set, the report is about this instead of the live audio. */
   replay?: Replay;
-  /** If set, the burst came while the gateway had not joined its group, and does not count as missed. */
-  isUnjoined?: boolean;
+  /** Whether the page was suspended during the burst. */
+  wasSuspended?: boolean;
   /** Set once the token is closed. No gateway names the burst again, so the report must outlast a reload. */
   closedFrameCount?: number;
   dueAt: number;
@@ -52,34 +52,33 @@ export class PlayoutReports {
     this.saveReplays();
   }
 
-  scheduleReport(group: string, token: string, burst?: Burst): void {
+  scheduleReport(group: string, token: string, burst?: Burst, wasSuspended = false): void {
     const key = getBurstKey({ group, token });
-    this.reports.set(key, { group, token, burst, dueAt: readClock() + SETTLE_DELAY_MS });
+    this.reports.set(key, { group, token, burst, wasSuspended, dueAt: readClock() + SETTLE_DELAY_MS });
     const [oldestKey = ""] = this.reports.keys();
     if (this.reports.size > MAX_REPORTS) this.reports.delete(oldestKey);
   }
 
-  /** Has no effect on a burst that already has a report, which may be what made a gateway name it. */
-  scheduleFirstReport(name: Pick<Report, "group" | "token">): void {
-    if (!this.reports.has(getBurstKey(name))) this.scheduleReport(name.group, name.token);
+  /** A report may be what made a gateway name the burst, so one is repeated only to add wasSuspended. */
+  scheduleFirstReport({ group, token }: Pick<Report, "group" | "token">, wasSuspended: boolean): void {
+    const earlier = this.reports.get(getBurstKey({ group, token }));
+    if (!earlier || (wasSuspended && !earlier.wasSuspended))
+      this.scheduleReport(group, token, earlier?.burst, wasSuspended);
   }
 
-  /** Reports that the page has played nothing of a burst, if that is still true when the report is due. */
-  scheduleUnjoinedReport({ group, token }: Pick<Report, "group" | "token">): void {
-    const report = { group, token, burst: undefined, isUnjoined: true, dueAt: readClock() + SETTLE_DELAY_MS };
-    this.reports.set(`unjoined ${getBurstKey(report)}`, report);
+  /** Sends every count that primary lacks, also of the bursts in progress, and says that the page plays no more. */
+  sendLastReports(primary: ReportConnection | undefined): void {
+    if (!primary?.isUsable) return;
+    this.sendDueReports(primary, true);
+    primary.send({ type: "mode", mode: "primary", isClosing: true });
   }
 
   /** A "burst_missed" event follows the report of a burst that was not played whole. */
-  sendDueReports(primary: ReportConnection | undefined, hasOtherTabs = false): void {
+  sendDueReports(primary: ReportConnection | undefined, isClosing = false): void {
     const now = readClock();
     let hasChangedPlayouts = false;
     for (const [key, report] of this.reports) {
-      if (report.isUnjoined && hasOtherTabs) {
-        this.reports.delete(key); // One of them may have played the burst.
-        continue;
-      }
-      if (!primary?.isUsable || now < report.dueAt || report.burst?.isActive) continue;
+      if (!primary?.isUsable || (!isClosing && (now < report.dueAt || report.burst?.isActive))) continue;
       if (report.sentThrough !== primary) {
         Object.assign(report, { dueAt: now, sentThrough: primary });
         if (report.replay) primary.send({ ...report.replay, type: "replayed" });
@@ -109,13 +108,8 @@ export class PlayoutReports {
   }
 
   private sendReport(report: Report, connection: ReportConnection): void {
-    const { group, token, burst, isUnjoined } = report;
+    const { group, token, burst } = report;
     const name = { group, token };
-    if (isUnjoined) {
-      if (this.catchUp.getPlayedCount(name) === 0)
-        connection.send({ type: "unheard", ...name, reason: "not_joined" });
-      return;
-    }
     if (burst && this.catchUp.isHeard(name, burst.frameCount)) {
       // One gateway may have reported a miss of frames that the other one delivered.
       this.catchUp.removeHeardBursts();
@@ -123,13 +117,21 @@ export class PlayoutReports {
         this.catchUp.tokens.closeToken(group, burst.token);
         if (Number.isFinite(this.catchUp.getPlayedCount(name))) report.closedFrameCount = burst.frameCount;
       }
-    } else if (burst?.arrivedCount && this.catchUp.getPlayedCount(name) < burst.arrivedCount) {
-      // Only the gateway knows why a frame did not arrive.
-      connection.send({ type: "unheard", ...name, reason: burst.wasMuted ? "other_group" : "frames_lost" });
+    } else {
+      const reason = explainMiss(report, this.catchUp.getPlayedCount(name));
+      if (reason) connection.send({ type: "unheard", ...name, reason });
     }
     this.catchUp.tokens.observeToken(group, BigInt(token));
     // The count of a burst that was replayed or dismissed is no longer known.
     const frameCount = report.closedFrameCount ?? this.catchUp.getPlayedCount(name);
-    if (Number.isFinite(frameCount)) connection.send({ type: "played", ...name, frameCount });
+    const isKnown = this.catchUp.isPlayedCountKnown(name) || report.closedFrameCount !== undefined;
+    if (Number.isFinite(frameCount) && isKnown) connection.send({ type: "played", ...name, frameCount });
   }
+}
+
+/** Returns undefined if only the gateway knows the reason, because each frame that arrived was played. */
+function explainMiss({ burst, wasSuspended }: Report, playedCount: number): string | undefined {
+  if (wasSuspended) return "suspended";
+  if (!burst || playedCount >= burst.arrivedCount) return undefined;
+  return burst.inaudibleReason ?? (burst.wasMuted ? "other_group" : "frames_lost");
 }

@@ -4,7 +4,7 @@ import { readClock } from "../base/clock";
 import { SuspensionLog } from "../base/suspension";
 import type { Connection } from "../connection/connection";
 import type { Membership } from "../group/membership";
-import type { Frame, HandsetEvent, RecordingInfo } from "../protocol/protocol";
+import { FRAME_DURATION_MS, type Frame, type HandsetEvent, type RecordingInfo } from "../protocol/protocol";
 import { CatchUp } from "../recording/catch_up";
 import { MonitoredTokens } from "../recording/monitored_tokens";
 import { GroupReceiver, type Burst } from "./group_receiver";
@@ -44,14 +44,23 @@ export class Reception {
   }
 
   /** Ends the bursts that none of connections delivers any more, and sends the reports that are due. */
-  handleTick(connections: Connection[], primary: Connection | undefined, hasOtherTabs: boolean): void {
+  handleTick(connections: Connection[], primary: Connection | undefined): void {
     this.suspensions.recordTick();
     if (this.lastHeard?.selected !== this.membership.selection.selected) this.lastHeard = undefined;
     for (const [group, receiver] of this.receivers) {
       if (receiver.activeBurst && !connections.some(({ activeGroups }) => activeGroups.has(group)))
         receiver.endBurst();
     }
-    this.reports.sendDueReports(primary, hasOtherTabs);
+    this.reports.sendDueReports(primary);
+  }
+
+  /** Reports and stores what the page has played. isFinal is false if the browser may restore the page. */
+  handleUnload(primary: Connection | undefined, isFinal: boolean): void {
+    if (isFinal) {
+      for (const receiver of this.receivers.values()) receiver.endBurst();
+      this.reports.sendLastReports(primary);
+    }
+    this.catchUp.saveState(isFinal);
   }
 
   /** expiry is a local time. isTalking says whether the microphone is open. */
@@ -69,6 +78,7 @@ export class Reception {
     if (gain === 0 || this.speaker.isBlocked) return;
     this.lastHeard = { group: frame.group, burst, selected: this.membership.selection.selected };
     burst.lastPlayedAt = readClock();
+    this.catchUp.prepareFrame({ group: frame.group, token: String(frame.token) });
     this.speaker.playFrame(frame, expiry, gain);
   }
 
@@ -87,10 +97,6 @@ export class Reception {
         if (receiver.burst?.token === BigInt(event.token) && event.frameCount)
           Object.assign(receiver.burst, { hasEnded: true, frameCount: event.frameCount });
         receiver.endBurst(BigInt(event.token));
-        break;
-      case "burst_unjoined":
-        if (event.recording && this.catchUp.isPlayedCountKnown(event.recording))
-          this.reports.scheduleUnjoinedReport(event.recording);
         break;
       case "burst_missed":
         if (event.recording) this.handleMissedBurst(event.recording, event.reason ?? "");
@@ -113,8 +119,13 @@ export class Reception {
 
   private handleMissedBurst(recording: RecordingInfo, reason: string): void {
     this.monitoredTokens.startGroup(recording.group, BigInt(recording.token) - 1n);
-    this.catchUp.applyReport(recording, reason);
+    const start = readClock() - (Date.now() - Date.parse(recording.startedAt));
+    const wasSuspended = this.suspensions.overlapsPeriod(
+      start,
+      start + recording.frameCount * FRAME_DURATION_MS,
+    );
+    this.catchUp.applyReport(recording, wasSuspended ? "suspended" : reason);
     if (recording.talker !== this.account.name && this.catchUp.isPlayedCountKnown(recording))
-      this.reports.scheduleFirstReport(recording);
+      this.reports.scheduleFirstReport(recording, wasSuspended);
   }
 }

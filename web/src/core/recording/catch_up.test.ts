@@ -57,14 +57,26 @@ test("a group that has ended continues at its last token when its name is used a
   expect(account.openRanges).toEqual([]);
 });
 
-test.each([true, false])(
-  "nothing was played between two page loads only if the first closed: %s",
-  (isClosing) => {
-    vi.useFakeTimers({ now: Date.parse("2020-01-01"), toFake: ["Date"] });
-    catchUp.saveState(isClosing);
-    vi.useRealTimers();
-    expect(new CatchUp(account).isPlayedCountKnown(describeBurst(1, { startedAt: "2020-01-02" }))).toBe(
-      isClosing,
-    );
-  },
-);
+test("a count is unknown only for the burst during which a page load ended without pagehide", () => {
+  vi.useFakeTimers({ toFake: ["Date", "performance"] });
+  catchUp.prepareFrame({ group: "north", token: "1" });
+  vi.advanceTimersByTime(2000);
+  catchUp.saveChanges(2000);
+  catchUp.prepareFrame({ group: "north", token: "2" });
+  vi.useRealTimers();
+  const listKnown = () => {
+    const next = new CatchUp(structuredClone(account));
+    return [1, 2, 3].map((token) => next.isPlayedCountKnown(describeBurst(token, { startedAt: "2020" })));
+  };
+  expect(listKnown()).toEqual([true, false, true]);
+  catchUp.saveState(true);
+  expect(listKnown()).toEqual([true, true, true]);
+});
+
+test.each([
+  { closedAt: 7, isKnown: true },
+  { closedAt: undefined, isKnown: false },
+])("the previous release's counts are complete only if its page was closed: %j", ({ closedAt, isKnown }) => {
+  const next = new CatchUp({ ...account, playedCountsSavedAt: 7, closedAt });
+  expect(next.isPlayedCountKnown(describeBurst(1, { startedAt: "2020" }))).toBe(isKnown);
+});

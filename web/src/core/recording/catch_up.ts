@@ -1,14 +1,15 @@
 import { CATCH_UP_FIELDS, saveAccount } from "../account/account";
 import type { Account, MissedEntry } from "../account/account_format";
-import { FRAME_DURATION_MS, type RecordingInfo } from "../protocol/protocol";
+import { readClock } from "../base/clock";
+import type { RecordingInfo } from "../protocol/protocol";
 import { OpenTokens } from "./open_tokens";
 
 /** Older entries remain in the group's history. */
 const MAX_MISSED_BURSTS = 500;
 const MAX_REMEMBERED_BURSTS = 5000;
 const MIN_SAVE_INTERVAL_MS = 1000;
-/** Covers the start of the talker's microphone and the lifetime of a frame. */
-const MAX_PLAYOUT_DELAY_MS = 3500;
+/** Covers the lifetime of a frame and the delay of the audio thread's count. */
+const MAX_COUNT_DELAY_MS = 1500;
 
 type BurstName = Pick<RecordingInfo, "group" | "token">;
 
@@ -29,14 +30,21 @@ export class CatchUp {
   private hasNewCounts = false;
   private saved: Partial<Account> = {};
   private nextSaveAt = 0;
-  private readonly previousSaveTime: number;
-  private readonly wasClosedAtSave: boolean;
+  /** The bursts whose counts can still rise, each with the readClock() of its latest frame. */
+  private readonly playing = new Map<string, { burst: BurstName; lastFrameAt: number }>();
+  /** The bursts that another page load was playing at its last save. */
+  private interrupted: BurstName[];
+  private readonly interruptedKeys: Set<string>;
+  /** Whether a page of the previous release, which stores no such bursts, has ended without being closed. */
+  private readonly mayLackInterrupted: boolean;
 
   constructor(private readonly account: Account) {
     this.tokens = new OpenTokens(account);
     this.playedCounts = new Map(account.playedCounts);
-    this.previousSaveTime = account.playedCountsSavedAt ?? 0;
-    this.wasClosedAtSave = account.closedAt === this.previousSaveTime;
+    this.interrupted = account.playingBursts ?? [];
+    this.interruptedKeys = new Set(this.interrupted.map(getBurstKey));
+    this.mayLackInterrupted = account.playedCountsSavedAt !== account.closedAt;
+    account.playedCountsSavedAt = account.closedAt = undefined;
     this.openKeys = new Set(this.playedCounts.keys());
     this.setMissedBursts(this.missedBursts); // Those of several tabs are in no order.
   }
@@ -49,12 +57,31 @@ export class CatchUp {
   /** Stores what was heard and missed, because a phone can end the page without a "pagehide" event. */
   saveChanges(now: number): void {
     const hasChanged = CATCH_UP_FIELDS.some((field) => this.account[field] !== this.saved[field]);
+    for (const [key, { lastFrameAt }] of this.playing) {
+      if (readClock() - lastFrameAt > MAX_COUNT_DELAY_MS) this.hasNewCounts = this.playing.delete(key);
+    }
     if ((!hasChanged && !this.hasNewCounts) || now < this.nextSaveAt) return;
     this.nextSaveAt = now + MIN_SAVE_INTERVAL_MS;
     this.saveState();
   }
 
+  /** Call it before a frame of burst goes to the speaker. */
+  prepareFrame(burst: BurstName): void {
+    const isNew = !this.playing.has(getBurstKey(burst));
+    this.playing.set(getBurstKey(burst), { burst, lastFrameAt: readClock() });
+    if (isNew) this.saveState();
+  }
+
+  /** isClosing says that no further frame is played. */
   saveState(isClosing = false): void {
+    if (isClosing) this.playing.clear();
+    this.interrupted = this.interrupted.filter(({ group, token }) =>
+      this.tokens.isOpen(group, BigInt(token)),
+    );
+    this.account.playingBursts = [
+      ...this.interrupted,
+      ...[...this.playing.values()].map(({ burst }) => burst),
+    ];
     const isOpen = (key: string) => {
       const index = key.indexOf(" ");
       return this.tokens.isOpen(key.slice(index + 1), BigInt(key.slice(0, index)));
@@ -63,8 +90,6 @@ export class CatchUp {
       if (!isOpen(key) || !Number.isFinite(this.playedCounts.get(key))) this.openKeys.delete(key);
     }
     this.account.playedCounts = [...this.openKeys].map((key) => [key, this.playedCounts.get(key) ?? 0]);
-    this.account.playedCountsSavedAt = Date.now();
-    if (isClosing) this.account.closedAt = this.account.playedCountsSavedAt;
     [this.saved, this.hasNewCounts] = [{ ...this.account }, false];
     saveAccount(this.account);
   }
@@ -82,12 +107,10 @@ export class CatchUp {
     );
   }
 
-  /** Returns false if an earlier page load may have played recording after its last save. */
-  isPlayedCountKnown({ startedAt, frameCount }: RecordingInfo): boolean {
-    const startTime = Date.parse(startedAt);
-    const endTime = startTime + frameCount * FRAME_DURATION_MS + MAX_PLAYOUT_DELAY_MS;
-    const followsClose = this.wasClosedAtSave && startTime > this.previousSaveTime;
-    return startTime > performance.timeOrigin || followsClose || endTime < this.previousSaveTime;
+  /** Returns false if another page load may have played more of burst than it has stored. */
+  isPlayedCountKnown(burst: BurstName & { startedAt?: string }): boolean {
+    const precedesLoad = Date.parse(burst.startedAt ?? "") <= performance.timeOrigin;
+    return !this.interruptedKeys.has(getBurstKey(burst)) && !(this.mayLackInterrupted && precedesLoad);
   }
 
   getPlayedCount(burst: BurstName): number {
