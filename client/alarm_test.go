@@ -34,7 +34,7 @@ func TestAlarmOfDefaultHandsetIsRepeatedAfterRestart(t *testing.T) {
 	require.NoError(t, offline.SetLocation(&client.Location{Latitude: 60.2, Longitude: 24.9}))
 	_, err := offline.Press(testGroup, client.PriorityEmergency)
 	require.NoError(t, err)
-	files, err := os.ReadDir(directory)
+	files, err := filepath.Glob(filepath.Join(directory, "*.alarms*"))
 	require.NoError(t, err)
 	require.Len(t, files, 1, "the alarm is on disk when Press returns")
 	raised := offline.waitForAlarmState(t, client.AlarmNotSent)

@@ -118,7 +118,7 @@ func TestInstancesThatShareAFileKeepEachOthersAlarms(t *testing.T) {
 	}
 	files, err := os.ReadDir(directory)
 	require.NoError(t, err)
-	require.Len(t, files, 1)
+	require.Len(t, files, 2, "only the main files of the alarms and the receipts remain")
 }
 
 func TestInstancesThatSaveConcurrentlyKeepEachOthersAlarms(t *testing.T) {

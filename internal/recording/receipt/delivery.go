@@ -19,7 +19,7 @@ import (
 // Outcome says whether a handset heard a burst, or why not.
 type Outcome string
 
-// The outcomes. All but the last three are what the handset has reported.
+// The outcomes. docs/investigation.md defines them.
 const (
 	OutcomeLive       Outcome = "live"
 	OutcomeReplayed   Outcome = "replayed"
@@ -68,6 +68,8 @@ type evidence struct {
 	mayLackReports bool
 	// members are those at the grant, sorted. It is empty if they are unknown.
 	members []string
+	// isUnenrolled has the handsets that had no credentials during the burst.
+	isUnenrolled map[string]bool
 	// isRecent says that a handset with coverage may not have reported yet.
 	isRecent bool
 }
@@ -87,7 +89,9 @@ func (s *Service) FetchDelivery(group string, token uint64, handset string, done
 			done(delivery, nil)
 			return
 		}
-		s.addMembers(e, func() { done(e.judge(handset), nil) })
+		s.addMembers(e, func() {
+			s.addUnenrolled(e, []string{handset}, func() { done(e.judge(handset), nil) })
+		})
 	})
 }
 
@@ -100,11 +104,14 @@ func (s *Service) FetchDeliveries(group string, token uint64, done func([]Delive
 			return
 		}
 		s.addMembers(e, func() {
-			var deliveries []Delivery
-			for _, handset := range e.listHandsets() {
-				deliveries = append(deliveries, e.judge(handset))
-			}
-			done(deliveries, nil)
+			handsets := e.listHandsets()
+			s.addUnenrolled(e, handsets, func() {
+				var deliveries []Delivery
+				for _, handset := range handsets {
+					deliveries = append(deliveries, e.judge(handset))
+				}
+				done(deliveries, nil)
+			})
 		})
 	})
 }

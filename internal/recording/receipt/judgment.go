@@ -100,6 +100,8 @@ func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt)
 		return finding{outcome: OutcomeNotMember, phrase: phrase}
 	case isAbsent:
 		return absence
+	case e.isUnenrolled[delivery.Handset]:
+		return finding{outcome: OutcomeOffline, phrase: "had not enrolled a device"}
 	}
 	return finding{outcome: OutcomeUnknown, phrase: unknownPhrase + cmp.Or(gap, "it has reported nothing about it")}
 }

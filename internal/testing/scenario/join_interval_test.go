@@ -75,3 +75,11 @@ func TestNextRunAnswersForTheBurstsAfterACrashWithoutReportMissedAfter(t *testin
 		})
 	}
 }
+
+func TestMemberThatNeverEnrolledWasOffline(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers("spare")})
+	delivery := f.fetchDelivery(f.storeBurst(f.members[0]).Token, "spare")
+	assert.Equal(t, receipt.OutcomeOffline, delivery.Outcome)
+	assert.Contains(t, delivery.Explanation, "had not enrolled")
+}

@@ -1,0 +1,44 @@
+import { expect, test } from "vitest";
+import { Fixture } from "./fixture";
+
+const fixture = new Fixture(3);
+const { cluster } = fixture;
+
+/** An answer that follows from a handset's joins is given 15 s after the burst. */
+const REPORT_POLLING = { timeout: 40_000, interval: 500 };
+
+async function waitForAnswer(group: string, token: number, handset: string, expected: RegExp): Promise<void> {
+  const fetchAnswer = async () =>
+    JSON.stringify(await cluster.runCommand("recording", "heard", group, String(token), handset));
+  await expect.poll(fetchAnswer, REPORT_POLLING).toMatch(expected);
+}
+
+test("heard says why a muted, a closed and a crashed page, and a handset without a device, played nothing", async () => {
+  await cluster.runCommand("group", "create", "North", "Talker", "Muted", "Closed", "Crashed", "Spare");
+  await cluster.addHandset("Spare");
+  const [talker, muted, closed, crashed] = await Promise.all([
+    fixture.signIn("Talker"),
+    fixture.signIn("Muted"),
+    fixture.signIn("Closed"),
+    fixture.signIn("Crashed"),
+  ]);
+  await talker.talkAndStore(25);
+  await Promise.all([closed.waitForSilence(), crashed.waitForSilence()]);
+  await muted.page.evaluate(() => window.audioContext?.suspend());
+  await closed.page.close({ runBeforeUnload: true });
+  const url = crashed.page.url();
+  const debuggerSession = await crashed.page.context().newCDPSession(crashed.page);
+  await Promise.all([
+    crashed.page.waitForEvent("crash"),
+    void debuggerSession.send("Page.crash").catch(() => undefined),
+  ]);
+
+  await talker.talkAndStore(25);
+  await crashed.page.close();
+  await fixture.openTab(crashed, url);
+  await waitForAnswer("North", 2, "Spare", /"outcome":"offline".*had not enrolled/);
+  await waitForAnswer("North", 2, "Muted", /"outcome":"sound_off"/);
+  await waitForAnswer("North", 2, "Closed", /"outcome":"offline".*had disconnected/);
+  await waitForAnswer("North", 2, "Crashed", /"outcome":"offline"/);
+  await waitForAnswer("North", 1, "Closed", /"outcome":"live"/);
+});
