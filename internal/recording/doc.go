@@ -16,7 +16,8 @@
 //	Refreshes and notices name the bursts that have changed   listener.go     ingest/notice.go
 //	It asks about a burst that it did not play whole          token_range.go  access, ingest/listing.go
 //	It downloads the audio, which package client replays      download.go     query/download.go, ingest/gather.go
-//	Its reports are stored, and answer dispatchers            receipts.go     receipt
+//	Its counts are stored, and answer dispatchers             receipts.go     receipt/reports.go, judgment.go
+//	The tokens of its joins answer for the other bursts       join.go         receipt/join_history.go
 //	A dispatcher searches and exports recordings                              query/search.go, export
 //	Each store keeps a second copy until the retention ends                   replication/repair.go, retention.go
 package recording

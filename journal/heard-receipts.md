@@ -1,0 +1,57 @@
+# Receipts state the tokens of each join
+
+Session 1.
+
+## Still open
+
+- Audio does not wait for the receipt store. A crash between a burst's first frame and the end of that write, or with a store that refuses writes,
+  gives `offline` for a burst of which some was played and never reported. Only blocking playout, or a lease that is written ahead, would close that.
+- Dates still select the joins that overlap a burst, so servers' clocks that are wrong by seconds can select the wrong ones (K16).
+- Two runs that each played a part of one burst give `unknown`. Their counts cannot be added, because two instances of a handset can run at once.
+- A page that is removed from a group while it has no coverage stays `unknown` for the bursts of that outage: its gateway cannot end a join that may continue on another.
+- A frozen page reports when it runs again, and is `unknown` until then. It compares the burst's date with its own clock to say `suspended`.
+- `mayPrecedeRun` still guesses by dates, but now only whether a count is sent as exact or as a lower bound. Once no version 3 server remains,
+  every count before the run's first live burst can be a bound, which the servers resolve.
+
+## Problem
+
+`heard` had 27 bug files. The servers compared dated states (joined, left, closed) with the dates of bursts, and a run that was given `ReportMissedAfter`
+sent exact counts for bursts of which it knew nothing. Each rule that fixed one case broke another: see `bugs/bug-use-6-fix-201-heard-1-bursts-of-an-earlier-run.md`.
+The missing fact was which tokens an earlier run, or an ended join, could have played.
+
+## Design
+
+| Change | Gain by itself |
+|---|---|
+| A join has an ID, and its receipts bound its tokens | Replaces the list query around each join and leave, and the page's part in it |
+| The end of a join is dated at its last known contact | It is the last state before every burst that the join missed, so the stores' existing query finds it (heard-2) |
+| A lower bound names its run and latest join, and is exact if no other join may have played | A member that is removed, leaves or closes during a burst has a definite answer (fix-203) |
+| A run saves the receipts that are due if it ends at once | The next run sends them (heard-3), also a "played live" that no server had yet |
+| A run sends only lower bounds for earlier bursts | heard-1 and fix-201 |
+| The page stores a burst before its first frame, and says when it closes | A crashed or closed page has definite answers |
+| The directory says who had no certificate | No hedge about a member without a device |
+
+The cost is two small writes per burst on a handset with a store, and up to two more receipts per join.
+Version 3 servers drop the tokens and ignore the new types, so during an upgrade they answer as before, or `unknown`.
+
+## Options that lost
+
+- **Dating the end of a join when it is reported.** Every query would have to read all later hours of a group's states.
+- **Listing tokens to a former member.** The handset would send one receipt per burst, without a bound, also for the bursts after its removal.
+- **A periodic checkpoint of the time.** It writes on an idle handset, and still leaves the bursts of the last period unknown.
+- **Tokens without dates.** A group that was never joined, and every version 3 handset, has no token to state.
+
+## What the model found
+
+`TestHeardAgreesWithAModelOfTheListener` changes a listener's coverage, selection, membership and process at random. After the known cases had passed, it failed in 11 of 60 seeds,
+and later in about 1 of 15. With these fixes 450 seeds pass (`-heard-seeds`).
+
+- The end of a short join was dated after the burst's window, so its tokens were not read. The start is now repeated with them.
+- A member that was added during a burst and crashed was `not_member` with 0 frames.
+- Bursts that a rejoin without coverage missed were `other_group`, also in `EventBurstMissed`. So was one whose token a refresh had named just before a leave.
+- A closing handset reported a leave first, which made the next 40 ms `other_group`.
+
+## The talker's notice (talker-1)
+
+`EventLiveLost` means that no confirmation arrived in time. A controller can crash after it has forwarded the frames, and a dead downlink hides a working uplink,
+so a talker can never prove the loss. The page now says "may not all have gone out live", and `heard` has the fact.
