@@ -39,3 +39,8 @@
 - **Cost.** That of a reboot: after an upgrade within another site's server's `hold_down`, exports fail and the store's drain waits until that server returns or is removed.
 - **Still open.** An exempt peer's copies may not have been replaced yet, because no third server could take them
   (`TestStoreThatIsUpgradedWithAnOldRecordingDirectoryAwaitsAFailedPartnerWhoseCopiesWereNotReplaced`, expected to fail). The upgrade still trusts the audit archive, which has no such exemption.
+
+## Closed
+
+Session 1. The exemptions existed for the rolling upgrade from `f440436`, whose protocol version is now refused. They are deleted: a directory of that release starts a new lineage.
+The audit archive is then partial until it has caught up, and the store awaits every peer, so exports fail and name a server that is down until it returns or is removed.

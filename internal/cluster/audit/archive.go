@@ -97,9 +97,6 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 	}
 	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
 	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
-	if opened.Lineage() == storage.UpgradeLineage && !a.IsPartial() {
-		a.SetPartial(false, func(error) {}) // Without a commit, the next start has a new lineage.
-	}
 	return a, nil
 }
 

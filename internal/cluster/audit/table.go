@@ -91,9 +91,6 @@ func openTable(disk storage.Table) (*table, error) {
 	if err := cmp.Or(versionErr, partialErr, lineageErr); err != nil {
 		return nil, err
 	}
-	if lineage == nil {
-		lineage = encodeNumber(storage.UpgradeLineage)
-	}
 	t.isPartial, t.hasNewLineage = version == nil || partial != nil, !bytes.Equal(lineage, encodeNumber(t.Lineage()))
 	if version != nil && !bytes.Equal(version, []byte{formatVersion}) {
 		return nil, fmt.Errorf("the audit archive has format version %d, expected %d", version, formatVersion)

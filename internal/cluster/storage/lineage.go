@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"os"
 
@@ -19,16 +18,10 @@ const (
 	lineageRecordSize = 16
 )
 
-// UpgradeLineage is the lineage of a store that an earlier release ran without a marker, directly before this start.
-// Every other lineage of a LineageTracker is odd.
-const UpgradeLineage uint64 = math.MaxUint64 - 1
-
 // Marker is a small file by which a store keeps its lineage across restarts of the process. It must belong to one
 // store and must never be copied or restored with it: use a directory such as /run. The zero value is no marker.
 type Marker struct {
 	Path string
-	// IsUpgrade selects UpgradeLineage in place of a new one. Like any lineage, it continues only after a commit.
-	IsUpgrade bool
 }
 
 // PrepareDependentMarker returns the marker at path for another store of the server whose ranges are in d. If d has a
@@ -37,9 +30,7 @@ func (d *PebbleDisk) PrepareDependentMarker(path string) (Marker, error) {
 	if isNewLineage := d.lineage.syncCount == 0; isNewLineage {
 		return Marker{Path: path}, os.WriteFile(path, nil, 0o600)
 	}
-	// Only an earlier release starts a lineage without creating the file.
-	_, err := os.Stat(path)
-	return Marker{Path: path, IsUpgrade: errors.Is(err, os.ErrNotExist)}, nil
+	return Marker{Path: path}, nil
 }
 
 // LineageTracker proves that a store is not an old copy. Every synchronous write increments a
@@ -86,9 +77,7 @@ func (t *LineageTracker) AttachMarker(database *pebble.DB, marker Marker) error 
 		return errors.Join(fmt.Errorf("read lineage marker: %w", err), file.Close())
 	}
 	t.marker, t.kernelBootID = file, kernelBootID
-	if marker.IsUpgrade {
-		t.id = UpgradeLineage
-	} else if stored, closer, err := database.Get([]byte(lineageKey)); err == nil {
+	if stored, closer, err := database.Get([]byte(lineageKey)); err == nil {
 		defer closer.Close()
 		t.continueIfProven(stored, marked)
 	}

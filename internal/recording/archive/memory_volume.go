@@ -11,7 +11,6 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/storage"
 )
 
 const (
@@ -78,10 +77,11 @@ func (v *MemoryVolume) ResetLineage() {
 	v.lineage, v.confirmedPeers = *v.lastLineage, nil
 }
 
-// SetUpgradeLineage models the first start after an upgrade from a release that stores no lineage.
-func (v *MemoryVolume) SetUpgradeLineage() {
+// RemoveLineage models the first start after an upgrade from a release that stores no lineage.
+func (v *MemoryVolume) RemoveLineage() {
 	v.index.Delete([]byte{lineagePrefix})
-	v.lineage = storage.UpgradeLineage
+	v.index.Delete([]byte{failedPrefix})
+	v.ResetLineage()
 }
 
 // Lineage implements Volume.

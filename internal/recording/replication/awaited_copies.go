@@ -8,7 +8,6 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/rpc"
-	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/recording/archive"
 )
 
@@ -24,7 +23,6 @@ type awaitedCopies struct {
 	// lineage is that of the volume, once it has opened.
 	lineage uint64
 	// failedVersions is the value of stored.FailedVersions when the store opened, if a new lineage is its only loss. Otherwise it is nil.
-	// Until then, and after an upgrade, it has the failed peers of the stored membership table.
 	failedVersions map[wire.ID]uint64
 	// currentFailedVersions is the next value of stored.FailedVersions.
 	currentFailedVersions map[wire.ID]uint64
@@ -37,7 +35,6 @@ func (s *Store) initializeAwaitedCopies() {
 	for _, member := range s.Overlay.Members() {
 		s.updateFailedVersion(member.ID)
 	}
-	s.awaited.failedVersions = maps.Clone(s.awaited.currentFailedVersions)
 	s.Overlay.OnMemberChange(s.updateFailedVersion)
 	if s.Overlay.Self().AwaitsCopies {
 		s.awaited.timer.ResetAfter(maxCatchUpInterval)
@@ -73,10 +70,7 @@ func (s *Store) scheduleFailedVersionsWrite() {
 // loadAwaitedPeers runs when the store has opened.
 func (s *Store) loadAwaitedPeers(stored archive.AwaitedPeers, lineage uint64, hasRecords bool) {
 	a := &s.awaited
-	// The index of an earlier release has no failed peers, but the membership table is from that release's last run.
-	if a.stored, a.lineage = stored, lineage; stored.Lineage != 0 || lineage != storage.UpgradeLineage {
-		a.failedVersions = stored.FailedVersions
-	}
+	a.stored, a.lineage, a.failedVersions = stored, lineage, stored.FailedVersions
 	if s.awaitCopiesSinceStart(stored.IDs...); !hasRecords || a.requests[wire.ID{}] != nil {
 		a.failedVersions = nil
 	}

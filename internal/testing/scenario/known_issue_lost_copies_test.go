@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/workload"
 )
 
 func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
@@ -23,21 +21,6 @@ func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 1)
 	knownissue.ExpectFailure(t, "fix-123", func(t knownissue.T) { assert.Equal(t, []string{partner.Name()}, page.UnreachableServers) })
-}
-
-func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryAwaitsAFailedPartnerWhoseCopiesWereNotReplaced(t *testing.T) {
-	f, store, partner, oldVolume := startWithOldUpgradedVolume(t)
-	third := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server != store && server != partner })]
-	outage := f.InjectServerFault(workload.ActionKill, third)
-	f.InjectServerFault(workload.ActionKill, partner)
-	f.RunFor(time.Minute)
-	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings = oldVolume })
-	outage.End()
-	f.RunFor(20 * time.Second)
-	page, err := f.search(query.Request{})
-	require.NoError(t, err)
-	require.Len(t, page.Recordings, 6)
-	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, store.Name()) })
 }
 
 func TestFailedStoreDrainsAfterItRebootedTogetherWithAWipedOne(t *testing.T) {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -331,7 +332,7 @@ func startWithOldUpgradedVolume(t *testing.T) (f *recordingFixture, store, partn
 	f = startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
 	snapshots := f.storeBurstsAndCloneVolumes(6)
 	stores := f.listStorageServers(f.storeBurst(f.members[0]))
-	snapshots[stores[0]].SetUpgradeLineage()
+	snapshots[stores[0]].RemoveLineage()
 	return f, stores[0], stores[1], snapshots[stores[0]]
 }
 
@@ -345,13 +346,34 @@ func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryIsUnreachableWhileItsPart
 	require.Contains(t, page.UnreachableServers, store.Name())
 }
 
-func TestUpgradedStoreAwaitsNoServerThatHadFailedBefore(t *testing.T) {
+func TestUpgradedStoreAwaitsAFailedServerUntilItIsRemoved(t *testing.T) {
 	f, store, partner, _ := startWithOldUpgradedVolume(t)
 	f.InjectServerFault(workload.ActionKill, partner)
 	f.RunFor(time.Minute)
-	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings.SetUpgradeLineage() })
+	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings.RemoveLineage() })
 	page, err := f.search(query.Request{})
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 7)
-	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
+	require.ElementsMatch(t, []string{store.Name(), partner.Name()}, page.UnreachableServers)
+
+	store.Call(func() { require.NoError(t, store.Node.Overlay.RemoveMember(partner.ID)) })
+	f.RunFor(20 * time.Second)
+	page, err = f.search(query.Request{})
+	require.NoError(t, err)
+	require.Empty(t, page.UnreachableServers)
+}
+
+func TestStoreThatIsUpgradedWithAnOldRecordingDirectoryAwaitsAFailedPartnerWhoseCopiesWereNotReplaced(t *testing.T) {
+	f, store, partner, oldVolume := startWithOldUpgradedVolume(t)
+	third := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server != store && server != partner })]
+	outage := f.InjectServerFault(workload.ActionKill, third)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.RunFor(time.Minute)
+	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) { server.Recordings = oldVolume })
+	outage.End()
+	f.RunFor(20 * time.Second)
+	page, err := f.search(query.Request{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 6)
+	require.Contains(t, page.UnreachableServers, store.Name())
 }
