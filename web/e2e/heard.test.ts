@@ -28,10 +28,9 @@ test("heard says why a muted, a closed and a crashed page, and a handset without
   await closed.page.close({ runBeforeUnload: true });
   const url = crashed.page.url();
   const debuggerSession = await crashed.page.context().newCDPSession(crashed.page);
-  await Promise.all([
-    crashed.page.waitForEvent("crash"),
-    void debuggerSession.send("Page.crash").catch(() => undefined),
-  ]);
+  const crash = crashed.page.waitForEvent("crash");
+  debuggerSession.send("Page.crash").catch(() => undefined); // A crashed page does not reply.
+  await crash;
 
   await talker.talkAndStore(25);
   await crashed.page.close();

@@ -1009,7 +1009,7 @@ type JoinInterval struct {
 	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Zero until the handset knows it. It then repeats RECEIPT_TYPE_JOINED.
 	AfterToken uint64 `protobuf:"varint,3,opt,name=after_token,json=afterToken,proto3" json:"after_token,omitempty"`
-	// Only with RECEIPT_TYPE_JOIN_ENDED. Zero if the join played nothing.
+	// It counts only with RECEIPT_TYPE_JOIN_ENDED. Zero if the join played nothing.
 	LastToken     uint64 `protobuf:"varint,4,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,84 @@
+package recordingclient
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+func (f *fixture) deliverPlayableBatch(token uint64) {
+	frames := []wire.Frame{{Expiry: f.getTime().Add(playoutTimeout)}}
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: token, Frames: frames})
+}
+
+// listEndedJoins returns the lastToken of each queued end of a join.
+func (f *fixture) listEndedJoins() (lastTokens []uint64) {
+	for _, queued := range f.group.receipts {
+		if queued.Type == wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED {
+			lastTokens = append(lastTokens, queued.Join.LastToken)
+		}
+	}
+	return lastTokens
+}
+
+func TestNextRunEndsTheJoinAtTheTokenThatWasSavedBeforeItsPlayout(t *testing.T) {
+	var saved []byte
+	crashed := newFixture(t, Config{SaveReceipts: func(state []byte) { saved = state }})
+	crashed.deliverPlayableBatch(4)
+
+	next := newFixture(t, Config{})
+	require.NoError(t, next.RestoreReceipts(saved))
+	assert.Equal(t, []uint64{4}, next.listEndedJoins())
+}
+
+func TestDamagedSavedReceiptsStateNothing(t *testing.T) {
+	var saved []byte
+	newFixture(t, Config{SaveReceipts: func(state []byte) { saved = state }}).deliverPlayableBatch(4)
+	next := newFixture(t, Config{})
+	for index := range saved {
+		damaged := slices.Clone(saved)
+		damaged[index] ^= 1
+		assert.Error(t, next.RestoreReceipts(damaged), "byte %d is damaged", index)
+		assert.Error(t, next.RestoreReceipts(saved[:max(index, 1)]), "it ends at byte %d", index)
+	}
+	assert.Empty(t, next.listEndedJoins())
+}
+
+func TestAudioAfterARefusalBeginsAnotherJoin(t *testing.T) {
+	f := newFixture(t, Config{})
+	refusal := &wire.SubscribeReply{Group: f.group.id.Bytes(), Refusal: wire.Reason_REASON_NOT_MEMBER}
+	for _, token := range []uint64{1, 1, 2} {
+		f.deliverPlayableBatch(token)
+		f.ObserveSubscribeReply(wire.ServerID("west"), refusal)
+	}
+	assert.Equal(t, []uint64{1, 1, 2}, f.listEndedJoins())
+}
+
+func TestGatewayEndsAJoinOnlyIfItsUserHasClosed(t *testing.T) {
+	for hasUserLeft, expected := range map[bool][]uint64{false: nil, true: {3}} {
+		f := newFixture(t, Config{ReportsPlayout: true})
+		if f.deliverPlayableBatch(3); hasUserLeft {
+			f.ReportClosed()
+			f.deliverPlayableBatch(4)
+		}
+		f.BeginClose()
+		f.Leave(f.group.id)
+		assert.Equal(t, expected, f.listEndedJoins())
+	}
+}
+
+func TestRequestWithJoinsFitsInOneDatagram(t *testing.T) {
+	join := &wire.JoinInterval{RunId: 1, Number: 1 << 14, AfterToken: math.MaxUint64, LastToken: 1 << 55}
+	receipt := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, AgeMs: 1 << 30, Join: join}
+	queue := slices.Repeat([]queuedReceipt{{Receipt: receipt}}, wire.MaxReceiptsPerRequest)
+	request := &wire.ReceiptsRequest{Id: math.MaxUint64, Group: wire.GroupID("north").Bytes(), SentAt: math.MaxInt64}
+	request.Receipts = slices.Repeat([]*wire.Receipt{receipt}, countReceiptsOfRequest(queue))
+	assert.LessOrEqual(t, proto.Size(request), transport.MaxUnfragmentedSize)
+}

@@ -1,0 +1,85 @@
+package receipt
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"ringtalk/internal/base/wire"
+)
+
+// The burst of these tests has the token 7, and lasts one second from burstStartMillis.
+const burstStartMillis = 100_000
+
+func newState(receiptType wire.ReceiptType, offsetMillis int64, join *wire.JoinInterval) *wire.Receipt {
+	return &wire.Receipt{Type: receiptType, ChangedAtMs: burstStartMillis + offsetMillis, Join: join}
+}
+
+func newStart(offsetMillis int64, runID, afterToken uint64) *wire.Receipt {
+	join := &wire.JoinInterval{RunId: runID, AfterToken: afterToken}
+	return newState(wire.ReceiptType_RECEIPT_TYPE_JOINED, offsetMillis, join)
+}
+
+// newEnd ends the join of run 1.
+func newEnd(offsetMillis int64, lastToken uint64) *wire.Receipt {
+	join := &wire.JoinInterval{RunId: 1, LastToken: lastToken}
+	return newState(wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, offsetMillis, join)
+}
+
+func newBound(runID uint64, frameCount uint32) *wire.Receipt {
+	return &wire.Receipt{
+		Type: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST, Token: 7, PlayedFrameCount: frameCount,
+		IsLowerBound: true, Join: &wire.JoinInterval{RunId: runID},
+	}
+}
+
+func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
+	joined, left := newStart(-9000, 1, 0), newState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED, -5000, nil)
+	leftDuring := newState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED, 100, nil)
+	withoutTokens := newState(wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, -2000, nil)
+	soundOff := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_SOUND_OFF, Token: 7}
+	lost := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST, Token: 7}
+	type receipts = []*wire.Receipt
+	for name, test := range map[string]struct {
+		own      receipts
+		expected Outcome
+	}{
+		"the join is open":                     {receipts{joined}, OutcomeUnknown},
+		"it ended with an earlier token":       {receipts{joined, newEnd(-2000, 6)}, OutcomeOffline},
+		"it ended with this token":             {receipts{joined, newEnd(100, 7)}, OutcomeUnknown},
+		"the token outranks a wrong date":      {receipts{joined, newEnd(-2000, 7)}, OutcomeUnknown},
+		"an old server dropped the tokens":     {receipts{joined, withoutTokens}, OutcomeUnknown},
+		"it was left before a frame arrived":   {receipts{joined, newEnd(-2000, 6), leftDuring}, OutcomeOtherGroup},
+		"a join began after the token":         {receipts{left, newStart(2000, 1, 7)}, OutcomeOtherGroup},
+		"a repetition adds that token":         {receipts{left, newStart(2000, 1, 0), newStart(2001, 1, 7)}, OutcomeOtherGroup},
+		"it began before the token":            {receipts{left, newStart(2000, 1, 6)}, OutcomeUnknown},
+		"the state before it is unknown":       {receipts{newStart(2000, 1, 7)}, OutcomeUnknown},
+		"a bound covers the only join":         {receipts{joined, newEnd(100, 7), newBound(1, 20)}, OutcomeFramesLost},
+		"the start of that join has expired":   {receipts{newEnd(100, 7), newBound(1, 20)}, OutcomeFramesLost},
+		"a crashed run may have played more":   {receipts{joined, newStart(500, 2, 6), newBound(2, 20)}, OutcomeUnknown},
+		"the earlier run counted no frame":     {receipts{joined, newStart(500, 2, 6), newBound(1, 0), newBound(2, 20)}, OutcomeFramesLost},
+		"the page's reason outranks another's": {receipts{lost, soundOff}, OutcomeSoundOff},
+	} {
+		e := evidence{
+			info:     &wire.BurstInfo{Token: 7, Talker: "ada", StartedAtMs: burstStartMillis, ExpiresAtMs: 1, FrameCount: 50},
+			receipts: map[wire.ID]receipts{wire.HandsetID("bo"): test.own},
+		}
+		assert.Equal(t, test.expected, e.judge("bo").Outcome, name)
+	}
+}
+
+func TestHandsetWasUnenrolledOnlyBeforeItsFirstCertificate(t *testing.T) {
+	for name, test := range map[string]struct {
+		record   *wire.HandsetRecord
+		expected bool
+	}{
+		"it has no record":        {nil, true},
+		"its code is unused":      {&wire.HandsetRecord{IsDefined: true}, true},
+		"it enrolled later":       {&wire.HandsetRecord{IsEnrolled: true, EnrolledAtS: 101}, true},
+		"it enrolled before":      {&wire.HandsetRecord{IsEnrolled: true, EnrolledAtS: 99}, false},
+		"it replaced a device":    {&wire.HandsetRecord{IsEnrolled: true, EnrolledAtS: 101, MinIssuedAtS: 101}, false},
+		"it was deleted with one": {&wire.HandsetRecord{LastIssuedAtS: 50, MinIssuedAtS: 101}, false},
+	} {
+		assert.Equal(t, test.expected, wasUnenrolled(test.record, burstStartMillis), name)
+	}
+}
