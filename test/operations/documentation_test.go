@@ -212,6 +212,7 @@ func (b *runbook) restoreBackup() {
 	b.expectSuccess("mv overlay overlay.lost", "")
 	b.expectSuccess("ringtalk init --authority overlay.lost/authority.key --servers servers.txt --ranges 64", "Created")
 	b.startFounders()
+	b.checkRestoreWait()
 	b.expectSuccess(restoreLine, "Restored")
 	b.expectRefusal(restoreLine, "is not empty")
 	lostServer, err := identity.LoadCredentials(filepath.Join(b.directory, "overlay.lost/servers/north-1/server.credentials"))
@@ -273,4 +274,13 @@ func (b *runbook) waitForReload() {
 			return status.CertificateExpiresAt.Equal(credentials.ExpiresAt)
 		})
 	}
+}
+
+// checkRestoreWait runs commands that the page describes in its text.
+func (b *runbook) checkRestoreWait() {
+	const createLine, revokeLine = "ringtalk group create early ann", "ringtalk handset revoke stolen"
+	b.isExecuted[createLine], b.isExecuted[revokeLine] = true, true
+	b.expectRefusal(createLine, "awaits its restore")
+	b.expectSuccess(revokeLine, "revoked")
+	b.expectSuccess("ringtalk status", "accept no change until")
 }

@@ -3,10 +3,12 @@ package operations_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +22,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/drain"
 	"ringtalk/internal/server/serverconfig"
@@ -145,4 +148,39 @@ func TestRecoveryInACutOffSiteKeepsTheReplacedState(t *testing.T) {
 	_, err = saved.Restore(newContext(t), west.Admin, backup.RestoreOptions{Overwrites: true})
 	require.NoError(t, err)
 	assert.Equal(t, []string{"confirmed cy false 3", "shared ann false 3"}, listMembers(t, west.Admin))
+}
+
+func TestRangesThatContinueEmptyRefuseOnlyEarlierBackups(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 6})
+	waitForStatus(t, cluster, isSettled)
+	operator, north := cluster.Servers()[0].Admin, directory.GroupChange{Name: "north", Members: directory.NewMembers("ann")}
+	changeGroups(t, operator, north)
+	earlier := saveBackup(t, operator)
+	_, err := backup.ContinueEmpty(newContext(t), operator, nil)
+	require.ErrorContains(t, err, "no range awaits")
+	tree, err := operator.ShowGroupTree(newContext(t), north.Name)
+	require.NoError(t, err)
+	exported, err := operator.ExportRange(newContext(t), tree.Range.ID)
+	require.NoError(t, err)
+	for _, voter := range tree.Range.Voters {
+		cluster.GetServer(voter).Kill()
+	}
+	operator = cluster.ListRunningServers()[0].Admin
+	recoverRanges(t, operator)
+	require.ErrorContains(t, operator.ChangeGroup(newContext(t), north), "awaits its restore")
+	manifest, err := backup.Write(newContext(t), operator, io.Discard)
+	require.NoError(t, err)
+	assert.Contains(t, manifest.PartialViews, "ranges await their restore")
+
+	waitUntil(t, "the ranges continue empty", func() bool {
+		ranges, err := backup.ContinueEmpty(t.Context(), operator, nil)
+		return err == nil && slices.Contains(ranges, tree.Range.ID)
+	})
+	changeGroups(t, operator, north)
+	_, err = earlier.Restore(newContext(t), operator, backup.RestoreOptions{Overwrites: true})
+	require.ErrorContains(t, err, "started the range anew")
+	require.NotContains(t, err.Error(), "incomplete")
+	assert.Equal(t, http.StatusConflict, httpapi.GetStatus(operator.ImportRange(newContext(t), tree.Range.ID, exported)))
+	_, err = saveBackup(t, operator).Restore(newContext(t), operator, backup.RestoreOptions{Overwrites: true})
+	require.NoError(t, err)
 }

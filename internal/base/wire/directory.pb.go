@@ -2991,7 +2991,7 @@ type DirectoryAnswer struct {
 	RecordingAccess    *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search             *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	Rollback           *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	AwaitedGroups      []string               `protobuf:"bytes,31,rep,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"` // The requested names, if the range awaits its restore.
+	AwaitedRange       *uint32                `protobuf:"varint,31,opt,name=awaited_range,json=awaitedRange,proto3,oneof" json:"awaited_range,omitempty"` // The answering range, if it awaits its restore.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3103,11 +3103,11 @@ func (x *DirectoryAnswer) GetRollback() *RollbackAnswer {
 	return nil
 }
 
-func (x *DirectoryAnswer) GetAwaitedGroups() []string {
-	if x != nil {
-		return x.AwaitedGroups
+func (x *DirectoryAnswer) GetAwaitedRange() uint32 {
+	if x != nil && x.AwaitedRange != nil {
+		return *x.AwaitedRange
 	}
-	return nil
+	return 0
 }
 
 type RollbackQuery struct {
@@ -5126,7 +5126,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x1a,\n" +
 	"\x06Outbox\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\rR\fdestinationsB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\xc0\x04\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xd5\x04\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
@@ -5141,8 +5141,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x10may_lack_changes\x18\t \x01(\bR\x0emayLackChanges\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\x124\n" +
-	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollback\x12%\n" +
-	"\x0eawaited_groups\x18\x1f \x03(\tR\rawaitedGroupsJ\x04\b\x03\x10\x04\"'\n" +
+	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollback\x12(\n" +
+	"\rawaited_range\x18\x1f \x01(\rH\x00R\fawaitedRange\x88\x01\x01B\x10\n" +
+	"\x0e_awaited_rangeJ\x04\b\x03\x10\x04\"'\n" +
 	"\rRollbackQuery\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\xde\x01\n" +
 	"\x0eRollbackAnswer\x12.\n" +
@@ -5475,6 +5476,7 @@ func file_directory_proto_init() {
 		(*DirectoryQuery_Rollback)(nil),
 		(*DirectoryQuery_Search)(nil),
 	}
+	file_directory_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

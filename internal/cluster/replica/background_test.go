@@ -121,3 +121,16 @@ func TestImportSendsNoSnapshotToTheSlowerFollower(t *testing.T) {
 	require.True(t, result.isDone && result.err == nil, result.err)
 	require.Zero(t, leader.stats.SnapshotsSent)
 }
+
+func TestBackgroundReadIsSkippedAfterItsSenderHasGivenUp(t *testing.T) {
+	c, leader, _, _ := startRange(t)
+	readCount, result := 0, &outcome{}
+	leader.computer.Call(func() {
+		now := leader.env.Scheduler.Now()
+		leader.background.resumeAt = now.Add(2 * time.Second)
+		leader.GetRange(0).readLinearizably(func() []byte { readCount++; return nil }, true, now.Add(time.Second), result.setResult)
+	})
+	c.waitUntil(time.Minute, func() bool { return result.isDone })
+	require.ErrorIs(t, result.err, errDeadlinePassed)
+	require.Zero(t, readCount)
+}

@@ -66,6 +66,8 @@ func (b *Backup) Restore(
 	}
 	err = errors.Join(err, b.restoreRanges(ctx, client, options.Ranges, corrector, maxBytesInFlight))
 	if err == nil && slices.Contains(options.Ranges, auditRange) {
+		// The repair reads the latest audit entries, among which it needs none of the backup.
+		corrector.WaitForRepair(ctx, options.Ranges)
 		err = b.restoreAuditLog(ctx, client)
 	}
 	if err != nil {

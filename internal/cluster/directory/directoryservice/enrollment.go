@@ -2,6 +2,7 @@ package directoryservice
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +30,11 @@ func (s *Service) RedeemCode(text string, publicKey []byte, done func(directory.
 	s.FetchAnswer(code.GetRange(), query, func(answer *wire.DirectoryAnswer, err error) {
 		if err != nil {
 			done(directory.Approval{}, err)
+			return
+		}
+		if answer.AwaitedRange != nil {
+			// The code may be valid after the restore, so this is no refusal.
+			done(directory.Approval{}, errors.New("enrollment is unavailable until an operator has restored a backup"))
 			return
 		}
 		var record *wire.HandsetRecord

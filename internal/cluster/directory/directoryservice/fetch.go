@@ -15,7 +15,7 @@ import (
 func (s *Service) FetchGroup(name string, done func(directory.GroupInfo, error)) {
 	query := state.NewGroupQuery(&wire.DirectoryQuery_Groups{Names: []string{name}, WithMembers: true})
 	s.FetchAnswer(s.FindRange(wire.GroupID(name)), query, func(answer *wire.DirectoryAnswer, err error) {
-		done(takeFirst(sliceutil.ConvertAll(answer.Groups, directory.DescribeGroup), err, "group", name))
+		done(takeFirst(sliceutil.ConvertAll(answer.Groups, directory.DescribeGroup), answer, err, "group", name))
 	})
 }
 
@@ -23,7 +23,7 @@ func (s *Service) FetchGroup(name string, done func(directory.GroupInfo, error))
 func (s *Service) FetchHandset(name string, done func(directory.HandsetInfo, error)) {
 	query := state.NewHandsetQuery(&wire.DirectoryQuery_Handsets{Names: []string{name}})
 	s.FetchAnswer(s.FindRange(wire.HandsetID(name)), query, func(answer *wire.DirectoryAnswer, err error) {
-		done(takeFirst(sliceutil.ConvertAll(answer.Handsets, s.describeHandsetNow), err, "handset", name))
+		done(takeFirst(sliceutil.ConvertAll(answer.Handsets, s.describeHandsetNow), answer, err, "handset", name))
 	})
 }
 
@@ -81,11 +81,13 @@ func (s *Service) ListHandsets(tags []string, done func([]directory.HandsetInfo,
 }
 
 // takeFirst converts the answer to a query for one name.
-func takeFirst[T any](values []T, err error, kind, name string) (first T, _ error) {
+func takeFirst[T any](values []T, answer *wire.DirectoryAnswer, err error, kind, name string) (first T, _ error) {
 	if err != nil {
 		return first, err
 	}
-	if len(values) == 0 {
+	if len(values) == 0 && answer.AwaitedRange != nil {
+		return first, directory.NewRestoreWaitError(kind, name)
+	} else if len(values) == 0 {
 		return first, apierror.New(apierror.CodeNotFound, "%s %q does not exist", kind, name)
 	}
 	return values[0], nil

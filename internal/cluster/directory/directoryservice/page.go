@@ -64,8 +64,12 @@ func (p Page) DecodeGroups() ([]directory.GroupInfo, error) {
 
 // DecodeGroup returns the result of FetchSingleGroup.
 func (p Page) DecodeGroup(name string) (directory.GroupInfo, error) {
-	groups, err := p.DecodeGroups()
-	return takeFirst(groups, err, "group", name)
+	answer := &wire.DirectoryAnswer{}
+	var err error
+	for rangeID, encoded := range p.answers { // It has one element.
+		err = shard.DecodeResponse(rangeID, encoded, nil, answer)
+	}
+	return takeFirst(sliceutil.ConvertAll(answer.Groups, directory.DescribeGroup), answer, err, "group", name)
 }
 
 // DecodeHandsets returns the handsets of the page, in no particular order.

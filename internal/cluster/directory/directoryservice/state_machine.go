@@ -38,6 +38,9 @@ func (s *stateMachine) Query(request []byte) []byte {
 	if len(answer.RecordingAccess.GetMemberVersions()) > 0 && s.AwaitsCorrection() {
 		answer.RecordingAccess = nil // A removed member may be back.
 	}
+	if s.RestoreState.GetAwaitsRestore() {
+		answer.AwaitedRange = new(uint32(s.Replica.ID()))
+	}
 	answer.Generation, answer.Version = s.Replica.Generation(), s.Version
 	return wire.MustMarshal(answer)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
@@ -101,6 +102,25 @@ func TestMembersOfALostGroupKeepItsBurstsBecauseItsNameCannotBeUsedAgain(t *test
 	require.NoError(t, importCorrected(s, rangeID, exported, restore.Import{}))
 	s.RunFor(5 * time.Second)
 	assert.Equal(t, []string{"ann", "bob"}, s.ListEntitled("north", firstVersion))
+}
+
+func TestRangeThatAwaitsItsRestoreDeniesNoGroupHandsetOrCode(t *testing.T) {
+	s, rangeID := directorytest.StartSimulation(t, 1, 0), directorytest.GetGroupRange("north")
+	name := directorytest.NameInRange("unit", rangeID)
+	code, exported := s.IssueCode(name, "crew"), s.ExportRange(rangeID)
+	eraseRange(s, rangeID)
+	_, err := s.FetchHandset(name)
+	assert.ErrorContains(t, err, "awaits its restore")
+	_, err = directorytest.CallNode(s, func(n *node.Node, done func(directory.GroupInfo, error)) {
+		n.Directory.FetchGroup("north", done)
+	})
+	assert.ErrorContains(t, err, "awaits its restore")
+	_, err = s.RedeemCode(code, "key")
+	require.Error(t, err)
+	assert.False(t, apierror.IsRefusal(err), err)
+	require.NoError(t, importCorrected(s, rangeID, exported, restore.Import{}))
+	_, err = s.RedeemCode(code, "key")
+	assert.NoError(t, err)
 }
 
 func TestRangeThatAwaitsItsRestoreRevokesAndLeavesIncidentsAnotherName(t *testing.T) {

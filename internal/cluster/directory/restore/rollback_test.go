@@ -191,13 +191,13 @@ func TestHandsetWhoseRecordWasLostStaysListed(t *testing.T) {
 	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: deleted.Name}))
 	s.RunFor(time.Second)
 	loseRange(s, lostRange)
-	for range 2 {
+	for _, expectedError := range []string{"awaits its restore", "does not exist"} {
 		requireRepaired(s)
 		info, err := s.FetchHandset(operator.Name)
 		require.NoError(t, err)
 		assert.Equal(t, []any{"operator", directory.StateEnrolled}, []any{info.Role, info.State})
 		_, err = s.FetchHandset(deleted.Name)
-		assert.ErrorContains(t, err, "does not exist")
+		assert.ErrorContains(t, err, expectedError)
 		restoreRange(lostRange)
 	}
 	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: operator.Name}))

@@ -85,18 +85,22 @@ func (c *Client) FetchGroupsByName(
 	done func(groups map[string]directory.GroupInfo, errs map[string]error),
 ) {
 	groups := map[string]directory.GroupInfo{}
-	var awaited []string
+	isAwaited := map[wire.RangeID]bool{}
 	c.FetchByName(names, wire.GroupID, func(names []string) *wire.DirectoryQuery {
 		return state.NewGroupQuery(&wire.DirectoryQuery_Groups{Names: names, WithMembers: true})
 	}, func(answer *wire.DirectoryAnswer) {
 		for _, record := range answer.Groups {
 			groups[record.Name] = directory.DescribeGroup(record)
 		}
-		awaited = append(awaited, answer.AwaitedGroups...)
+		if answer.AwaitedRange != nil {
+			isAwaited[wire.RangeID(*answer.AwaitedRange)] = true
+		}
 	}, func(errs map[string]error) {
-		for _, name := range awaited {
-			// The group may exist in the backup, so this is no refusal.
-			errs[name] = errors.New(directory.NewRestoreWaitError("group", name).Message)
+		for _, name := range names {
+			if isAwaited[c.FindRange(wire.GroupID(name))] {
+				// The group may exist in the backup, so this is no refusal.
+				errs[name] = errors.New(directory.NewRestoreWaitError("group", name).Message)
+			}
 		}
 		done(groups, errs)
 	})

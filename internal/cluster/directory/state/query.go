@@ -21,9 +21,7 @@ func (s *State) AnswerQuery(
 	}
 	switch query := query.Query.(type) {
 	case *wire.DirectoryQuery_Groups_:
-		if answer.Groups = s.selectGroups(query.Groups); s.RestoreState.GetAwaitsRestore() {
-			answer.AwaitedGroups = query.Groups.GetNames()
-		}
+		answer.Groups = s.selectGroups(query.Groups)
 		if query.Groups.GetWithPermissions() {
 			rollback := s.ComputeRollback(generation, 0)
 			answer.MayLackChanges = IsRepairPending(rollback) || rollback.GetHasLostGroups()
