@@ -28,10 +28,10 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
 			CertificateIssuedAtS: member.CertificateIssuedAtS,
+			DrainRequest:         overlay.DrainRequest{Version: member.DrainRequestVersion, IsDraining: member.IsDrainRequested},
 		}
 		// A drain continues after a restart, and a drained server does not rejoin by itself.
-		isLeaving := member.State == overlay.StateDraining || member.State == overlay.StateLeft
-		if member.Name == s.keys.credentials.Name && isLeaving {
+		if member.Name == s.keys.credentials.Name && member.State.IsLeaving() {
 			config.State = member.State
 		}
 	}
@@ -76,6 +76,7 @@ func encodeMembers(members []overlay.Member) []byte {
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
 			CertificateIssuedAtS: member.CertificateIssuedAtS,
+			DrainRequestVersion:  member.DrainRequest.Version, IsDrainRequested: member.DrainRequest.IsDraining,
 		}
 		if member.Address.IsValid() {
 			stored[index].Address = member.Address.String()

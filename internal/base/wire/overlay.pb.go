@@ -42,8 +42,11 @@ type OverlayMember struct {
 	RepairedLossNumber   uint64 `protobuf:"varint,10,opt,name=repaired_loss_number,json=repairedLossNumber,proto3" json:"repaired_loss_number,omitempty"`
 	AwaitsCopies         bool   `protobuf:"varint,11,opt,name=awaits_copies,json=awaitsCopies,proto3" json:"awaits_copies,omitempty"`
 	CertificateIssuedAtS int64  `protobuf:"varint,12,opt,name=certificate_issued_at_s,json=certificateIssuedAtS,proto3" json:"certificate_issued_at_s,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The fields of overlay.DrainRequest, since protocol version 4. They merge independently of the others.
+	DrainRequestVersion uint64 `protobuf:"varint,20,opt,name=drain_request_version,json=drainRequestVersion,proto3" json:"drain_request_version,omitempty"`
+	IsDrainRequested    bool   `protobuf:"varint,21,opt,name=is_drain_requested,json=isDrainRequested,proto3" json:"is_drain_requested,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OverlayMember) Reset() {
@@ -158,6 +161,20 @@ func (x *OverlayMember) GetCertificateIssuedAtS() int64 {
 		return x.CertificateIssuedAtS
 	}
 	return 0
+}
+
+func (x *OverlayMember) GetDrainRequestVersion() uint64 {
+	if x != nil {
+		return x.DrainRequestVersion
+	}
+	return 0
+}
+
+func (x *OverlayMember) GetIsDrainRequested() bool {
+	if x != nil {
+		return x.IsDrainRequested
+	}
+	return false
 }
 
 // OverlayRange says where the replicas of one range are.
@@ -592,7 +609,7 @@ var File_overlay_proto protoreflect.FileDescriptor
 
 const file_overlay_proto_rawDesc = "" +
 	"\n" +
-	"\roverlay.proto\x12\bringtalk\"\x89\x03\n" +
+	"\roverlay.proto\x12\bringtalk\"\xeb\x03\n" +
 	"\rOverlayMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -607,7 +624,9 @@ const file_overlay_proto_rawDesc = "" +
 	"\x14repaired_loss_number\x18\n" +
 	" \x01(\x04R\x12repairedLossNumber\x12#\n" +
 	"\rawaits_copies\x18\v \x01(\bR\fawaitsCopies\x125\n" +
-	"\x17certificate_issued_at_s\x18\f \x01(\x03R\x14certificateIssuedAtS\"\xe2\x01\n" +
+	"\x17certificate_issued_at_s\x18\f \x01(\x03R\x14certificateIssuedAtS\x122\n" +
+	"\x15drain_request_version\x18\x14 \x01(\x04R\x13drainRequestVersion\x12,\n" +
+	"\x12is_drain_requested\x18\x15 \x01(\bR\x10isDrainRequested\"\xe2\x01\n" +
 	"\fOverlayRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\rR\arangeId\x12\x1e\n" +
 	"\n" +

@@ -16,6 +16,7 @@ const (
 	ProtocolVersion3 ProtocolVersion = 3
 	// ProtocolVersion4 adds:
 	//
+	//   - drain requests and certificate dates in all member records, and the method "conditional_drain";
 	//   - PresenceRequest.RequestsEvidence, and the UserReport of Subscribe and RegistrationRequest;
 	//   - the refusal of peers below ProtocolVersion3.
 	//   - the resolutions, notes and confirmations of alarms.

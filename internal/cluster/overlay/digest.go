@@ -40,6 +40,17 @@ func hashMember(member Member, isReportedFailed bool) uint64 {
 		uint64(compareBool(isReportedFailed, false)))
 }
 
+// updateDigest covers a drain request only while the record contradicts it. Anti-entropy then spreads the request until
+// its server has followed it, and otherwise the digest equals that of protocol version 3.
+func (o *Overlay) updateDigest(entry *memberEntry) {
+	hash := hashMember(entry.Member, entry.isReportedFailed())
+	if entry.contradictsDrainRequest() {
+		hash = hashValues(hash, entry.DrainRequest.Version)
+	}
+	o.digest.replace(getMemberBucket(entry.ID), entry.hash, hash)
+	entry.hash = hash
+}
+
 func hashDescriptor(descriptor RangeDescriptor) uint64 {
 	if len(descriptor.Replicas) == 0 {
 		return 0

@@ -1,43 +1,88 @@
 package overlay
 
 import (
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
 
-// A server whose disk is full or stalled cannot store a drain or its cancellation, and an old disk lacks them. So the peers
-// report the last record of its previous process, and it follows the newest one.
-
-// isDrained excludes a server that was removed without a drain.
-func (m *Member) isDrained() bool {
-	return m.State == StateDraining || m.State == StateLeft && m.LossNumber == 0
+// DrainRequest is the latest decision to drain a server or to keep it in service.
+//
+// A server rewrites its record at each start, from a disk that may be old or may have been full. So the request has its
+// own version and merges by itself: every server keeps the latest one that it has seen, and the subject follows it.
+type DrainRequest struct {
+	// Version is that of the record with which the server announced the request. Zero means that none is known.
+	Version    uint64
+	IsDraining bool
 }
 
-// reportPreviousProcess sends peer the last record that its previous process has announced.
-func (o *Overlay) reportPreviousProcess(session *transport.Session, peer *memberEntry) {
-	if earlier := peer.previousProcess; earlier != nil {
-		o.sendMember(session, earlier)
-	}
+// isAfter orders all requests.
+func (r DrainRequest) isAfter(other DrainRequest) bool {
+	return r.Version > other.Version || r.Version == other.Version && !r.IsDraining && other.IsDraining
 }
 
-// IgnoreEarlierStates keeps the records of earlier processes from changing this server's state from now on.
-func (o *Overlay) IgnoreEarlierStates() { o.storedVersion = 0 }
+// IsLeaving reports whether the state is StateDraining or StateLeft.
+func (s State) IsLeaving() bool { return s == StateDraining || s == StateLeft }
 
-// followEarlierState resumes or cancels a drain if reported is the newest known record of an earlier process of this server.
-func (o *Overlay) followEarlierState(reported Member) {
-	if o.storedVersion == 0 || reported.Version <= o.storedVersion || reported.BootID == o.self.BootID {
-		return
-	}
-	isDrained := reported.isDrained()
-	isInService := reported.State != StateDraining && reported.State != StateLeft
+// contradictsDrainRequest reports whether the member has yet to follow its request. A removed member follows none.
+func (m *Member) contradictsDrainRequest() bool {
+	return m.DrainRequest.Version != 0 && m.LossNumber == 0 && m.DrainRequest.IsDraining != m.State.IsLeaving()
+}
+
+// RequestDrain starts or cancels the drain of this server. It supersedes all earlier requests, even if the state stays.
+func (o *Overlay) RequestDrain(isDraining bool) {
+	member := o.self.Member
+	member.Version = max(member.Version, o.conflictingVersion, member.DrainRequest.Version)
+	member.DrainRequest = DrainRequest{Version: member.Version + 1, IsDraining: isDraining}
+	member.State = member.getRequestedState()
+	o.announceSelf(member)
+	o.queueNotification(o.self.ID)
+}
+
+// getRequestedState leaves a drain of a stopping server to its next start.
+func (m *Member) getRequestedState() State {
 	switch {
-	case isDrained && o.self.State == StateActive:
-		o.env.Logger.Warn("resuming a drain that the disk has not stored")
-		o.SetState(StateDraining)
-	case isInService && o.self.isDrained():
-		o.env.Logger.Warn("cancelling a drain whose cancellation the disk has not stored")
-		o.SetState(StateActive)
+	case m.DrainRequest.IsDraining && m.State == StateActive:
+		return StateDraining
+	case !m.DrainRequest.IsDraining && m.State.IsLeaving():
+		return StateActive
+	default:
+		return m.State
 	}
-	if isDrained || isInService {
-		o.storedVersion = reported.Version
+}
+
+// mergeDrainRequest reports whether request is news for entry.
+func (o *Overlay) mergeDrainRequest(entry *memberEntry, request DrainRequest) bool {
+	if !request.isAfter(entry.DrainRequest) {
+		return false
 	}
+	entry.DrainRequest = request
+	o.updateDigest(entry)
+	o.queueNotification(entry.ID)
+	if state := entry.getRequestedState(); entry == o.self && state != entry.State {
+		o.env.Logger.Warn("following a request that the disk has not stored", "is_draining", request.IsDraining)
+		o.SetState(state)
+	}
+	return true
+}
+
+// reportDrainRequest answers the record in which peer has announced the request announced.
+func (o *Overlay) reportDrainRequest(session *transport.Session, peer *memberEntry, announced DrainRequest) {
+	if peer.ProtocolVersion() < wire.ProtocolVersion4 {
+		if peer.previousProcess != nil {
+			o.sendMember(session, peer.previousProcess)
+		}
+	} else if peer.DrainRequest.isAfter(announced) {
+		o.sendMember(session, peer)
+	}
+}
+
+// getDrainRequest returns the request of member. Protocol version 3 has none, and discards those that it forwards: its
+// servers follow the last record of their previous process, which peers report. Such a record counts as a request.
+func (o *Overlay) getDrainRequest(member Member) DrainRequest {
+	isOwnEarlierRecord := member.ID == o.self.ID && member.BootID != o.self.BootID
+	if member.DrainRequest.Version != 0 || member.BootID == 0 || member.LossNumber != 0 ||
+		member.ProtocolVersion() >= wire.ProtocolVersion4 && !isOwnEarlierRecord {
+		return member.DrainRequest
+	}
+	return DrainRequest{Version: member.Version, IsDraining: member.State.IsLeaving()}
 }

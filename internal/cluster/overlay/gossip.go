@@ -172,7 +172,8 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 		return
 	}
 	for _, record := range update.Members {
-		if member, isValid := decodeMember(record); !isValid {
+		member, isValid := decodeMember(record)
+		if !isValid {
 			o.endpoint.CountDrop(transport.DropMalformed)
 		} else if member.ID == session.Peer().ID && !o.admitAnnouncement(session, member) {
 			return
@@ -180,7 +181,7 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 			o.queueMember(entry)
 		}
 		if sender := o.members[session.Peer().ID]; sender != nil && record.Name == sender.Name {
-			o.reportPreviousProcess(session, sender)
+			o.reportDrainRequest(session, sender, member.DrainRequest)
 		}
 	}
 	for _, record := range update.Ranges {

@@ -54,14 +54,15 @@ type Member struct {
 	RepairedLossNumber uint64
 	// AwaitsCopies says that the server has lost recordings which a peer has not replaced yet.
 	AwaitsCopies bool
-	// CertificateIssuedAtS dates, in Unix seconds, the certificate with which the server announced StateLeft.
-	// It is zero in other states, and if a server before protocol version 3 wrote or forwarded the record.
+	// CertificateIssuedAtS dates, in Unix seconds, the certificate with which the server announced the record.
+	// Protocol version 3 sets it only for StateLeft.
 	CertificateIssuedAtS int64
+	DrainRequest         DrainRequest
 }
 
 // isPlaceable reports whether the member should hold replicas.
 func (m *Member) isPlaceable() bool {
-	return m.State != StateDraining && m.State != StateLeft && !m.IsFailed
+	return !m.State.IsLeaving() && !m.IsFailed
 }
 
 const (
@@ -76,6 +77,7 @@ func encodeMember(entry *memberEntry) *wire.OverlayMember {
 		State: uint32(entry.State), Version: entry.Version, IsReportedFailed: entry.isReportedFailed(),
 		LossNumber: entry.LossNumber, RepairedLossNumber: entry.RepairedLossNumber, AwaitsCopies: entry.AwaitsCopies,
 		CertificateIssuedAtS: entry.CertificateIssuedAtS,
+		DrainRequestVersion:  entry.DrainRequest.Version, IsDrainRequested: entry.DrainRequest.IsDraining,
 	}
 	if entry.Address.IsValid() {
 		record.Address, _ = entry.Address.MarshalBinary() // It never fails.
@@ -89,10 +91,12 @@ func decodeMember(record *wire.OverlayMember) (member Member, isValid bool) {
 		BootID: record.BootId, State: State(record.State), Version: record.Version,
 		LossNumber: record.LossNumber, RepairedLossNumber: record.RepairedLossNumber, AwaitsCopies: record.AwaitsCopies,
 		CertificateIssuedAtS: record.CertificateIssuedAtS,
+		DrainRequest:         DrainRequest{Version: record.DrainRequestVersion, IsDraining: record.IsDrainRequested},
 	}
 	if len(record.Address) > 0 && member.Address.UnmarshalBinary(record.Address) != nil {
 		return Member{}, false
 	}
 	longestField := max(len(record.Name), len(record.Site), len(record.Url), len(record.Address))
-	return member, record.Name != "" && longestField <= maxMemberFieldSize && record.Version < maxMemberVersion
+	return member, record.Name != "" && longestField <= maxMemberFieldSize &&
+		max(record.Version, record.DrainRequestVersion) < maxMemberVersion
 }

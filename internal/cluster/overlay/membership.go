@@ -21,7 +21,7 @@ type memberEntry struct {
 	failureReportedAt clock.Time
 	hash              uint64
 	isQueued          bool
-	// previousProcess is the last known record with another boot ID, or nil.
+	// previousProcess is the last known record with another boot ID, or nil. Only protocol version 3 needs it.
 	previousProcess *memberEntry
 }
 
@@ -40,9 +40,6 @@ type membership struct {
 	conflictingVersion   uint64
 	isRefutationRequired bool
 	hasEarlierRun        bool
-	// storedVersion is that of this server's stored record, or of a later one of an earlier process.
-	// It is zero once this process has set its state.
-	storedVersion uint64
 	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
 	clusterVersion wire.ProtocolVersion
 }
@@ -60,15 +57,23 @@ func (o *Overlay) initializeMembership() {
 	}, false)
 	for _, member := range o.config.Members {
 		member.ID = wire.ServerID(member.Name)
+		member.DrainRequest = o.getDrainRequest(member)
 		if member.ID == o.self.ID {
 			o.requireVersionAbove(member.Version)
-			o.storedVersion = member.Version
+			o.self.DrainRequest = member.DrainRequest
 			o.hasEarlierRun = member.BootID != 0
 			o.self.RepairedLossNumber, o.self.AwaitsCopies = member.RepairedLossNumber, member.AwaitsCopies
 		} else if o.members[member.ID] == nil {
 			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)
 		}
 	}
+	self := o.self.Member
+	if self.DrainRequest.Version == 0 {
+		// A new disk is a new server, to which the requests for an earlier one with its name do not apply.
+		self.DrainRequest = DrainRequest{Version: self.Version, IsDraining: self.State.IsLeaving()}
+	}
+	self.State = self.getRequestedState()
+	o.storeMember(o.self, self, false)
 	o.queueMember(o.self)
 }
 
@@ -120,12 +125,13 @@ func (o *Overlay) OnMemberChange(observer func(id wire.ID)) {
 }
 
 // SetState announces a new state of this server: directly to connected servers, and by gossip.
+// Only RequestDrain starts or cancels a drain for longer than this process.
 func (o *Overlay) SetState(state State) {
 	if state == o.self.State {
 		return
 	}
 	member := o.self.Member
-	member.State, o.storedVersion = state, 0
+	member.State = state
 	o.announceSelf(member)
 	o.queueNotification(o.self.ID)
 }
@@ -174,8 +180,17 @@ func (o *Overlay) refuteIfRequired() {
 	}
 }
 
-// mergeMember stores member if it supersedes the known record. It returns the entry, or nil.
+// mergeMember merges the record and its drain request. It returns the entry if either was news for others, or nil.
 func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry {
+	changed := o.mergeRecord(member, isReportedFailed)
+	if entry := o.members[member.ID]; entry != nil && o.mergeDrainRequest(entry, o.getDrainRequest(member)) {
+		return entry
+	}
+	return changed
+}
+
+// mergeRecord stores member, without its drain request, if it supersedes the known record. It returns the entry, or nil.
+func (o *Overlay) mergeRecord(member Member, isReportedFailed bool) *memberEntry {
 	entry := o.members[member.ID]
 	hash := hashMember(member, isReportedFailed)
 	switch {
@@ -186,20 +201,20 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	case entry == nil:
 		entry = o.insertMember(member.ID)
 	case entry == o.self:
-		if hash != entry.hash {
+		if hash != hashMember(entry.Member, false) {
 			o.requireVersionAbove(member.Version)
-			o.followEarlierState(member)
 		}
 		return nil
 	case cmp.Or(
 		cmp.Compare(member.Version, entry.Version),
 		compareBool(isReportedFailed, entry.isReportedFailed()),
-		cmp.Compare(hash, entry.hash),
+		cmp.Compare(hash, hashMember(entry.Member, entry.isReportedFailed())),
 		cmp.Compare(member.LossNumber, entry.LossNumber), // The hash omits it.
 	) <= 0:
 		return nil
 	}
 	previous := entry.Member
+	member.DrainRequest = previous.DrainRequest
 	o.storeMember(entry, member, isReportedFailed)
 	if previous.BootID != 0 && previous.BootID != member.BootID {
 		entry.previousProcess = &memberEntry{Member: previous}
@@ -221,16 +236,12 @@ func (o *Overlay) insertMember(id wire.ID) *memberEntry {
 
 func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFailed bool) {
 	if entry == o.self {
-		if member.CertificateIssuedAtS = 0; member.State == StateLeft {
-			member.CertificateIssuedAtS = o.endpoint.Credentials().IssuedAt.Unix()
-		}
+		member.CertificateIssuedAtS = o.endpoint.Credentials().IssuedAt.Unix()
 	}
 	if entry.isPlaceable() != member.isPlaceable() || entry.Site != member.Site || entry.Address != member.Address {
 		o.invalidatePlacement()
 	}
-	hash := hashMember(member, isReportedFailed)
-	o.digest.replace(getMemberBucket(member.ID), entry.hash, hash)
-	entry.Member, entry.hash, entry.failureReportedAt = member, hash, 0
+	entry.Member, entry.failureReportedAt = member, 0
 	o.areNeighborsStale, o.clusterVersion = true, 0
 	if isReportedFailed {
 		entry.failureReportedAt = o.env.Scheduler.Now()
@@ -238,6 +249,7 @@ func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFaile
 			o.unconfirmedFailures = append(o.unconfirmedFailures, entry)
 		}
 	}
+	o.updateDigest(entry)
 }
 
 func (o *Overlay) invalidatePlacement() {

@@ -46,6 +46,7 @@ func (h *Handler) addServerRoutes() {
 		}))
 	h.route("GET "+serverPath, identity.RoleDispatcher, h.getServerStatus)
 	h.route("DELETE "+serverPath, identity.RoleOperator, h.removeServer)
+	h.route("GET "+serverPath+"/drain", identity.RoleOperator, h.getDrain)
 	h.route("PUT "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
 	h.route("DELETE "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
 	h.route("PUT "+isolationPath, identity.RoleOperator, withBody(h.setIsolation))
@@ -78,16 +79,34 @@ func (h *Handler) removeServer(r *request) (any, error) {
 	return revocationResponse{validFrom.UTC()}, err
 }
 
+// getDrain fails if the server does not answer, so that the client tries through its next server.
+func (h *Handler) getDrain(r *request) (any, error) {
+	server, err := await(r, func(done func(status.Server, error)) {
+		h.config.Node.Status.FetchServer(r.PathValue("name"), done)
+	})
+	if err == nil && !server.IsReachable {
+		err = fmt.Errorf("server %s does not answer", server.Name)
+	}
+	return server, err
+}
+
 func (h *Handler) setDraining(r *request) (any, error) {
+	baseVersion, err := parseParameter(r, "base_version", func(text string) (uint64, error) {
+		return strconv.ParseUint(text, 10, 64)
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.URL.RawQuery = "" // For runOnce, all attempts of an operation are one request, whatever version they have read.
 	name, isDraining := r.PathValue("name"), r.Method == http.MethodPut
 	action := "server.cancel_drain"
 	if isDraining {
 		action = "server.drain"
 	}
 	var result any
-	err := r.runOnce(func() (isComplete bool, err error) {
+	err = r.runOnce(func() (isComplete bool, err error) {
 		result, err = awaitOperation(r, func(done func(status.Server, error)) {
-			h.config.Node.Drain.SetDraining(name, isDraining, done)
+			h.config.Node.Drain.SetDraining(name, drain.Request{IsDraining: isDraining, BaseVersion: baseVersion}, done)
 		}, func(status.Server) audit.Entry { return audit.Entry{Action: action, Target: name} })
 		return true, err
 	})
@@ -121,8 +140,7 @@ func (c *Client) GetServerStatus(ctx context.Context, name string) (status.Serve
 // DrainServer starts a drain and waits until shutdown is safe. onProgress may be nil. The drain
 // continues if the wait ends early.
 func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(status.Server)) error {
-	status, err := callForResult[status.Server](ctx, c,
-		http.MethodPut, joinPath(serversPath, name)+"/drain", nil)
+	status, err := c.setDraining(ctx, http.MethodPut, name)
 	for reachedAt := time.Now(); err == nil && !status.IsDrained; status, err = c.GetServerStatus(ctx, name) {
 		switch {
 		case !status.IsReachable && time.Since(reachedAt) > drainContactTimeout:
@@ -144,7 +162,19 @@ func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(s
 
 // CancelDrain returns a draining or drained server to service.
 func (c *Client) CancelDrain(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, joinPath(serversPath, name)+"/drain", nil, nil)
+	_, err := c.setDraining(ctx, http.MethodDelete, name)
+	return err
+}
+
+// setDraining reads the server's drain version once, so that all attempts have the same precondition.
+func (c *Client) setDraining(ctx context.Context, method, name string) (status.Server, error) {
+	path := joinPath(serversPath, name) + "/drain"
+	current, err := fetchJSON[status.Server](ctx, c, path)
+	// The previous release has no such request, and no version.
+	if err != nil && httpapi.GetStatus(err) != http.StatusMethodNotAllowed {
+		return current, err
+	}
+	return callForResult[status.Server](ctx, c, method, fmt.Sprint(path, "?base_version=", current.DrainVersion), nil)
 }
 
 // RemoveServer removes a server from the ring, revokes its certificates, and returns the earliest

@@ -37,6 +37,8 @@ type Member struct {
 	RepairedLossNumber   uint64 `json:"repaired_loss_number,omitempty"`
 	AwaitsCopies         bool   `json:"awaits_copies,omitempty"`
 	CertificateIssuedAtS int64  `json:"certificate_issued_at_s,omitempty"`
+	DrainRequestVersion  uint64 `json:"drain_request_version,omitempty"`
+	IsDrainRequested     bool   `json:"is_drain_requested,omitempty"`
 }
 
 type membersFile struct {

@@ -10,7 +10,7 @@ import (
 
 // cancelDrainIfUpgraded is for a member whose last record has less than the cluster version. A drained server does not
 // limit that version, so the ranges may hold formats that it cannot apply. Nor does it announce its upgrade.
-func (s *Service) cancelDrainIfUpgraded(member overlay.Member, done func(status.Server, error)) {
+func (s *Service) cancelDrainIfUpgraded(member overlay.Member, cancel func(), done func(status.Server, error)) {
 	s.Status.FetchServer(member.Name, func(server status.Server, err error) {
 		switch version, required := server.ProtocolVersion, s.Overlay.ClusterVersion(); {
 		case err != nil:
@@ -21,7 +21,7 @@ func (s *Service) cancelDrainIfUpgraded(member overlay.Member, done func(status.
 			done(server, newRefusal(apierror.CodeConflict,
 				"server %s has protocol version %d, and the others use %d; upgrade it before it returns", member.Name, version, required))
 		default:
-			drainMethod.Call(s.Methods, member.ID, false, done)
+			cancel()
 		}
 	})
 }

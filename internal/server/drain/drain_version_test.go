@@ -8,6 +8,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/server/drain"
 	"ringtalk/internal/server/status"
 )
 
@@ -16,7 +17,7 @@ func TestDrainedServerOfAnEarlierVersionReturnsOnlyAfterItsUpgrade(t *testing.T)
 	active, drained := f.Servers[0], f.Servers[1]
 	cancelDrain := func() (result error) {
 		active.Call(func() {
-			active.Node.Drain.SetDraining(drained.Name(), false, func(_ status.Server, err error) { result = err })
+			active.Node.Drain.SetDraining(drained.Name(), drain.Request{}, func(_ status.Server, err error) { result = err })
 		})
 		f.RunFor(10 * time.Second)
 		require.Equal(t, wire.CurrentProtocolVersion, active.Node.Overlay.ClusterVersion())

@@ -7,36 +7,27 @@ import (
 	"time"
 
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/server/status"
 )
 
 const (
-	drainMethod method.Name[bool, status.Server] = "drain"
-
 	handoverPollInterval = 50 * time.Millisecond
 	// settlePeriod is how long a server must hold nothing before shutdown is safe. Meanwhile its
 	// state and the new leaders spread by gossip, and it still redirects stale senders.
 	settlePeriod = 750 * time.Millisecond
-	// probeDuration is how long a drain request waits for the failure detector.
-	probeDuration = 700 * time.Millisecond
 	// maxStopDelay is how long a stop waits for the copies that a restarted partner lacks. The handover follows.
 	maxStopDelay = 5 * time.Second
 	// A stop hands over unstored frames once the talkers have moved, or after maxFrameHandoverDelay.
 	maxFrameHandoverDelay = 2 * time.Second
 )
 
-var errDrainCancelled = errors.New("a later request cancelled the drain")
-
 // SetGatewayCheck makes every handover also wait until isIdle returns true.
 func (s *Service) SetGatewayCheck(isIdle func() bool) { s.isGatewayIdle = isIdle }
 
 // BeginStop hands over leadership and subscribers before a restart. The replicas stay.
 func (s *Service) BeginStop() {
-	s.Overlay.IgnoreEarlierStates()
+	s.stopDeadline = cmp.Or(s.stopDeadline, s.env.Scheduler.Now().Add(maxStopDelay))
 	if s.Overlay.Self().State == overlay.StateActive {
-		s.stopDeadline = cmp.Or(s.stopDeadline, s.env.Scheduler.Now().Add(maxStopDelay))
 		s.stopAfterRepair()
 	} else if s.isLeaving() && !s.hasBegunStop && !s.Audit.IsHandedOver(s.Audit.Archive.LastArrival()) {
 		s.restartHandover()
@@ -57,7 +48,7 @@ func (s *Service) stopAfterRepair() {
 // range would lose its majority.
 func (s *Service) BeginDrain() error {
 	if s.isLeaving() {
-		s.Overlay.IgnoreEarlierStates()
+		s.Overlay.RequestDrain(true)
 		return nil
 	}
 	if s.hasBegunStop {
@@ -66,7 +57,7 @@ func (s *Service) BeginDrain() error {
 	if err := s.Host.CheckRemoval(); err != nil {
 		return err
 	}
-	s.changeState(overlay.StateDraining)
+	s.requestDrain(true)
 	return nil
 }
 
@@ -82,10 +73,7 @@ func (s *Service) AnnounceExit() {
 	s.Endpoint.CloseSessions(func(peer identity.Identity) bool { return !peer.IsServer() })
 }
 
-func (s *Service) isLeaving() bool {
-	state := s.Overlay.Self().State
-	return state == overlay.StateDraining || state == overlay.StateLeft
-}
+func (s *Service) isLeaving() bool { return s.Overlay.Self().State.IsLeaving() }
 
 func (s *Service) changeState(state overlay.State) {
 	s.env.Logger.Info("server state changed", "state", state.String())
@@ -110,7 +98,7 @@ func (s *Service) pollHandover() {
 	}
 	if state == overlay.StateDraining && !s.hasBegunStop && s.Overlay.IsJoined() && !s.hasRemainingServer() {
 		s.env.Logger.Warn("every other server drains or has left; cancelling the drain")
-		s.changeState(overlay.StateActive)
+		s.requestDrain(false)
 		return
 	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
@@ -141,7 +129,7 @@ func (s *Service) pollHandover() {
 // each count on the other servers.
 func (s *Service) hasRemainingServer() bool {
 	return slices.ContainsFunc(s.Overlay.Members(), func(member overlay.Member) bool {
-		return member.State != overlay.StateDraining && member.State != overlay.StateLeft
+		return !member.State.IsLeaving()
 	})
 }
 
@@ -155,55 +143,4 @@ func (s *Service) reachesActiveServer() bool {
 	s.Overlay.Suspect(successors[0].ID)
 	session := s.Overlay.GetSession(successors[0].ID)
 	return session != nil && session.IsEstablished() && s.env.Scheduler.Since(session.LastReceived()) < settlePeriod/2
-}
-
-// SetDraining starts or cancels the drain of the named server.
-func (s *Service) SetDraining(name string, isDraining bool, done func(status.Server, error)) {
-	member, err := s.Methods.FindServer(name)
-	if err != nil {
-		done(status.Server{}, err)
-		return
-	}
-	if !isDraining && member.ProtocolVersion() < s.Overlay.ClusterVersion() {
-		s.cancelDrainIfUpgraded(member, done)
-		return
-	}
-	drainMethod.Call(s.Methods, member.ID, isDraining, done)
-}
-
-func (s *Service) setLocalDraining(isDraining bool, done func(status.Server, error)) {
-	if isDraining && !s.isLeaving() {
-		s.drainAfterProbe(done)
-		return
-	}
-	s.Overlay.IgnoreEarlierStates()
-	if !isDraining {
-		s.finishProbe(errDrainCancelled)
-		if s.isLeaving() {
-			s.changeState(overlay.StateActive)
-		}
-	}
-	done(s.Status.DescribeSelf(), nil)
-}
-
-// drainAfterProbe determines the liveness of the servers that share a range with this one, and then
-// calls BeginDrain. Heartbeats alone miss a failure for over a second.
-func (s *Service) drainAfterProbe(done func(status.Server, error)) {
-	if s.drainWaiters = append(s.drainWaiters, done); s.probeTimer.IsArmed() {
-		return
-	}
-	s.probeTimer.ResetAfter(probeDuration)
-	for _, local := range s.Host.ListLocalRanges() {
-		for _, peer := range local.Descriptor().ListServers() {
-			s.Overlay.Suspect(peer)
-		}
-	}
-}
-
-func (s *Service) finishProbe(err error) {
-	s.probeTimer.Stop()
-	for _, done := range s.drainWaiters {
-		done(s.Status.DescribeSelf(), err)
-	}
-	s.drainWaiters = nil
 }

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/server/drain"
 	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -42,7 +43,7 @@ func (f fixture) drainOutdatedServer(server *sim.Server) {
 
 func (f fixture) cancelOwnDrain(server *sim.Server) {
 	server.Call(func() {
-		server.Node.Drain.SetDraining(server.Name(), false, func(_ status.Server, err error) { require.NoError(f.t, err) })
+		server.Node.Drain.SetDraining(server.Name(), drain.Request{}, func(_ status.Server, err error) { require.NoError(f.t, err) })
 	})
 	f.RunFor(20 * time.Second)
 }

@@ -15,6 +15,31 @@ import (
 // serverStatusMethod asks a peer for its view of the named server.
 const serverStatusMethod method.Name[string, status.Server] = "server_status"
 
+// revokedMemberDelay lets the server that has revoked a member announce the removal first.
+const revokedMemberDelay = 2 * time.Second
+
+// watchRevokedMembers removes each member that has announced itself with a revoked certificate, as it can through a
+// peer that has missed the revocation.
+func (s *Service) watchRevokedMembers() {
+	isRevoked := func(member overlay.Member) bool {
+		return member.State != overlay.StateLeft && s.Status.HasRevokedCertificate(member)
+	}
+	timer := s.env.Scheduler.NewTimer(func() {
+		for _, member := range s.Overlay.Members() {
+			if isRevoked(member) && s.Overlay.RemoveMember(member.ID) == nil {
+				s.env.Logger.Warn("removing a server whose keys are revoked", "peer", member.Name)
+			}
+		}
+	})
+	scheduleCheck := func() { timer.ResetIfEarlier(s.env.Scheduler.Now().Add(revokedMemberDelay)) }
+	s.Directory.OnRevocationChange(scheduleCheck)
+	s.Overlay.OnMemberChange(func(id wire.ID) {
+		if member, _ := s.Overlay.GetMember(id); isRevoked(member) {
+			scheduleCheck()
+		}
+	})
+}
+
 // RemoveServer revokes a server's certificates and removes it from the ring. It passes the earliest valid
 // issue date of a new one to done. Unless isForced, it refuses a server that is in service or unknown.
 // It changes nothing once isAbandoned returns true, since the server may have new certificates by then.

@@ -75,7 +75,7 @@ func TestServerThatMissedACancelledDrainDoesNotRemoveTheActiveServer(t *testing.
 	}, time.Minute))
 	f.InjectServerFault(workload.ActionIsolate, isolated)
 	target.Call(func() {
-		target.Node.Drain.SetDraining(target.Name(), false, func(_ status.Server, err error) { require.NoError(t, err) })
+		target.Node.Drain.SetDraining(target.Name(), drain.Request{}, func(_ status.Server, err error) { require.NoError(t, err) })
 	})
 	f.RunFor(10 * time.Second)
 	assert.ErrorIs(t, f.removeServer(isolated, target), majority.ErrPartialView)

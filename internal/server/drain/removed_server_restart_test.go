@@ -1,6 +1,7 @@
 package drain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ func restartRemovedServer(t *testing.T, isDrained, hasOldDisk bool) (isStillRemo
 		})
 		return servers
 	}
+	oldMembers := removed.Node.Overlay.ListMembersToStore()
 	if isDrained {
 		removed.Call(func() { require.NoError(t, removed.Node.Drain.BeginDrain()) })
 		require.True(t, f.WaitUntil(func() bool { return removed.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
@@ -36,6 +38,9 @@ func restartRemovedServer(t *testing.T, isDrained, hasOldDisk bool) (isStillRemo
 	}
 	f.RunFor(5 * time.Second)
 	outage := f.InjectServerFault(workload.ActionKill, removed, uninformed)
+	if hasOldDisk {
+		removed.SetStoredMembers(oldMembers)
+	}
 	f.RunFor(5 * time.Second)
 	require.NoError(t, f.removeServer(f.Servers[0], removed))
 	f.RunFor(2 * time.Second)
@@ -48,9 +53,20 @@ func restartRemovedServer(t *testing.T, isDrained, hasOldDisk bool) (isStillRemo
 	pause.End()
 	f.RunFor(15 * time.Second)
 	_, isStillRemoved = fetchRemovedServers()[removed.Name()]
+	for _, server := range slices.Concat(f.Servers[:1], f.Servers[2:]) {
+		assert.NotContains(t, server.Node.Overlay.ListPeers(), removed.ID, server.Name())
+	}
 	return isStillRemoved
 }
 
 func TestDrainedAndRemovedServerStaysRemovedAfterItReachesAnUninformedPeer(t *testing.T) {
 	assert.True(t, restartRemovedServer(t, true, false))
+}
+
+func TestUndrainedServerStaysRemovedAfterItReachesAnUninformedPeer(t *testing.T) {
+	assert.True(t, restartRemovedServer(t, false, false))
+}
+
+func TestDrainedServerWithAnOldDiskStaysRemovedAfterItReachesAnUninformedPeer(t *testing.T) {
+	assert.True(t, restartRemovedServer(t, true, true))
 }

@@ -58,6 +58,8 @@ type Service struct {
 	isGatewayIdle func() bool
 	// departure is replaced with each change of state.
 	departure *departure
+	// startVersion is the version of this process's first record.
+	startVersion uint64
 	// drainWaiters share the probe that probeTimer ends.
 	drainWaiters []func(status.Server, error)
 	probeTimer   *clock.Timer
@@ -65,7 +67,7 @@ type Service struct {
 
 // New returns a Service and registers its methods.
 func New(env machine.Environment, layers Layers) *Service {
-	s := &Service{Layers: layers, env: env}
+	s := &Service{Layers: layers, env: env, startVersion: layers.Overlay.Self().Version}
 	s.isGatewayIdle, s.departure = func() bool { return true }, &departure{}
 	s.handoverTimer = s.env.Scheduler.AfterFunc(handoverPollInterval, s.pollHandover)
 	s.probeTimer = s.env.Scheduler.NewTimer(func() { s.finishProbe(s.BeginDrain()) })
@@ -75,11 +77,16 @@ func New(env machine.Environment, layers Layers) *Service {
 			s.restartHandover()
 		}
 	})
-	drainMethod.RegisterAsync(s.Methods, s.setLocalDraining)
+	s.watchRevokedMembers()
+	drainMethod.RegisterAsync(s.Methods, s.serveRequest)
+	conditionalDrainMethod.RegisterAsync(s.Methods, s.serveConditionalRequest)
 	drainMethod.MarkOrderSensitive(s.Methods)
+	conditionalDrainMethod.MarkOrderSensitive(s.Methods)
 	storeDepartureMethod.RegisterWithCaller(s.Methods, s.storeDeparture)
 	serverStatusMethod.RegisterAsync(s.Methods, s.Status.FetchServer)
-	s.Status.AddReporter(func(self *status.Server) { self.IsDrained = s.HasDeparted() && s.IsHandedOver() })
+	s.Status.AddReporter(func(self *status.Server) {
+		self.IsDrained, self.DrainVersion = s.HasDeparted() && s.IsHandedOver(), s.getDrainVersion()
+	})
 	return s
 }
 

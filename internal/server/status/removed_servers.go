@@ -3,7 +3,6 @@ package status
 import (
 	"time"
 
-	"ringtalk/internal/cluster/directory/revocation"
 	"ringtalk/internal/cluster/overlay"
 )
 
@@ -11,21 +10,16 @@ func (s *Service) listRemovedServers() map[string]time.Time {
 	removed := map[string]time.Time{}
 	for name, revocation := range s.Directory.ListServerRevocations() {
 		member, err := s.Methods.FindServer(name)
-		if err != nil || member.State == overlay.StateLeft && !isDrainedReplacement(member, revocation) {
+		if err != nil || member.LossNumber != 0 || s.HasRevokedCertificate(member) {
 			removed[name] = time.Unix(revocation.MinIssuedAtS, 0).UTC()
 		}
 	}
 	return removed
 }
 
-// isDrainedReplacement reports whether member, which has left, did so with a certificate from after revocation.
-func isDrainedReplacement(member overlay.Member, revocation revocation.ServerRevocation) bool {
-	if member.LossNumber != 0 {
-		return false
-	}
-	if member.CertificateIssuedAtS != 0 {
-		return member.CertificateIssuedAtS >= revocation.MinIssuedAtS
-	}
-	// A record's version is at least the start of its process in Unix milliseconds.
-	return member.Version > revocation.Version/1000
+// HasRevokedCertificate reports whether member has announced its record with a certificate that is revoked now.
+// It is false for a server of protocol version 3 that has not left, whose record has no date.
+func (s *Service) HasRevokedCertificate(member overlay.Member) bool {
+	return (member.CertificateIssuedAtS != 0 || member.State == overlay.StateLeft) &&
+		member.CertificateIssuedAtS < s.Directory.GetServerMinIssuedAtS(member.Name)
 }

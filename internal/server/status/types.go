@@ -71,6 +71,8 @@ type Server struct {
 	IsDrained    bool `json:"is_drained"`
 	ReplicaCount int  `json:"replica_count"`
 	LeaderCount  int  `json:"leader_count"`
+	// DrainVersion is the precondition for starting or cancelling a drain. The previous release omits it.
+	DrainVersion uint64 `json:"drain_version,omitempty"`
 	// PendingRecordingBytes is the audio here whose second copy is not confirmed, in a drain or after a loss.
 	PendingRecordingBytes int64 `json:"pending_recording_bytes"`
 	// PendingAlarmCount counts the alarms that a draining server must still have stored by an active one.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/server/drain"
 	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/workload"
 )
@@ -14,7 +15,7 @@ import (
 // setDraining asks the first server to start or cancel the drain of the second, and appends the answer to outcomes.
 func (f *fixture) setDraining(isDraining bool, outcomes *[]error) {
 	f.Servers[0].Call(func() {
-		f.Servers[0].Node.Drain.SetDraining(f.Servers[1].Name(), isDraining, func(_ status.Server, err error) {
+		f.Servers[0].Node.Drain.SetDraining(f.Servers[1].Name(), drain.Request{IsDraining: isDraining}, func(_ status.Server, err error) {
 			*outcomes = append(*outcomes, err)
 		})
 	})

@@ -93,6 +93,9 @@ func (s *Server) IsHealthy() bool { return s.IsRunning() && s.faultCount == 0 }
 // SaveDiskCopy replaces the copy that ActionRollback restores, which is at first the initial disk.
 func (s *Server) SaveDiskCopy() { s.diskCopy, s.recordingsCopy = s.Disk.Clone(), s.Recordings.Clone() }
 
+// SetStoredMembers replaces the membership table with which a stopped server starts, as an old disk does.
+func (s *Server) SetStoredMembers(members []overlay.Member) { s.knownMembers = members }
+
 // isPermanent reports whether the server has not been asked to leave.
 func (s *Server) isPermanent() bool { return !s.isDraining }
 

@@ -296,6 +296,7 @@ export interface ServerStatus {
   is_drained: boolean;
   replica_count: number;
   leader_count: number;
+  drain_version?: number;
   pending_recording_bytes: number;
   pending_alarm_count?: number;
   handoff_ranges?: number[];
