@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/server/drain"
@@ -33,9 +34,9 @@ func (f fixture) listRanges(server *sim.Server) (rangeIDs []wire.RangeID) {
 	return rangeIDs
 }
 
-// drainOutdatedServer drains server under protocol version 2.
+// drainOutdatedServer drains server under protocol version 3.
 func (f fixture) drainOutdatedServer(server *sim.Server) {
-	f.restartWithVersion(server, wire.ProtocolVersion2)
+	f.restartWithVersion(server, wire.ProtocolVersion3)
 	server.Call(func() { require.NoError(f.t, server.Node.Drain.BeginDrain()) })
 	require.True(f.t, f.WaitUntil(func() bool { return server.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
 	f.RunFor(5 * time.Second)
@@ -48,15 +49,22 @@ func (f fixture) cancelOwnDrain(server *sim.Server) {
 	f.RunFor(20 * time.Second)
 }
 
-func (f fixture) encodeVersion3Command() []byte {
-	command, err := proto.Marshal(&wire.DirectoryCommand{FormatVersion: 1, MinorVersion: 3})
-	require.NoError(f.t, err)
-	return command
+// encodeVersion4Command returns a command that restricts a selected member of an incident.
+func (f fixture) encodeVersion4Command() []byte {
+	selection := directory.GroupChange{
+		Name: "storm", IsIncident: true, IsDerived: true, Members: directory.NewMembers("ann"),
+		Selections: map[string]*wire.MemberSelection{"ann": {Tags: []string{"line"}}},
+	}
+	restriction := directory.GroupChange{Name: "storm", Members: []directory.MemberSpec{{Name: "ann", MaxPriority: 1}}}
+	return wire.MustMarshal(&wire.DirectoryCommand{
+		FormatVersion: state.FormatVersion, MinorVersion: state.InputsMinorVersion,
+		Changes: []*wire.DirectoryChange{selection.EncodeForActor("dana"), restriction.EncodeForActor("dana")},
+	})
 }
 
-func (f fixture) storeVersion3Command(rangeID wire.RangeID) (result error) {
+func (f fixture) storeVersion4Command(rangeID wire.RangeID) (result error) {
 	f.callServer(func(server *sim.Server, finish func()) {
-		server.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion3Command(), func(_ []byte, err error) {
+		server.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion4Command(), func(_ []byte, err error) {
 			result = err
 			finish()
 		})
@@ -64,22 +72,16 @@ func (f fixture) storeVersion3Command(rangeID wire.RangeID) (result error) {
 	return result
 }
 
-func TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion3(t *testing.T) {
+func TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion4(t *testing.T) {
 	f := startFixture(t)
 	outdated := f.Servers[1]
 	rangeIDs := f.listRanges(outdated)
 	require.Greater(t, len(rangeIDs), 2)
 	f.drainOutdatedServer(outdated)
-	require.NoError(t, f.storeVersion3Command(rangeIDs[0]))
-	f.callServer(func(server *sim.Server, finish func()) {
-		server.Node.Controller.ExportRange(rangeIDs[1], func(_ []byte, err error) { // It creates the root key.
-			require.NoError(t, err)
-			finish()
-		})
-	})
+	require.NoError(t, f.storeVersion4Command(rangeIDs[0]))
 
 	f.cancelOwnDrain(outdated)
-	require.Equal(t, rangeIDs[2:], f.listRanges(outdated))
+	require.Equal(t, rangeIDs[1:], f.listRanges(outdated))
 
 	leaving := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return slices.Contains(f.listRanges(server), rangeIDs[0]) })]
 	f.DrainServer(leaving)
@@ -92,7 +94,7 @@ func TestOutdatedServerGetsNoReplicaOfARangeWithStateOfVersion3(t *testing.T) {
 	require.Subset(t, f.listRanges(outdated), rangeIDs)
 }
 
-func TestDelayedCommandOfVersion3ReachesNoOutdatedReplica(t *testing.T) {
+func TestDelayedCommandOfVersion4ReachesNoOutdatedReplica(t *testing.T) {
 	f := startFixture(t)
 	outdated, proposer := f.Servers[1], f.Servers[2]
 	f.drainOutdatedServer(outdated)
@@ -107,9 +109,9 @@ func TestDelayedCommandOfVersion3ReachesNoOutdatedReplica(t *testing.T) {
 
 	var errs []error
 	proposer.Call(func() {
-		require.Equal(t, wire.ProtocolVersion3, proposer.Node.Overlay.ClusterVersion())
+		require.Equal(t, wire.ProtocolVersion4, proposer.Node.Overlay.ClusterVersion())
 		for _, rangeID := range rangeIDs {
-			proposer.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion3Command(), func(_ []byte, err error) { errs = append(errs, err) })
+			proposer.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion4Command(), func(_ []byte, err error) { errs = append(errs, err) })
 		}
 	})
 	outage.End()
@@ -125,7 +127,7 @@ func TestDrainIsRefusedIfOnlyAnOutdatedServerRemains(t *testing.T) {
 	f := fixture{cluster, t}
 	upgraded, outdated := f.Servers[0], f.Servers[1]
 	f.drainOutdatedServer(outdated)
-	require.NoError(t, f.storeVersion3Command(0))
+	require.NoError(t, f.storeVersion4Command(0))
 	f.cancelOwnDrain(outdated)
 	require.Equal(t, []wire.RangeID{1, 2, 3}, f.listRanges(outdated))
 	upgraded.Call(func() { require.ErrorIs(t, upgraded.Node.Drain.BeginDrain(), replica.ErrUnsafeRemoval) })

@@ -137,7 +137,7 @@ func (s *Service) fenceAdditions(handsets []string, done func(error)) {
 			finishRange()
 		}
 		if len(errs) == 0 && s.IsMajorityAlive(s.Overlay.LocateRange(rangeID).ListVoters()) {
-			s.StoreCommand(rangeID, &wire.DirectoryCommand{RequestId: s.getRequestID(), DeletedHandsets: handsets}, finish)
+			s.StoreCommand(rangeID, &wire.DirectoryCommand{RequestId: s.getRequestID(), FencedNames: handsets}, finish)
 		} else {
 			finish(nil, shard.WrapRangeError(rangeID, replica.ErrNoQuorum))
 		}

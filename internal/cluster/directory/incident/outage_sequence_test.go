@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/testing/directorytest"
 	"ringtalk/internal/testing/workload"
 )
@@ -108,10 +106,7 @@ func runCommandSequences(t *testing.T, sequences [][]memberCommand, hasOutage bo
 }
 
 func TestOutageOfTheMembersRecordsChangesNoResultOfACommandSequence(t *testing.T) {
-	// TestAdditionByNameKeepsTheRestrictionOfAReturnThatAnOutageDelays covers a member that has left before the outage.
-	sequences := slices.DeleteFunc(listCommandSequences(3), func(sequence []memberCommand) bool {
-		return sequence[0] == memberCommand{group: "north", isRemoval: true}
-	})
+	sequences := listCommandSequences(3)
 	expected, actual := runCommandSequences(t, sequences, false), runCommandSequences(t, sequences, true)
 	for index, sequence := range sequences {
 		assert.Equal(t, expected[index], actual[index], "%q", sequence)
@@ -127,23 +122,13 @@ func TestIncidentKeepsTheRaisedPriorityOfAReceiveOnlyMember(t *testing.T) {
 	assert.Contains(t, s.FetchMembers("storm"), directory.MemberSpec{Name: "ann", ReceiveOnly: true, MaxPriority: 2})
 }
 
-func TestAdditionByNameIsUnconfirmedWhileTheMembersGroupHasNoMajority(t *testing.T) {
-	s := directorytest.StartStormIncident(t)
-	group, majority := findSeparateName(s, "west", wire.GroupID)
-	s.PutGroup(group, directory.NewMembers("dee")...)
-	s.AddStormSources(group)
-	s.RunFor(time.Second)
-	require.NoError(t, directory.FindError(directorytest.CallDirectory(s, func(d *directoryservice.Service, done func([]directory.Outcome)) {
-		d.ChangeGroups("olivia", []directory.GroupChange{{Name: group, Members: []directory.MemberSpec{{Name: "dee", ReceiveOnly: true}}}}, done)
-	})))
-	outage := s.InjectServerFault(workload.ActionKill, majority...)
-	dee := directory.MemberSpec{Name: "dee", KeepsReceiveOnly: true}
-	require.ErrorContains(t, addStormMember(s, "first", dee), "repeat the change")
-	require.NoError(t, addStormMember(s, "", directory.MemberSpec{Name: "eve", KeepsReceiveOnly: true}), "eve follows no group")
-
-	outage.End()
-	s.RunFor(10 * time.Second)
-	require.NoError(t, addStormMember(s, "second", dee))
-	s.RemoveGroupMember(group, "dee")
-	assert.True(t, s.FetchStormRestrictions()["dee"])
+func TestAdditionByNameKeepsTheRestrictionOfAReturnThatAnOutageDelays(t *testing.T) {
+	sequences := [][]memberCommand{{
+		{group: "north", isRemoval: true},
+		{group: "north", member: directory.MemberSpec{ReceiveOnly: true}},
+		{group: "storm", member: directory.MemberSpec{KeepsReceiveOnly: true}},
+	}}
+	expected, actual := runCommandSequences(t, sequences, false), runCommandSequences(t, sequences, true)
+	assert.Equal(t, expected, actual)
+	assert.Equal(t, []string{"[receive-only true, priority 3][receive-only true, priority 3]"}, actual)
 }

@@ -51,6 +51,8 @@ type Group struct {
 	// isSourceGroup indexes sources.
 	isSourceGroup map[string]bool
 	restrictions  map[string]directory.Restriction
+	// inputs has the selected members that a command has changed, and those that have left. Its values are immutable.
+	inputs map[string]*wire.MemberInputs
 	// isExcluded has the handsets that were removed from an incident by name.
 	isExcluded map[string]bool
 }
@@ -100,6 +102,12 @@ func DecodeGroup(record *wire.GroupRecord) *Group {
 	if group.IsIncident {
 		group.Selections, group.isExcluded = map[wire.ID]*wire.MemberSelection{}, map[string]bool{}
 		group.restrictions = map[string]directory.Restriction{}
+		group.inputs = map[string]*wire.MemberInputs{}
+		for _, inputs := range record.Inputs {
+			if inputs.Selection.GetGranted() != nil && inputs.ReceiveOnly != nil && inputs.MaxPriority != nil {
+				group.inputs[inputs.Name] = inputs
+			}
+		}
 		for _, limit := range record.Restrictions {
 			group.restrictions[limit.Name] = directory.DecodeRestriction(limit)
 		}
@@ -160,5 +168,8 @@ func (g *Group) encodeWithHistory() *wire.GroupRecord {
 	record := g.encode(true)
 	record.RemovalVersion, record.FormerMembers, record.FormerRetentions = g.RemovalVersion, g.formerMembers, g.FormerRetentions
 	record.LongestRetentionS, record.Sources = int64(g.longestRetention), g.sources
+	for _, name := range slices.Sorted(maps.Keys(g.inputs)) {
+		record.Inputs = append(record.Inputs, g.inputs[name])
+	}
 	return record
 }

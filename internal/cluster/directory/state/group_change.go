@@ -19,7 +19,9 @@ type memberEdit struct{ stored, removed []identifiedMember }
 type identifiedMember struct {
 	id wire.ID
 	Member
+	// selection is nil if the member stays without its groups and tags. inputs may be nil.
 	selection *wire.MemberSelection
+	inputs    *wire.MemberInputs
 	// restriction is set in an incident, from AccessMinorVersion on.
 	restriction          directory.Restriction
 	isRestrictionChanged bool
@@ -241,9 +243,9 @@ func (t *Transaction) sendAssignments(group *Group, edit memberEdit) {
 			}
 		}
 		assignment := byPermissions[permissions]
-		if member.selection != nil {
+		if selection := cmp.Or(member.inputs.GetSelection(), member.selection); selection != nil {
 			assignment = proto.CloneOf(assignment)
-			assignment.Selection = member.selection
+			assignment.Selection = selection
 		}
 		t.Outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: assignment})
 	}

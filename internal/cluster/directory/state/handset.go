@@ -210,8 +210,12 @@ func (t *Transaction) storeAssignment(change *wire.AssignmentChange) {
 	})
 	index, _ := slices.BinarySearchFunc(record.Assignments, assignment.Group, directory.CompareAssignment)
 	record.Assignments = slices.Insert(record.Assignments, index, assignment)
-	if !assignment.IsRepair {
-		t.sendLapses(record, assignment.IncidentOpenedAtMs == 0 && previous.GetIncidentOpenedAtMs() == 0)
+	switch {
+	case assignment.IsRepair:
+	case assignment.IncidentOpenedAtMs == 0 && previous.GetIncidentOpenedAtMs() == 0:
+		t.sendLapsesOfChange(record, true, assignment.Version)
+	default:
+		t.sendLapsesOfChange(record, false, findLatestGroupVersion(record))
 	}
 	t.touchProfile(record)
 }

@@ -94,6 +94,7 @@ func (g *Group) copyAsClosed(version uint64) *Group {
 		closed.MemberVersions[id] = min(addedVersion, version)
 	}
 	closed.Selections, closed.restrictions, closed.sources, closed.isSourceGroup = nil, nil, nil, nil
+	closed.inputs = nil
 	return &closed
 }
 

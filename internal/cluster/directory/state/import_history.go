@@ -53,6 +53,7 @@ func (g *Group) keepNamedMembers(later *Group) {
 	for id := range g.Selections {
 		if _, isMember := later.Members[id]; isMember && later.Selections[id] == nil {
 			delete(g.Selections, id)
+			delete(g.inputs, g.Members[id].Name)
 		}
 	}
 }

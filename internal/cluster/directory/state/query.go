@@ -36,6 +36,8 @@ func (s *State) AnswerQuery(
 		answer.UndeliveredVersion = s.Outbox.findUndeliveredVersion(query.Outbox.Destinations)
 	case *wire.DirectoryQuery_OperationId:
 		answer.HasResult = s.findResult(query.OperationId) != nil
+	case *wire.DirectoryQuery_Check:
+		answer.IsSuperseded, answer.HasOwnWrite = s.isSuperseded(query.Check), s.hasWrite(query.Check.RequestId)
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_Revocation:

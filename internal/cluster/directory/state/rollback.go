@@ -109,7 +109,7 @@ func (g *Group) buildAssignment(handsetID wire.ID) *wire.Assignment {
 	}
 	assignment := &wire.Assignment{
 		Group: g.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
-		Selection: g.Selections[handsetID],
+		Selection: g.getReportedSelection(handsetID),
 	}
 	if g.IsIncident {
 		assignment.IncidentOpenedAtMs = g.createdAtMillis

@@ -39,6 +39,11 @@ func MergeSelections(known, added *wire.MemberSelection, version uint64) *wire.M
 func (t *Transaction) planIncidentMember(
 	incident *Group, member *identifiedMember, change *wire.GroupChange, record *wire.MemberRecord,
 ) {
+	if inputs := t.planInputs(incident, change, record); inputs != nil {
+		planRestriction(incident, member, change, record)
+		member.applyInputs(inputs)
+		return
+	}
 	added, storesRestrictions := record.Selection, t.MinorVersion >= AccessMinorVersion
 	previous, isMember := incident.Members[member.id]
 	known := incident.Selections[member.id]
@@ -105,11 +110,13 @@ func (t *Transaction) trackSelections(group *Group, change *wire.GroupChange, ed
 	}
 	for _, member := range edit.stored {
 		group.Selections[member.id] = member.selection
+		group.setInputs(member.Name, member.inputs)
 		delete(group.isExcluded, member.Name)
 		group.addSources(member.selection, t.Version)
 	}
 	for _, member := range edit.removed {
 		delete(group.Selections, member.id)
+		delete(group.inputs, member.Name)
 		if !isDerived {
 			group.exclude(member.Name)
 		}
@@ -171,6 +178,21 @@ func (g *Group) selectSources(lapse *wire.SelectionLapse) *wire.MemberSelection 
 
 // sendLapses reports the selections of record that are outdated, as all are if its groups or tags haveChanged.
 func (t *Transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
+	t.sendLapsesOfChange(record, haveChanged, t.Version)
+}
+
+// findLatestGroupVersion returns the version of the latest change of the standing groups of record.
+func findLatestGroupVersion(record *wire.HandsetRecord) (version uint64) {
+	for _, assignment := range record.Assignments {
+		if assignment.IncidentOpenedAtMs == 0 && assignment.Selection == nil {
+			version = max(version, assignment.Version)
+		}
+	}
+	return version
+}
+
+// sendLapsesOfChange is sendLapses for a change that its own range made at sourceVersion.
+func (t *Transaction) sendLapsesOfChange(record *wire.HandsetRecord, haveChanged bool, sourceVersion uint64) {
 	// A tag selects only a defined handset, so an undefined record has lost its tags in a rollback.
 	areTagsUnknown := t.Rollback != nil && !record.IsDefined
 	isLost := func(tag string) bool { return !areTagsUnknown && !slices.Contains(record.Tags, tag) }
@@ -195,6 +217,9 @@ func (t *Transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 			Incident: assignment.Group, Handset: record.Name, SelectionVersion: selection.Version, Version: t.Version,
 			StandingGroups: directory.ListStandingGroups(record), Tags: slices.Clone(record.Tags), Role: record.Role,
 			IsProvisional: IsRepairPending(t.Rollback),
+		}
+		if t.MinorVersion >= InputsMinorVersion {
+			lapse.SourceVersion = sourceVersion
 		}
 		if areTagsUnknown {
 			lapse.Tags = selection.Tags
@@ -246,22 +271,21 @@ func (t *Transaction) applyLapse(lapse *wire.SelectionLapse) *apierror.Error {
 		delete(incident.isExcluded, lapse.Handset)
 		if _, isMember := incident.Members[id]; !isMember {
 			incident.setRestriction(lapse.Handset, directory.NoRestriction)
+			delete(incident.inputs, lapse.Handset)
 		}
 		return nil
 	}
 	if incident == nil || incident.isExcluded[lapse.Handset] || lapse.SelectionVersion < incident.sources.GetVersion() {
 		return nil
 	}
-	selection := incident.selectSources(lapse)
-	change := directory.GroupChange{Mode: directory.ModeUpdate, Name: lapse.Incident, IsIncident: true, IsDerived: true}
-	previous, isMember := incident.Members[id]
-	unrestricted := previous
-	if t.MinorVersion >= AccessMinorVersion {
-		unrestricted = decodeMember(incident.getGrantedPermissions(lapse.Handset))
+	if incident.inputs[lapse.Handset].GetCommandVersion() != 0 {
+		return t.applyLapseToInputs(incident, lapse)
 	}
-	derived := derivePermissions(lapse, selection, unrestricted)
-	if t.MinorVersion >= AccessMinorVersion && len(selection.Groups) == 0 && hasDispatcherRole(lapse) {
-		derived = directory.MemberSpec{Name: lapse.Handset, MaxPriority: directory.DefaultMaxPriority}
+	selection := incident.selectSources(lapse)
+	previous, isMember := incident.Members[id]
+	derived := derivePermissions(lapse, selection, previous)
+	if t.MinorVersion >= AccessMinorVersion {
+		derived = deriveGrantedPermissions(lapse, selection, decodeMember(incident.getGrantedPermissions(lapse.Handset)))
 	}
 	switch {
 	case isMember && incident.Selections[id].GetVersion() != lapse.SelectionVersion:
@@ -269,17 +293,47 @@ func (t *Transaction) applyLapse(lapse *wire.SelectionLapse) *apierror.Error {
 	case lapse.IsProvisional && (!isMember || directory.PermitsMore(derived, directory.DescribeMember(previous.encodeForAudit())) && countSources(selection) > 0):
 		return nil
 	case countSources(selection) > 0:
-		change.Members = []directory.MemberSpec{derived}
-		change.Selections = map[string]*wire.MemberSelection{lapse.Handset: selection}
-	case isMember:
-		change.RemovedMembers = []string{lapse.Handset}
-	default:
+		return t.storeLapsedMember(incident, derived, selection)
+	case !isMember:
 		return nil
 	}
+	inputs := incident.copyInputs(lapse.Handset)
+	err := t.removeLapsedMember(incident, lapse.Handset)
+	if err == nil && inputs != nil && t.MinorVersion >= InputsMinorVersion {
+		addLapse(inputs, selection, derived, getSourceVersion(lapse))
+		incident.setInputs(lapse.Handset, inputs)
+	}
+	return err
+}
+
+func (t *Transaction) storeLapsedMember(
+	incident *Group, member directory.MemberSpec, selection *wire.MemberSelection,
+) *apierror.Error {
+	return t.applyLapsedChange(incident, member.Name, directory.GroupChange{
+		Members: []directory.MemberSpec{member}, Selections: map[string]*wire.MemberSelection{member.Name: selection},
+	})
+}
+
+func (t *Transaction) removeLapsedMember(incident *Group, handset string) *apierror.Error {
+	return t.applyLapsedChange(incident, handset, directory.GroupChange{RemovedMembers: []string{handset}})
+}
+
+func (t *Transaction) applyLapsedChange(incident *Group, handset string, change directory.GroupChange) *apierror.Error {
+	change.Mode, change.Name, change.IsIncident, change.IsDerived = directory.ModeUpdate, incident.Name, true, true
 	t.Actor = LapseActor
 	err := t.changeGroup(change.EncodeForActor(LapseActor).GetGroup())
-	delete(incident.isExcluded, lapse.Handset)
+	delete(incident.isExcluded, handset)
 	return err
+}
+
+// deriveGrantedPermissions is derivePermissions, but permits everything to a dispatcher that only a tag selects.
+func deriveGrantedPermissions(
+	lapse *wire.SelectionLapse, selection *wire.MemberSelection, previous Member,
+) directory.MemberSpec {
+	if len(selection.Groups) == 0 && hasDispatcherRole(lapse) {
+		return directory.MemberSpec{Name: lapse.Handset, MaxPriority: directory.DefaultMaxPriority}
+	}
+	return derivePermissions(lapse, selection, previous)
 }
 
 func hasDispatcherRole(lapse *wire.SelectionLapse) bool {

@@ -34,6 +34,9 @@ func (s *State) EncodeSnapshot() []byte {
 	if s.RequiresVersion3 {
 		snapshot.MinorVersion = AccessMinorVersion
 	}
+	if s.HasMemberInputs() {
+		snapshot.MinorVersion = InputsMinorVersion
+	}
 	for _, closed := range slices.Concat(ListByID(s.closedGroups)...) {
 		if closed.IsIncident {
 			snapshot.ClosedIncidents = append(snapshot.ClosedIncidents, closed.encodeWithHistory())

@@ -40,7 +40,7 @@ func computeKey(scope, part string) uint64 {
 
 // listKeys returns the keys that command writes or, if isCheck, those whose later writes it must not follow.
 func listKeys(command *wire.DirectoryCommand, isCheck bool) (keys []uint64) {
-	for _, name := range command.DeletedHandsets {
+	for _, name := range command.FencedNames {
 		keys = append(keys, computeKey(scopeDeletion, name))
 	}
 	for _, change := range command.Changes {
@@ -129,4 +129,8 @@ func (s *State) HasWriteAfter(version uint64) bool {
 	return slices.ContainsFunc(s.writes, func(write *wire.DirectoryWrite) bool {
 		return write.Version > version && len(write.Keys) > 0
 	})
+}
+
+func (s *State) hasWrite(requestID uint64) bool {
+	return slices.ContainsFunc(s.writes, func(write *wire.DirectoryWrite) bool { return write.RequestId == requestID })
 }

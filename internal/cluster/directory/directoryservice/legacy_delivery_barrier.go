@@ -15,6 +15,9 @@ import (
 	"ringtalk/internal/cluster/rpc"
 )
 
+// This file and legacy_source_check.go run only while a server has wire.ProtocolVersion3, whose incidents compare a
+// change by name with the present permissions. state.InputsMinorVersion replaces both.
+
 // lapseTimeout bounds awaitLapses, so that no other range can block a change of an incident's member.
 const lapseTimeout = 3 * time.Second
 
@@ -34,7 +37,7 @@ func (s *Service) awaitLapses(
 			namesByGroup[group], groups = append(namesByGroup[group], names...), append(groups, group)
 		}
 	}
-	if len(groups) == 0 {
+	if len(groups) == 0 || s.Overlay.ClusterVersion() >= wire.ProtocolVersion4 {
 		done(nil)
 		return
 	}

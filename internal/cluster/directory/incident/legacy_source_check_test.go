@@ -1,8 +1,6 @@
 package incident_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,64 +11,67 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/testing/directorytest"
-	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
-// findSeparateName returns a name, and a majority of its range's replicas on servers that hold neither storm nor north.
-func findSeparateName(s *directorytest.Simulation, prefix string, computeID func(string) wire.ID) (name string, majority []*sim.Server) {
-	incidentReplicas, _ := s.ListVoters(directorytest.GetGroupRange("storm"))
-	sourceReplicas, _ := s.ListVoters(directorytest.GetGroupRange("north"))
-	for index := 0; len(majority) < 2; index++ {
-		name = fmt.Sprint(prefix, "-", index)
-		majority, _ = s.ListVoters(computeID(name).Range(directorytest.SimulatedRangeCount))
-		majority = slices.DeleteFunc(majority, func(server *sim.Server) bool {
-			return slices.Contains(incidentReplicas, server) || slices.Contains(sourceReplicas, server)
-		})
-		require.Less(s.T, index, 1000)
-	}
-	return name, majority
+// setLowestVersion restarts one server with a protocol version.
+func setLowestVersion(s *directorytest.Simulation, version wire.ProtocolVersion) {
+	server := s.Servers[len(s.Servers)-1]
+	server.ProtocolVersion = version
+	s.InjectServerFault(workload.ActionKill, server).End()
+	s.RunFor(10 * time.Second)
+	require.Equal(s.T, version, s.Servers[0].Node.Overlay.ClusterVersion())
 }
 
-func addStormMember(s *directorytest.Simulation, operationID string, member directory.MemberSpec) error {
-	return directory.FindError(directorytest.CallDirectory(s, func(d *directoryservice.Service, done func([]directory.Outcome)) {
-		change := directory.GroupChange{Name: "storm", Members: []directory.MemberSpec{member}}
-		d.WithOrigin(directoryservice.Origin{OperationID: operationID}).ChangeGroups("olivia", []directory.GroupChange{change}, done)
-	}))
-}
-
-func TestAdditionByNameFollowsAChangeThatAnOutageDelays(t *testing.T) {
-	for _, isRemoved := range []bool{false, true} {
-		s := directorytest.StartStormIncident(t)
-		name, outage := lowerMemberDuringOutage(s)
-		if isRemoved {
-			s.RemoveGroupMember("north", name)
-		}
-		added := directory.MemberSpec{Name: name, MaxPriority: 2}
-		s.PutGroup("storm", added)
-		outage.End()
-		s.RunFor(30 * time.Second)
-		assert.Contains(t, s.FetchMembers("storm"), added, "isRemoved: %t", isRemoved)
-	}
-}
-
-func TestRestrictionDuringAnOutageMakesNoMemberPermanent(t *testing.T) {
+func startPartlyUpgradedIncident(t *testing.T) *directorytest.Simulation {
 	s := directorytest.StartStormIncident(t)
-	name, majority := findSeparateName(s, "crew", wire.HandsetID)
-	s.PutGroup("north", directory.MemberSpec{Name: name, MaxPriority: 1})
-	s.AddStormSources("north")
+	setLowestVersion(s, wire.ProtocolVersion3)
+	return s
+}
+
+func TestUpgradeKeepsThePermissionsOfAnOpenIncident(t *testing.T) {
+	s := startPartlyUpgradedIncident(t)
+	s.PutGroup("north", directory.MemberSpec{Name: "bob", MaxPriority: 1})
+	expected := []directory.MemberSpec{
+		{Name: "ann", ReceiveOnly: true, MaxPriority: 3}, {Name: "bob", MaxPriority: 2}, {Name: "cy", MaxPriority: 2},
+	}
+	s.PutGroup("storm", expected...)
+	setLowestVersion(s, wire.ProtocolVersion4)
+	s.PutGroup("weather", directory.NewMembers("ann", "bob", "cy")...)
+	s.RemoveGroupMember("north", "bob")
+	s.RunFor(5 * time.Second)
+	require.Equal(t, expected, s.FetchMembers("storm"))
+
+	s.PutGroup("storm", directory.MemberSpec{Name: "ann", KeepsReceiveOnly: true, MaxPriority: 1})
+	s.RemoveGroupMember("south", "cy")
+	s.RunFor(5 * time.Second)
+	expected[0].MaxPriority = 1
+	assert.Equal(t, expected[:2], s.FetchMembers("storm"))
+}
+
+func TestAdditionByNameIsUnconfirmedWhileTheMembersGroupHasNoMajority(t *testing.T) {
+	s := startPartlyUpgradedIncident(t)
+	group, majority := findSeparateName(s, "west", wire.GroupID)
+	s.PutGroup(group, directory.NewMembers("dee")...)
+	s.AddStormSources(group)
 	s.RunFor(time.Second)
+	require.NoError(t, directory.FindError(directorytest.CallDirectory(s, func(d *directoryservice.Service, done func([]directory.Outcome)) {
+		d.ChangeGroups("olivia", []directory.GroupChange{{Name: group, Members: []directory.MemberSpec{{Name: "dee", ReceiveOnly: true}}}}, done)
+	})))
 	outage := s.InjectServerFault(workload.ActionKill, majority...)
-	s.PutGroup("north", directory.MemberSpec{Name: name, MaxPriority: 3})
-	s.PutGroup("storm", directory.MemberSpec{Name: name, MaxPriority: 2})
+	dee := directory.MemberSpec{Name: "dee", KeepsReceiveOnly: true}
+	require.ErrorContains(t, addStormMember(s, "first", dee), "repeat the change")
+	require.NoError(t, addStormMember(s, "", directory.MemberSpec{Name: "eve", KeepsReceiveOnly: true}), "eve follows no group")
+
 	outage.End()
-	s.RunFor(30 * time.Second)
-	s.RemoveGroupMember("north", name)
-	assert.NotContains(t, s.FetchStormRestrictions(), name)
+	s.RunFor(10 * time.Second)
+	require.NoError(t, addStormMember(s, "second", dee))
+	s.RemoveGroupMember(group, "dee")
+	assert.True(t, s.FetchStormRestrictions()["dee"])
 }
 
 func TestRestrictionAppliesUnconfirmedWhileTheMembersGroupHasNoMajority(t *testing.T) {
-	s := directorytest.StartStormIncident(t)
+	s := startPartlyUpgradedIncident(t)
 	group, majority := findSeparateName(s, "west", wire.GroupID)
 	s.PutGroup(group, directory.NewMembers("ann", "dee")...)
 	s.AddStormSources(group)
@@ -96,7 +97,7 @@ func TestRestrictionAppliesUnconfirmedWhileTheMembersGroupHasNoMajority(t *testi
 }
 
 func TestRestrictionOfATaggedMemberNeedsItsRecord(t *testing.T) {
-	s := directorytest.StartStormIncident(t)
+	s := startPartlyUpgradedIncident(t)
 	name, majority := findSeparateName(s, "crew", wire.HandsetID)
 	readable := directorytest.NameInRange("unit", directorytest.GetGroupRange("north"))
 	for _, tagged := range []string{name, readable} {

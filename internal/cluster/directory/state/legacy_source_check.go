@@ -10,6 +10,8 @@ import (
 	"ringtalk/internal/cluster/directory"
 )
 
+// Commands of AccessMinorVersion decide about a member by its present permissions, so they carry or demand its lapses.
+
 // MemberFilter selects members of a change.
 type MemberFilter func(*wire.GroupChange, *wire.MemberRecord) bool
 
@@ -32,7 +34,7 @@ func ListNamedMembers(change *wire.GroupChange, isAffected MemberFilter) (names 
 // needsLapses reports whether command would end a selection with permissions that a lapse in transit may outdate.
 // Most additions end none, so their proposer calls awaitLapses only after this refusal.
 func (s *State) needsLapses(command *wire.DirectoryCommand) bool {
-	if command.MinorVersion < AccessMinorVersion || command.FollowsLapses || command.Actor == RestoreActor {
+	if command.MinorVersion != AccessMinorVersion || command.FollowsLapses || command.Actor == RestoreActor {
 		return false
 	}
 	return slices.ContainsFunc(command.Changes, func(change *wire.DirectoryChange) bool {

@@ -1,0 +1,194 @@
+package state
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/apierror"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+)
+
+// A selected member of an incident has two independent sets of inputs. Lapses write what its groups and tags grant.
+// Commands write its restriction, and which permissions they have named. Neither reads the other's inputs, and
+// computeMember derives the membership from both. The result is therefore the same whether a lapse arrives before or
+// after a command, and no command waits for another range.
+//
+// The incident stores wire.MemberInputs for a member that a command has changed or that has left. For any other one,
+// its selection and its restriction say everything.
+
+// InputsMinorVersion is that of the commands that store wire.MemberInputs.
+const InputsMinorVersion = 4
+
+// HasMemberInputs reports whether s has inputs, which a server of wire.ProtocolVersion3 would discard.
+func (s *State) HasMemberInputs() bool {
+	for _, group := range s.Groups {
+		if len(group.inputs) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// computeMember returns the permissions that inputs and limit give. isPermanent means that the handset is a member
+// without its groups and tags.
+func computeMember(inputs *wire.MemberInputs, limit directory.Restriction) (_ directory.MemberSpec, isPermanent bool) {
+	// A named permission may exceed the granted one, until the groups change that or if the member was added by name.
+	overrides := func(versions *wire.MemberInputs_Versions) bool {
+		return versions.GetNamed() > versions.GetGranted() || inputs.IsNamed && versions.GetNamed() > 0
+	}
+	granted := directory.DescribeMember(inputs.Selection.Granted)
+	member := limit.LimitMember(granted)
+	isPermanent = inputs.IsNamed || inputs.LeftVersion != 0 && inputs.CommandVersion > inputs.LeftVersion
+	if granted.ReceiveOnly && !limit.IsReceiveOnly && overrides(inputs.ReceiveOnly) {
+		member.ReceiveOnly, isPermanent = false, true
+	}
+	if granted.MaxPriority < int(limit.MaxPriority) && overrides(inputs.MaxPriority) {
+		member.MaxPriority, isPermanent = int(limit.MaxPriority), true
+	}
+	return member, isPermanent
+}
+
+// copyInputs returns a mutable copy of the inputs of a handset, or nil if no group or tag has selected it.
+func (g *Group) copyInputs(handset string) *wire.MemberInputs {
+	if stored := g.inputs[handset]; stored != nil {
+		return proto.CloneOf(stored)
+	}
+	selection := proto.CloneOf(g.Selections[wire.HandsetID(handset)])
+	if selection == nil {
+		return nil
+	}
+	selection.Granted = proto.CloneOf(g.getGrantedPermissions(handset))
+	return &wire.MemberInputs{
+		Name: handset, Selection: selection,
+		ReceiveOnly: &wire.MemberInputs_Versions{}, MaxPriority: &wire.MemberInputs_Versions{},
+	}
+}
+
+// setInputs removes the inputs of a handset if inputs is nil.
+func (g *Group) setInputs(handset string, inputs *wire.MemberInputs) {
+	if inputs == nil {
+		delete(g.inputs, handset)
+	} else {
+		g.inputs[handset] = inputs
+	}
+}
+
+// getReportedSelection returns the selection whose changes the record of a member reports, or nil.
+func (g *Group) getReportedSelection(id wire.ID) *wire.MemberSelection {
+	return cmp.Or(g.inputs[g.Members[id].Name].GetSelection(), g.Selections[id])
+}
+
+// planInputs returns the inputs of the member record after change. It is nil if change determines the member by itself,
+// as a replacement, a correction and a selection by name do.
+func (t *Transaction) planInputs(
+	incident *Group, change *wire.GroupChange, record *wire.MemberRecord,
+) *wire.MemberInputs {
+	stored := incident.inputs[record.Name]
+	switch {
+	case t.Actor == RestoreActor || change.Mode == wire.GroupChange_MODE_REPLACE:
+		return nil
+	case !change.IsDerived && (t.MinorVersion >= InputsMinorVersion || stored != nil):
+		return addCommand(incident.copyInputs(record.Name), record, t.Version)
+	case stored.GetCommandVersion() == 0:
+		return nil
+	case t.Actor == LapseActor && record.Selection != nil:
+		return stored
+	case record.Selection != nil:
+		inputs := incident.copyInputs(record.Name)
+		if _, isMember := incident.Members[wire.HandsetID(record.Name)]; !isMember {
+			inputs.Selection.Granted = decodeMember(record).encodeForAudit()
+		}
+		return addSelection(inputs, record, t.Version)
+	}
+	return nil
+}
+
+// addCommand updates inputs, which may be nil, with a change by name. The command follows every applied lapse, whatever
+// the clocks of their ranges said.
+func addCommand(inputs *wire.MemberInputs, record *wire.MemberRecord, version uint64) *wire.MemberInputs {
+	if inputs == nil {
+		return nil
+	}
+	inputs.CommandVersion = max(version, inputs.LeftVersion+1)
+	inputs.IsNamed = inputs.IsNamed || !directory.RequestsRestriction(record)
+	if !record.KeepsReceiveOnly {
+		inputs.ReceiveOnly.Named = max(version, inputs.ReceiveOnly.Granted+1)
+	}
+	if record.MaxPriority != 0 {
+		inputs.MaxPriority.Named = max(version, inputs.MaxPriority.Granted+1)
+	}
+	return inputs
+}
+
+// addSelection updates inputs with further groups or tags. The member's record then reports what all of them grant.
+func addSelection(inputs *wire.MemberInputs, record *wire.MemberRecord, version uint64) *wire.MemberInputs {
+	granted := inputs.Selection.Granted
+	inputs.Selection = MergeSelections(inputs.Selection, record.Selection, version)
+	inputs.Selection.Granted, inputs.Selection.IsPartial, inputs.LeftVersion = granted, true, 0
+	return inputs
+}
+
+// addLapse updates inputs with the handset's part of the incident's groups and tags, and what those grant. A handset
+// that has none keeps the permissions that it was last granted.
+func addLapse(
+	inputs *wire.MemberInputs, selection *wire.MemberSelection, granted directory.MemberSpec, version uint64,
+) {
+	previous := directory.DescribeMember(inputs.Selection.Granted)
+	inputs.Selection, selection.Granted = selection, inputs.Selection.Granted
+	if countSources(selection) == 0 {
+		inputs.LeftVersion = cmp.Or(inputs.LeftVersion, version)
+		return
+	}
+	inputs.LeftVersion, selection.Granted = 0, decodeMember(granted.Encode()).encodeForAudit()
+	if granted.ReceiveOnly != previous.ReceiveOnly {
+		inputs.ReceiveOnly.Granted = version
+	}
+	if granted.MaxPriority != previous.MaxPriority {
+		inputs.MaxPriority.Granted = version
+	}
+}
+
+// applyInputs completes member, whose restriction is planned, from inputs.
+func (m *identifiedMember) applyInputs(inputs *wire.MemberInputs) {
+	permissions, isPermanent := computeMember(inputs, m.restriction)
+	m.ReceiveOnly, m.MaxPriority, m.inputs = permissions.ReceiveOnly, uint8(permissions.MaxPriority), inputs
+	if !isPermanent {
+		m.selection = inputs.Selection
+	}
+}
+
+// applyLapseToInputs is applyLapse for a member that a command has changed.
+func (t *Transaction) applyLapseToInputs(incident *Group, lapse *wire.SelectionLapse) *apierror.Error {
+	stored, inputs := incident.inputs[lapse.Handset], incident.copyInputs(lapse.Handset)
+	previous, selection := stored.Selection.Granted, incident.selectSources(lapse)
+	granted := deriveGrantedPermissions(lapse, selection, decodeMember(previous))
+	addsAccess := countSources(selection) > 0 &&
+		(stored.LeftVersion != 0 || directory.PermitsMore(granted, directory.DescribeMember(previous)))
+	if stored.Selection.Version != lapse.SelectionVersion || lapse.IsProvisional && addsAccess {
+		return nil
+	}
+	// The record reports every assignment that exceeds its groups, so an unchanged member must get no new one.
+	if addLapse(inputs, selection, granted, getSourceVersion(lapse)); proto.Equal(inputs, stored) {
+		return nil
+	}
+	member, isPermanent := computeMember(inputs, incident.getRestriction(lapse.Handset))
+	incident.setInputs(lapse.Handset, inputs)
+	var err *apierror.Error
+	if member.Name = lapse.Handset; isPermanent || inputs.LeftVersion == 0 {
+		err = t.storeLapsedMember(incident, member, selection)
+	} else {
+		err = t.removeLapsedMember(incident, lapse.Handset)
+	}
+	if err != nil {
+		inputs = stored
+	}
+	incident.setInputs(lapse.Handset, inputs)
+	return err
+}
+
+// getSourceVersion returns the version of the change that lapse reports.
+func getSourceVersion(lapse *wire.SelectionLapse) uint64 {
+	return cmp.Or(lapse.SourceVersion, lapse.Version)
+}
