@@ -28,6 +28,9 @@ const (
 // layout as formatVersion, which the log and the store always use.
 const ExtendedExportVersion = 2
 
+// Version4ExportVersion is like ExtendedExportVersion for wire.ProtocolVersion4.
+const Version4ExportVersion = 3
+
 // snapshot is the state of a range after the entry at last.
 type snapshot struct {
 	last          position
@@ -35,6 +38,8 @@ type snapshot struct {
 	// modules is empty for a range in its initial state. Otherwise it omits those whose state is empty, so
 	// that a server which lacks an unused module accepts it.
 	modules []*wire.RangeModuleState
+	// formatVersion is set only by decodeSnapshot.
+	formatVersion uint32
 }
 
 func (s snapshot) encode(rangeID wire.RangeID, rangeCount int) []byte {
@@ -51,16 +56,16 @@ func (h *Host) decodeSnapshot(rangeID wire.RangeID, encoded []byte) (snapshot, e
 	}
 	decoded, isValid := decodeConfiguration(record.Configuration)
 	switch {
-	case record.FormatVersion != formatVersion && record.FormatVersion != ExtendedExportVersion:
-		return snapshot{}, fmt.Errorf("the snapshot has format version %d, expected %d or %d",
-			record.FormatVersion, formatVersion, ExtendedExportVersion)
+	case record.FormatVersion < formatVersion || record.FormatVersion > Version4ExportVersion:
+		return snapshot{}, fmt.Errorf("the snapshot has format version %d, expected %d to %d",
+			record.FormatVersion, formatVersion, Version4ExportVersion)
 	case record.RangeId != uint32(rangeID) || int(record.RangeCount) != len(h.ranges):
 		return snapshot{}, fmt.Errorf("the snapshot is of range %d of %d, expected range %d of %d",
 			record.RangeId, record.RangeCount, rangeID, len(h.ranges))
 	case !isValid || min(record.Index, record.Term) == 0 || max(record.Index, record.Term) >= maxCounter:
 		return snapshot{}, errors.New("the snapshot has an invalid configuration, index or term")
 	}
-	return snapshot{position{record.Term, record.Index}, decoded, record.Modules}, nil
+	return snapshot{position{record.Term, record.Index}, decoded, record.Modules, record.FormatVersion}, nil
 }
 
 func (r *Range) captureSnapshot() snapshot {

@@ -10,6 +10,8 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/directoryservice"
+	"ringtalk/internal/cluster/directory/restore"
+	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/directorytest"
 	"ringtalk/internal/testing/workload"
 )
@@ -111,4 +113,18 @@ func TestRestrictionOfATaggedMemberNeedsItsRecord(t *testing.T) {
 	require.NoError(t, addStormMember(s, "", directory.MemberSpec{Name: readable, ReceiveOnly: true}))
 	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: readable, Tags: []string{}}))
 	assert.Equal(t, map[string]bool{"ann": false, "bob": false, "cy": false, name: true}, s.FetchStormRestrictions())
+}
+
+func TestPartlyUpgradedOverlayRefusesAnImportWithMemberInputs(t *testing.T) {
+	s, rangeID := directorytest.StartStormIncident(t), directorytest.GetGroupRange("storm")
+	s.PutGroup("storm", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	exported, err := restore.SetExportVersion(s.ExportRange(rangeID))
+	require.NoError(t, err)
+	s.ImportRange(rangeID, exported)
+
+	s = startPartlyUpgradedIncident(t)
+	_, err = directorytest.CallNode(s, func(n *node.Node, done func(bool, error)) {
+		n.Host.ImportRange(rangeID, exported, func(err error) { done(true, err) })
+	})
+	require.ErrorContains(t, err, "needs protocol version 4")
 }

@@ -19,7 +19,8 @@ import (
 var errRewrittenExport = errors.New("the restore command of an earlier release has discarded a part of the snapshot; " +
 	"use the ringtalk command of the servers' release")
 
-// SetExportVersion gives an exported range replica.ExtendedExportVersion if it has state of AccessMinorVersion.
+// SetExportVersion gives an exported range replica.ExtendedExportVersion if it has state of AccessMinorVersion,
+// and replica.Version4ExportVersion if it has state of InputsMinorVersion.
 func SetExportVersion(exported []byte) ([]byte, error) {
 	snapshot := &wire.RangeSnapshot{}
 	if err := proto.Unmarshal(exported, snapshot); err != nil {
@@ -28,6 +29,9 @@ func SetExportVersion(exported []byte) ([]byte, error) {
 	for _, module := range snapshot.Modules {
 		if module.Module == uint32(wire.ModuleDirectory) && readMinorVersion(module.State) >= state.AccessMinorVersion {
 			snapshot.FormatVersion = replica.ExtendedExportVersion
+			if readMinorVersion(module.State) >= state.InputsMinorVersion {
+				snapshot.FormatVersion = replica.Version4ExportVersion
+			}
 			return wire.MustMarshal(snapshot), nil
 		}
 	}
