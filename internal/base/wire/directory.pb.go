@@ -78,7 +78,7 @@ func (x GroupChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Mode.Descriptor instead.
 func (GroupChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12, 0}
+	return file_directory_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type HandsetChange_Mode int32
@@ -136,7 +136,7 @@ func (x HandsetChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandsetChange_Mode.Descriptor instead.
 func (HandsetChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13, 0}
+	return file_directory_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type MemberRecord struct {
@@ -342,6 +342,100 @@ func (x *MemberSelection) GetGranted() *MemberRecord {
 	return nil
 }
 
+// What determines a member that groups or tags have brought into an incident, besides its restriction.
+// From minor version 4.
+type MemberInputs struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Selection      *MemberSelection       `protobuf:"bytes,2,opt,name=selection,proto3" json:"selection,omitempty"`                                  // Always has granted.
+	LeftVersion    uint64                 `protobuf:"varint,3,opt,name=left_version,json=leftVersion,proto3" json:"left_version,omitempty"`          // Of the change that took its last group or tag, or 0 while it has one.
+	CommandVersion uint64                 `protobuf:"varint,4,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"` // Of the latest change by name, or 0.
+	IsNamed        bool                   `protobuf:"varint,5,opt,name=is_named,json=isNamed,proto3" json:"is_named,omitempty"`                      // A change by name has restricted nothing, and so added the member.
+	ReceiveOnly    *MemberInputs_Versions `protobuf:"bytes,6,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
+	MaxPriority    *MemberInputs_Versions `protobuf:"bytes,7,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MemberInputs) Reset() {
+	*x = MemberInputs{}
+	mi := &file_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberInputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberInputs) ProtoMessage() {}
+
+func (x *MemberInputs) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberInputs.ProtoReflect.Descriptor instead.
+func (*MemberInputs) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberInputs) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberInputs) GetSelection() *MemberSelection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *MemberInputs) GetLeftVersion() uint64 {
+	if x != nil {
+		return x.LeftVersion
+	}
+	return 0
+}
+
+func (x *MemberInputs) GetCommandVersion() uint64 {
+	if x != nil {
+		return x.CommandVersion
+	}
+	return 0
+}
+
+func (x *MemberInputs) GetIsNamed() bool {
+	if x != nil {
+		return x.IsNamed
+	}
+	return false
+}
+
+func (x *MemberInputs) GetReceiveOnly() *MemberInputs_Versions {
+	if x != nil {
+		return x.ReceiveOnly
+	}
+	return nil
+}
+
+func (x *MemberInputs) GetMaxPriority() *MemberInputs_Versions {
+	if x != nil {
+		return x.MaxPriority
+	}
+	return nil
+}
+
 type FormerMember struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -353,7 +447,7 @@ type FormerMember struct {
 
 func (x *FormerMember) Reset() {
 	*x = FormerMember{}
-	mi := &file_directory_proto_msgTypes[2]
+	mi := &file_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +459,7 @@ func (x *FormerMember) String() string {
 func (*FormerMember) ProtoMessage() {}
 
 func (x *FormerMember) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[2]
+	mi := &file_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +472,7 @@ func (x *FormerMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerMember.ProtoReflect.Descriptor instead.
 func (*FormerMember) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{2}
+	return file_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FormerMember) GetName() string {
@@ -420,6 +514,7 @@ type GroupRecord struct {
 	LongestRetentionS int64              `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
 	Sources           *MemberSelection   `protobuf:"bytes,14,opt,name=sources,proto3" json:"sources,omitempty"`                                           // The union of an incident's selections, with the version of the first.
 	Restrictions      []*MemberRecord    `protobuf:"bytes,15,rep,name=restrictions,proto3" json:"restrictions,omitempty"`                                 // Set by name in an incident, also on former members. Sorted.
+	Inputs            []*MemberInputs    `protobuf:"bytes,16,rep,name=inputs,proto3" json:"inputs,omitempty"`                                             // Only in snapshots. Sorted.
 	FormerRetentions  []*FormerRetention `protobuf:"bytes,24,rep,name=former_retentions,json=formerRetentions,proto3" json:"former_retentions,omitempty"` // Only in snapshots.
 	RetentionS        *int64             `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"`            // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
 	unknownFields     protoimpl.UnknownFields
@@ -428,7 +523,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_directory_proto_msgTypes[3]
+	mi := &file_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +535,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[3]
+	mi := &file_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +548,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{3}
+	return file_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupRecord) GetName() string {
@@ -561,6 +656,13 @@ func (x *GroupRecord) GetRestrictions() []*MemberRecord {
 	return nil
 }
 
+func (x *GroupRecord) GetInputs() []*MemberInputs {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
 func (x *GroupRecord) GetFormerRetentions() []*FormerRetention {
 	if x != nil {
 		return x.FormerRetentions
@@ -593,7 +695,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_directory_proto_msgTypes[4]
+	mi := &file_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +707,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[4]
+	mi := &file_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +720,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{4}
+	return file_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Assignment) GetGroup() string {
@@ -721,7 +823,7 @@ type HandsetRecord struct {
 
 func (x *HandsetRecord) Reset() {
 	*x = HandsetRecord{}
-	mi := &file_directory_proto_msgTypes[5]
+	mi := &file_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +835,7 @@ func (x *HandsetRecord) String() string {
 func (*HandsetRecord) ProtoMessage() {}
 
 func (x *HandsetRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[5]
+	mi := &file_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +848,7 @@ func (x *HandsetRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetRecord.ProtoReflect.Descriptor instead.
 func (*HandsetRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{5}
+	return file_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HandsetRecord) GetName() string {
@@ -936,7 +1038,7 @@ type PrivilegeVersions struct {
 
 func (x *PrivilegeVersions) Reset() {
 	*x = PrivilegeVersions{}
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1050,7 @@ func (x *PrivilegeVersions) String() string {
 func (*PrivilegeVersions) ProtoMessage() {}
 
 func (x *PrivilegeVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1063,7 @@ func (x *PrivilegeVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrivilegeVersions.ProtoReflect.Descriptor instead.
 func (*PrivilegeVersions) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{6}
+	return file_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrivilegeVersions) GetAccessVersion() uint64 {
@@ -995,7 +1097,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1109,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1122,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{7}
+	return file_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FormerName) GetDisplayName() string {
@@ -1049,7 +1151,7 @@ type DefaultRetention struct {
 
 func (x *DefaultRetention) Reset() {
 	*x = DefaultRetention{}
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1163,7 @@ func (x *DefaultRetention) String() string {
 func (*DefaultRetention) ProtoMessage() {}
 
 func (x *DefaultRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1176,7 @@ func (x *DefaultRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefaultRetention.ProtoReflect.Descriptor instead.
 func (*DefaultRetention) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{8}
+	return file_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DefaultRetention) GetCurrentS() int64 {
@@ -1111,7 +1213,7 @@ type FormerRetention struct {
 
 func (x *FormerRetention) Reset() {
 	*x = FormerRetention{}
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1225,7 @@ func (x *FormerRetention) String() string {
 func (*FormerRetention) ProtoMessage() {}
 
 func (x *FormerRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1238,7 @@ func (x *FormerRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerRetention.ProtoReflect.Descriptor instead.
 func (*FormerRetention) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9}
+	return file_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FormerRetention) GetRetentionS() int64 {
@@ -1179,7 +1281,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1293,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1306,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10}
+	return file_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revocation) GetHandset() string {
@@ -1296,7 +1398,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1410,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1423,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11}
+	return file_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rollback) GetGeneration() uint64 {
@@ -1408,7 +1510,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1522,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1535,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12}
+	return file_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupChange) GetMode() GroupChange_Mode {
@@ -1495,7 +1597,7 @@ type HandsetChange struct {
 
 func (x *HandsetChange) Reset() {
 	*x = HandsetChange{}
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1609,7 @@ func (x *HandsetChange) String() string {
 func (*HandsetChange) ProtoMessage() {}
 
 func (x *HandsetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1622,7 @@ func (x *HandsetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetChange.ProtoReflect.Descriptor instead.
 func (*HandsetChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13}
+	return file_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HandsetChange) GetMode() HandsetChange_Mode {
@@ -1596,7 +1698,7 @@ type AssignmentChange struct {
 
 func (x *AssignmentChange) Reset() {
 	*x = AssignmentChange{}
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1710,7 @@ func (x *AssignmentChange) String() string {
 func (*AssignmentChange) ProtoMessage() {}
 
 func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1723,7 @@ func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentChange.ProtoReflect.Descriptor instead.
 func (*AssignmentChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14}
+	return file_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AssignmentChange) GetHandset() string {
@@ -1649,6 +1751,7 @@ type SelectionLapse struct {
 	StandingGroups []*Assignment `protobuf:"bytes,5,rep,name=standing_groups,json=standingGroups,proto3" json:"standing_groups,omitempty"`
 	Tags           []string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
 	Role           string        `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`
+	SourceVersion  uint64        `protobuf:"varint,8,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`  // Of the change of its groups, tags or role. From minor version 4.
 	IsProvisional  bool          `protobuf:"varint,30,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"` // The record may be outdated by a Rollback, so the lapse adds no access.
 	IsDeletion     bool          `protobuf:"varint,31,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`          // The handset was deleted, so its exclusion and restriction in the incident end.
 	unknownFields  protoimpl.UnknownFields
@@ -1657,7 +1760,7 @@ type SelectionLapse struct {
 
 func (x *SelectionLapse) Reset() {
 	*x = SelectionLapse{}
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1772,7 @@ func (x *SelectionLapse) String() string {
 func (*SelectionLapse) ProtoMessage() {}
 
 func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1785,7 @@ func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectionLapse.ProtoReflect.Descriptor instead.
 func (*SelectionLapse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{15}
+	return file_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SelectionLapse) GetIncident() string {
@@ -1734,6 +1837,13 @@ func (x *SelectionLapse) GetRole() string {
 	return ""
 }
 
+func (x *SelectionLapse) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
 func (x *SelectionLapse) GetIsProvisional() bool {
 	if x != nil {
 		return x.IsProvisional
@@ -1761,7 +1871,7 @@ type SourceCheck struct {
 
 func (x *SourceCheck) Reset() {
 	*x = SourceCheck{}
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1883,7 @@ func (x *SourceCheck) String() string {
 func (*SourceCheck) ProtoMessage() {}
 
 func (x *SourceCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1896,7 @@ func (x *SourceCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCheck.ProtoReflect.Descriptor instead.
 func (*SourceCheck) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{16}
+	return file_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceCheck) GetIncident() string {
@@ -1827,7 +1937,7 @@ type CodeRedemption struct {
 
 func (x *CodeRedemption) Reset() {
 	*x = CodeRedemption{}
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1949,7 @@ func (x *CodeRedemption) String() string {
 func (*CodeRedemption) ProtoMessage() {}
 
 func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1962,7 @@ func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeRedemption.ProtoReflect.Descriptor instead.
 func (*CodeRedemption) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17}
+	return file_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CodeRedemption) GetCodeHash() []byte {
@@ -1881,7 +1991,7 @@ type CertificateRenewal struct {
 
 func (x *CertificateRenewal) Reset() {
 	*x = CertificateRenewal{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2003,7 @@ func (x *CertificateRenewal) String() string {
 func (*CertificateRenewal) ProtoMessage() {}
 
 func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2016,7 @@ func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRenewal.ProtoReflect.Descriptor instead.
 func (*CertificateRenewal) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CertificateRenewal) GetHandset() string {
@@ -1955,7 +2065,7 @@ type DirectoryChange struct {
 
 func (x *DirectoryChange) Reset() {
 	*x = DirectoryChange{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2077,7 @@ func (x *DirectoryChange) String() string {
 func (*DirectoryChange) ProtoMessage() {}
 
 func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2090,7 @@ func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChange.ProtoReflect.Descriptor instead.
 func (*DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DirectoryChange) GetChange() isDirectoryChange_Change {
@@ -2110,7 +2220,7 @@ type OutboxReceipt struct {
 
 func (x *OutboxReceipt) Reset() {
 	*x = OutboxReceipt{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2232,7 @@ func (x *OutboxReceipt) String() string {
 func (*OutboxReceipt) ProtoMessage() {}
 
 func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2245,7 @@ func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxReceipt.ProtoReflect.Descriptor instead.
 func (*OutboxReceipt) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutboxReceipt) GetDestination() uint32 {
@@ -2167,7 +2277,7 @@ type DirectoryCommand struct {
 	DefaultRetention *DefaultRetention  `protobuf:"bytes,9,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // As the proposer knows it.
 	Base             *DirectoryRevision `protobuf:"bytes,10,opt,name=base,proto3" json:"base,omitempty"`                                                // If present, a conflicting write of another request since then refuses the command.
 	RequestId        uint64             `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                   // If not 0, the command is recorded as a DirectoryWrite.
-	DeletedHandsets  []string           `protobuf:"bytes,12,rep,name=deleted_handsets,json=deletedHandsets,proto3" json:"deleted_handsets,omitempty"`   // Conflict with their addition to a group.
+	FencedNames      []string           `protobuf:"bytes,12,rep,name=fenced_names,json=fencedNames,proto3" json:"fenced_names,omitempty"`               // Deleted handsets, which conflict with their addition to a group, or a setting.
 	SourceChecks     []*SourceCheck     `protobuf:"bytes,13,rep,name=source_checks,json=sourceChecks,proto3" json:"source_checks,omitempty"`            // Applied before the changes. From minor version 3.
 	FollowsLapses    bool               `protobuf:"varint,14,opt,name=follows_lapses,json=followsLapses,proto3" json:"follows_lapses,omitempty"`        // The proposer has awaited or read the lapses of all members that the changes name.
 	ReplacesOverlay  bool               `protobuf:"varint,15,opt,name=replaces_overlay,json=replacesOverlay,proto3" json:"replaces_overlay,omitempty"`  // Certificates of a lost overlay are valid, and may have no record. From minor version 3.
@@ -2179,7 +2289,7 @@ type DirectoryCommand struct {
 
 func (x *DirectoryCommand) Reset() {
 	*x = DirectoryCommand{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2301,7 @@ func (x *DirectoryCommand) String() string {
 func (*DirectoryCommand) ProtoMessage() {}
 
 func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2314,7 @@ func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCommand.ProtoReflect.Descriptor instead.
 func (*DirectoryCommand) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DirectoryCommand) GetFormatVersion() uint32 {
@@ -2284,9 +2394,9 @@ func (x *DirectoryCommand) GetRequestId() uint64 {
 	return 0
 }
 
-func (x *DirectoryCommand) GetDeletedHandsets() []string {
+func (x *DirectoryCommand) GetFencedNames() []string {
 	if x != nil {
-		return x.DeletedHandsets
+		return x.FencedNames
 	}
 	return nil
 }
@@ -2337,7 +2447,7 @@ type DirectoryWrite struct {
 
 func (x *DirectoryWrite) Reset() {
 	*x = DirectoryWrite{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2459,7 @@ func (x *DirectoryWrite) String() string {
 func (*DirectoryWrite) ProtoMessage() {}
 
 func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2472,7 @@ func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryWrite.ProtoReflect.Descriptor instead.
 func (*DirectoryWrite) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryWrite) GetVersion() uint64 {
@@ -2398,7 +2508,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2520,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2533,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -2466,7 +2576,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2588,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2601,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -2534,7 +2644,7 @@ type DirectoryResult struct {
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2656,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2669,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -2647,7 +2757,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2769,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2782,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -2735,7 +2845,7 @@ type MemberChanges struct {
 
 func (x *MemberChanges) Reset() {
 	*x = MemberChanges{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2857,7 @@ func (x *MemberChanges) String() string {
 func (*MemberChanges) ProtoMessage() {}
 
 func (x *MemberChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2870,7 @@ func (x *MemberChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
 func (*MemberChanges) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MemberChanges) GetAdded() []*MemberRecord {
@@ -2794,6 +2904,7 @@ type DirectoryQuery struct {
 	//	*DirectoryQuery_Revocation
 	//	*DirectoryQuery_Outbox_
 	//	*DirectoryQuery_OperationId
+	//	*DirectoryQuery_Check
 	//	*DirectoryQuery_RecordingAccess
 	//	*DirectoryQuery_Rollback
 	//	*DirectoryQuery_Search
@@ -2804,7 +2915,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2927,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2940,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -2893,6 +3004,15 @@ func (x *DirectoryQuery) GetOperationId() uint64 {
 	return 0
 }
 
+func (x *DirectoryQuery) GetCheck() *DirectoryCommand {
+	if x != nil {
+		if x, ok := x.Query.(*DirectoryQuery_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
 func (x *DirectoryQuery) GetRecordingAccess() *RecordingAccessQuery {
 	if x != nil {
 		if x, ok := x.Query.(*DirectoryQuery_RecordingAccess); ok {
@@ -2948,6 +3068,10 @@ type DirectoryQuery_OperationId struct {
 	OperationId uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3,oneof"` // Asks whether the range has the result of this operation.
 }
 
+type DirectoryQuery_Check struct {
+	Check *DirectoryCommand `protobuf:"bytes,8,opt,name=check,proto3,oneof"` // Asks how a command relates to the earlier ones. From protocol version 4.
+}
+
 type DirectoryQuery_RecordingAccess struct {
 	RecordingAccess *RecordingAccessQuery `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3,oneof"`
 }
@@ -2972,6 +3096,8 @@ func (*DirectoryQuery_Outbox_) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_OperationId) isDirectoryQuery_Query() {}
 
+func (*DirectoryQuery_Check) isDirectoryQuery_Query() {}
+
 func (*DirectoryQuery_RecordingAccess) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Rollback) isDirectoryQuery_Query() {}
@@ -2988,6 +3114,8 @@ type DirectoryAnswer struct {
 	UndeliveredVersion uint64                 `protobuf:"varint,7,opt,name=undelivered_version,json=undeliveredVersion,proto3" json:"undelivered_version,omitempty"` // Of the oldest entry for the destinations of an Outbox query, or zero.
 	HasResult          bool                   `protobuf:"varint,8,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
 	MayLackChanges     bool                   `protobuf:"varint,9,opt,name=may_lack_changes,json=mayLackChanges,proto3" json:"may_lack_changes,omitempty"` // Only after with_permissions: the range awaits its repair, or the restore of lost groups.
+	IsSuperseded       bool                   `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`        // Only after check.
+	HasOwnResult       bool                   `protobuf:"varint,11,opt,name=has_own_result,json=hasOwnResult,proto3" json:"has_own_result,omitempty"`      // Only after check: a recent command with the request ID has succeeded.
 	RecordingAccess    *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search             *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	Rollback           *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
@@ -2998,7 +3126,7 @@ type DirectoryAnswer struct {
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3138,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3151,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -3082,6 +3210,20 @@ func (x *DirectoryAnswer) GetMayLackChanges() bool {
 	return false
 }
 
+func (x *DirectoryAnswer) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *DirectoryAnswer) GetHasOwnResult() bool {
+	if x != nil {
+		return x.HasOwnResult
+	}
+	return false
+}
+
 func (x *DirectoryAnswer) GetRecordingAccess() *RecordingAccessAnswer {
 	if x != nil {
 		return x.RecordingAccess
@@ -3119,7 +3261,7 @@ type RollbackQuery struct {
 
 func (x *RollbackQuery) Reset() {
 	*x = RollbackQuery{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3273,7 @@ func (x *RollbackQuery) String() string {
 func (*RollbackQuery) ProtoMessage() {}
 
 func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3286,7 @@ func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackQuery.ProtoReflect.Descriptor instead.
 func (*RollbackQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RollbackQuery) GetRanges() []uint32 {
@@ -3166,7 +3308,7 @@ type RollbackAnswer struct {
 
 func (x *RollbackAnswer) Reset() {
 	*x = RollbackAnswer{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3320,7 @@ func (x *RollbackAnswer) String() string {
 func (*RollbackAnswer) ProtoMessage() {}
 
 func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3333,7 @@ func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackAnswer.ProtoReflect.Descriptor instead.
 func (*RollbackAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RollbackAnswer) GetRollback() *Rollback {
@@ -3233,7 +3375,7 @@ type RecordingAccessQuery struct {
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3387,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3400,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -3305,7 +3447,7 @@ type RecordingAccessAnswer struct {
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3459,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3472,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -3450,7 +3592,7 @@ type DirectorySnapshot struct {
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3604,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3617,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -3615,7 +3757,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3769,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3782,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -3670,7 +3812,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3824,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3837,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -3738,7 +3880,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3892,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3905,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{37}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -3799,7 +3941,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3953,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3966,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{38}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -3860,7 +4002,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +4014,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +4027,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -3919,7 +4061,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4073,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4086,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{40}
+	return file_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -3975,7 +4117,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4129,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4142,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{41}
+	return file_directory_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -4051,7 +4193,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4205,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4218,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{42}
+	return file_directory_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -4122,7 +4264,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4276,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4289,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{43}
+	return file_directory_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -4203,7 +4345,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4357,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4370,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{44}
+	return file_directory_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -4265,7 +4407,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4419,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4432,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{45}
+	return file_directory_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -4336,7 +4478,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4490,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4503,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{46}
+	return file_directory_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -4409,7 +4551,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4563,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,6 +4593,58 @@ func (x *MemberSelection_Group) GetVersion() uint64 {
 	return 0
 }
 
+type MemberInputs_Versions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Named         uint64                 `protobuf:"varint,1,opt,name=named,proto3" json:"named,omitempty"`     // Of the latest command that named the permission, or 0.
+	Granted       uint64                 `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"` // Of the latest change of the groups and tags that changed the permission, or 0.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberInputs_Versions) Reset() {
+	*x = MemberInputs_Versions{}
+	mi := &file_directory_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberInputs_Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberInputs_Versions) ProtoMessage() {}
+
+func (x *MemberInputs_Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberInputs_Versions.ProtoReflect.Descriptor instead.
+func (*MemberInputs_Versions) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *MemberInputs_Versions) GetNamed() uint64 {
+	if x != nil {
+		return x.Named
+	}
+	return 0
+}
+
+func (x *MemberInputs_Versions) GetGranted() uint64 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
 type Rollback_Correction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -4466,7 +4660,7 @@ type Rollback_Correction struct {
 
 func (x *Rollback_Correction) Reset() {
 	*x = Rollback_Correction{}
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4672,7 @@ func (x *Rollback_Correction) String() string {
 func (*Rollback_Correction) ProtoMessage() {}
 
 func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4685,7 @@ func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Correction.ProtoReflect.Descriptor instead.
 func (*Rollback_Correction) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11, 0}
+	return file_directory_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Rollback_Correction) GetGroup() string {
@@ -4555,7 +4749,7 @@ type Rollback_Enrollment struct {
 
 func (x *Rollback_Enrollment) Reset() {
 	*x = Rollback_Enrollment{}
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4761,7 @@ func (x *Rollback_Enrollment) String() string {
 func (*Rollback_Enrollment) ProtoMessage() {}
 
 func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4774,7 @@ func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Enrollment.ProtoReflect.Descriptor instead.
 func (*Rollback_Enrollment) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11, 1}
+	return file_directory_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *Rollback_Enrollment) GetHandset() string {
@@ -4624,7 +4818,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4636,7 +4830,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4649,7 +4843,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28, 0}
+	return file_directory_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -4698,7 +4892,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[53]
+	mi := &file_directory_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4710,7 +4904,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[53]
+	mi := &file_directory_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4723,7 +4917,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28, 1}
+	return file_directory_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -4756,7 +4950,7 @@ type DirectoryQuery_Outbox struct {
 
 func (x *DirectoryQuery_Outbox) Reset() {
 	*x = DirectoryQuery_Outbox{}
-	mi := &file_directory_proto_msgTypes[54]
+	mi := &file_directory_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4962,7 @@ func (x *DirectoryQuery_Outbox) String() string {
 func (*DirectoryQuery_Outbox) ProtoMessage() {}
 
 func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[54]
+	mi := &file_directory_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4975,7 @@ func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Outbox.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Outbox) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28, 2}
+	return file_directory_proto_rawDescGZIP(), []int{29, 2}
 }
 
 func (x *DirectoryQuery_Outbox) GetDestinations() []uint32 {
@@ -4819,11 +5013,22 @@ const file_directory_proto_rawDesc = "" +
 	"\agranted\x18\x05 \x01(\v2\x16.ringtalk.MemberRecordR\agranted\x1a5\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x86\x03\n" +
+	"\fMemberInputs\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
+	"\tselection\x18\x02 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
+	"\fleft_version\x18\x03 \x01(\x04R\vleftVersion\x12'\n" +
+	"\x0fcommand_version\x18\x04 \x01(\x04R\x0ecommandVersion\x12\x19\n" +
+	"\bis_named\x18\x05 \x01(\bR\aisNamed\x12B\n" +
+	"\freceive_only\x18\x06 \x01(\v2\x1f.ringtalk.MemberInputs.VersionsR\vreceiveOnly\x12B\n" +
+	"\fmax_priority\x18\a \x01(\v2\x1f.ringtalk.MemberInputs.VersionsR\vmaxPriority\x1a:\n" +
+	"\bVersions\x12\x14\n" +
+	"\x05named\x18\x01 \x01(\x04R\x05named\x12\x18\n" +
+	"\agranted\x18\x02 \x01(\x04R\agranted\"p\n" +
 	"\fFormerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\radded_version\x18\x02 \x01(\x04R\faddedVersion\x12'\n" +
-	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xe9\x05\n" +
+	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\x99\x06\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -4844,7 +5049,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x0eformer_members\x18\f \x03(\v2\x16.ringtalk.FormerMemberR\rformerMembers\x12.\n" +
 	"\x13longest_retention_s\x18\r \x01(\x03R\x11longestRetentionS\x123\n" +
 	"\asources\x18\x0e \x01(\v2\x19.ringtalk.MemberSelectionR\asources\x12:\n" +
-	"\frestrictions\x18\x0f \x03(\v2\x16.ringtalk.MemberRecordR\frestrictions\x12F\n" +
+	"\frestrictions\x18\x0f \x03(\v2\x16.ringtalk.MemberRecordR\frestrictions\x12.\n" +
+	"\x06inputs\x18\x10 \x03(\v2\x16.ringtalk.MemberInputsR\x06inputs\x12F\n" +
 	"\x11former_retentions\x18\x18 \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
 	"retentionS\x88\x01\x01B\x0e\n" +
@@ -5000,7 +5206,7 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x124\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x14.ringtalk.AssignmentR\n" +
-	"assignment\"\xbc\x02\n" +
+	"assignment\"\xe3\x02\n" +
 	"\x0eSelectionLapse\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\tR\bincident\x12\x18\n" +
 	"\ahandset\x18\x02 \x01(\tR\ahandset\x12+\n" +
@@ -5009,6 +5215,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x0fstanding_groups\x18\x05 \x03(\v2\x14.ringtalk.AssignmentR\x0estandingGroups\x12\x12\n" +
 	"\x04tags\x18\x06 \x03(\tR\x04tags\x12\x12\n" +
 	"\x04role\x18\a \x01(\tR\x04role\x12%\n" +
+	"\x0esource_version\x18\b \x01(\x04R\rsourceVersion\x12%\n" +
 	"\x0eis_provisional\x18\x1e \x01(\bR\risProvisional\x12\x1f\n" +
 	"\vis_deletion\x18\x1f \x01(\bR\n" +
 	"isDeletion\"\xa2\x01\n" +
@@ -5042,7 +5249,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x06\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x87\x06\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -5056,8 +5263,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x04base\x18\n" +
 	" \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04base\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\v \x01(\x06R\trequestId\x12)\n" +
-	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\x12:\n" +
+	"request_id\x18\v \x01(\x06R\trequestId\x12!\n" +
+	"\ffenced_names\x18\f \x03(\tR\vfencedNames\x12:\n" +
 	"\rsource_checks\x18\r \x03(\v2\x15.ringtalk.SourceCheckR\fsourceChecks\x12%\n" +
 	"\x0efollows_lapses\x18\x0e \x01(\bR\rfollowsLapses\x12)\n" +
 	"\x10replaces_overlay\x18\x0f \x01(\bR\x0freplacesOverlay\x12*\n" +
@@ -5101,7 +5308,7 @@ const file_directory_proto_rawDesc = "" +
 	"\rMemberChanges\x12,\n" +
 	"\x05added\x18\x01 \x03(\v2\x16.ringtalk.MemberRecordR\x05added\x122\n" +
 	"\bmodified\x18\x02 \x03(\v2\x16.ringtalk.MemberRecordR\bmodified\x120\n" +
-	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xae\x06\n" +
+	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xe2\x06\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
@@ -5110,7 +5317,8 @@ const file_directory_proto_rawDesc = "" +
 	"revocation\x18\x05 \x01(\tH\x00R\n" +
 	"revocation\x129\n" +
 	"\x06outbox\x18\x06 \x01(\v2\x1f.ringtalk.DirectoryQuery.OutboxH\x00R\x06outbox\x12#\n" +
-	"\foperation_id\x18\a \x01(\x06H\x00R\voperationId\x12K\n" +
+	"\foperation_id\x18\a \x01(\x06H\x00R\voperationId\x122\n" +
+	"\x05check\x18\b \x01(\v2\x1a.ringtalk.DirectoryCommandH\x00R\x05check\x12K\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x125\n" +
 	"\brollback\x18\x1e \x01(\v2\x17.ringtalk.RollbackQueryH\x00R\brollback\x12/\n" +
 	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a\xb3\x01\n" +
@@ -5126,7 +5334,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x1a,\n" +
 	"\x06Outbox\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\rR\fdestinationsB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\xd5\x04\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xa0\x05\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
@@ -5138,7 +5346,10 @@ const file_directory_proto_rawDesc = "" +
 	"\x13undelivered_version\x18\a \x01(\x04R\x12undeliveredVersion\x12\x1d\n" +
 	"\n" +
 	"has_result\x18\b \x01(\bR\thasResult\x12(\n" +
-	"\x10may_lack_changes\x18\t \x01(\bR\x0emayLackChanges\x12J\n" +
+	"\x10may_lack_changes\x18\t \x01(\bR\x0emayLackChanges\x12#\n" +
+	"\ris_superseded\x18\n" +
+	" \x01(\bR\fisSuperseded\x12$\n" +
+	"\x0ehas_own_result\x18\v \x01(\bR\fhasOwnResult\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\x124\n" +
 	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollback\x12(\n" +
@@ -5274,176 +5485,183 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
 	(*MemberRecord)(nil),            // 2: ringtalk.MemberRecord
 	(*MemberSelection)(nil),         // 3: ringtalk.MemberSelection
-	(*FormerMember)(nil),            // 4: ringtalk.FormerMember
-	(*GroupRecord)(nil),             // 5: ringtalk.GroupRecord
-	(*Assignment)(nil),              // 6: ringtalk.Assignment
-	(*HandsetRecord)(nil),           // 7: ringtalk.HandsetRecord
-	(*PrivilegeVersions)(nil),       // 8: ringtalk.PrivilegeVersions
-	(*FormerName)(nil),              // 9: ringtalk.FormerName
-	(*DefaultRetention)(nil),        // 10: ringtalk.DefaultRetention
-	(*FormerRetention)(nil),         // 11: ringtalk.FormerRetention
-	(*Revocation)(nil),              // 12: ringtalk.Revocation
-	(*Rollback)(nil),                // 13: ringtalk.Rollback
-	(*GroupChange)(nil),             // 14: ringtalk.GroupChange
-	(*HandsetChange)(nil),           // 15: ringtalk.HandsetChange
-	(*AssignmentChange)(nil),        // 16: ringtalk.AssignmentChange
-	(*SelectionLapse)(nil),          // 17: ringtalk.SelectionLapse
-	(*SourceCheck)(nil),             // 18: ringtalk.SourceCheck
-	(*CodeRedemption)(nil),          // 19: ringtalk.CodeRedemption
-	(*CertificateRenewal)(nil),      // 20: ringtalk.CertificateRenewal
-	(*DirectoryChange)(nil),         // 21: ringtalk.DirectoryChange
-	(*OutboxReceipt)(nil),           // 22: ringtalk.OutboxReceipt
-	(*DirectoryCommand)(nil),        // 23: ringtalk.DirectoryCommand
-	(*DirectoryWrite)(nil),          // 24: ringtalk.DirectoryWrite
-	(*ChangeFailure)(nil),           // 25: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 26: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 27: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 28: ringtalk.AuditRecord
-	(*MemberChanges)(nil),           // 29: ringtalk.MemberChanges
-	(*DirectoryQuery)(nil),          // 30: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 31: ringtalk.DirectoryAnswer
-	(*RollbackQuery)(nil),           // 32: ringtalk.RollbackQuery
-	(*RollbackAnswer)(nil),          // 33: ringtalk.RollbackAnswer
-	(*RecordingAccessQuery)(nil),    // 34: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 35: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 36: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 37: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 38: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 39: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 40: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 41: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 42: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 43: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 44: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 45: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 46: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 47: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 48: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 49: ringtalk.MemberSelection.Group
-	(*Rollback_Correction)(nil),     // 50: ringtalk.Rollback.Correction
-	(*Rollback_Enrollment)(nil),     // 51: ringtalk.Rollback.Enrollment
-	nil,                             // 52: ringtalk.Rollback.Correction.RejoinedEntry
-	nil,                             // 53: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 54: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 55: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Outbox)(nil),   // 56: ringtalk.DirectoryQuery.Outbox
-	(*ImportPlan)(nil),              // 57: ringtalk.ImportPlan
-	(*RestoreCommand)(nil),          // 58: ringtalk.RestoreCommand
-	(*SearchQuery)(nil),             // 59: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 60: ringtalk.SearchAnswer
-	(*RestoreState)(nil),            // 61: ringtalk.RestoreState
-	(*UserReport)(nil),              // 62: ringtalk.UserReport
-	(*PresenceEvidence)(nil),        // 63: ringtalk.PresenceEvidence
+	(*MemberInputs)(nil),            // 4: ringtalk.MemberInputs
+	(*FormerMember)(nil),            // 5: ringtalk.FormerMember
+	(*GroupRecord)(nil),             // 6: ringtalk.GroupRecord
+	(*Assignment)(nil),              // 7: ringtalk.Assignment
+	(*HandsetRecord)(nil),           // 8: ringtalk.HandsetRecord
+	(*PrivilegeVersions)(nil),       // 9: ringtalk.PrivilegeVersions
+	(*FormerName)(nil),              // 10: ringtalk.FormerName
+	(*DefaultRetention)(nil),        // 11: ringtalk.DefaultRetention
+	(*FormerRetention)(nil),         // 12: ringtalk.FormerRetention
+	(*Revocation)(nil),              // 13: ringtalk.Revocation
+	(*Rollback)(nil),                // 14: ringtalk.Rollback
+	(*GroupChange)(nil),             // 15: ringtalk.GroupChange
+	(*HandsetChange)(nil),           // 16: ringtalk.HandsetChange
+	(*AssignmentChange)(nil),        // 17: ringtalk.AssignmentChange
+	(*SelectionLapse)(nil),          // 18: ringtalk.SelectionLapse
+	(*SourceCheck)(nil),             // 19: ringtalk.SourceCheck
+	(*CodeRedemption)(nil),          // 20: ringtalk.CodeRedemption
+	(*CertificateRenewal)(nil),      // 21: ringtalk.CertificateRenewal
+	(*DirectoryChange)(nil),         // 22: ringtalk.DirectoryChange
+	(*OutboxReceipt)(nil),           // 23: ringtalk.OutboxReceipt
+	(*DirectoryCommand)(nil),        // 24: ringtalk.DirectoryCommand
+	(*DirectoryWrite)(nil),          // 25: ringtalk.DirectoryWrite
+	(*ChangeFailure)(nil),           // 26: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 27: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 28: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 29: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 30: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 31: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 32: ringtalk.DirectoryAnswer
+	(*RollbackQuery)(nil),           // 33: ringtalk.RollbackQuery
+	(*RollbackAnswer)(nil),          // 34: ringtalk.RollbackAnswer
+	(*RecordingAccessQuery)(nil),    // 35: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 36: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 37: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 38: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 39: ringtalk.RegistrationRequest
+	(*QualityReport)(nil),           // 40: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 41: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 42: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 43: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 44: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 45: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 46: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 47: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 48: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 49: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 50: ringtalk.MemberSelection.Group
+	(*MemberInputs_Versions)(nil),   // 51: ringtalk.MemberInputs.Versions
+	(*Rollback_Correction)(nil),     // 52: ringtalk.Rollback.Correction
+	(*Rollback_Enrollment)(nil),     // 53: ringtalk.Rollback.Enrollment
+	nil,                             // 54: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 55: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 56: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 57: ringtalk.DirectoryQuery.Handsets
+	(*DirectoryQuery_Outbox)(nil),   // 58: ringtalk.DirectoryQuery.Outbox
+	(*ImportPlan)(nil),              // 59: ringtalk.ImportPlan
+	(*RestoreCommand)(nil),          // 60: ringtalk.RestoreCommand
+	(*SearchQuery)(nil),             // 61: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 62: ringtalk.SearchAnswer
+	(*RestoreState)(nil),            // 63: ringtalk.RestoreState
+	(*UserReport)(nil),              // 64: ringtalk.UserReport
+	(*PresenceEvidence)(nil),        // 65: ringtalk.PresenceEvidence
 }
 var file_directory_proto_depIdxs = []int32{
-	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
-	2,  // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
-	49, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
-	2,  // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
-	2,  // 4: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
-	4,  // 5: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
-	3,  // 6: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
-	2,  // 7: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
-	11, // 8: ringtalk.GroupRecord.former_retentions:type_name -> ringtalk.FormerRetention
-	3,  // 9: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
-	6,  // 10: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	9,  // 11: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	12, // 12: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
-	12, // 13: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
-	8,  // 14: ringtalk.HandsetRecord.privilege_versions:type_name -> ringtalk.PrivilegeVersions
-	11, // 15: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
-	10, // 16: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	12, // 17: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	50, // 18: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	51, // 19: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	57, // 20: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
-	0,  // 21: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 22: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	53, // 23: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 24: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 25: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 26: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	3,  // 27: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
-	17, // 28: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
-	14, // 29: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	15, // 30: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	16, // 31: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	12, // 32: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	19, // 33: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	20, // 34: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	17, // 35: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	21, // 36: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	22, // 37: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	12, // 38: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	10, // 39: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	37, // 40: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	18, // 41: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
-	13, // 42: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	58, // 43: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
-	25, // 44: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	26, // 45: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	12, // 46: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	18, // 47: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
-	29, // 48: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 49: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 50: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 51: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	54, // 52: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	55, // 53: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	56, // 54: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	34, // 55: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	32, // 56: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	59, // 57: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 58: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 59: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	12, // 60: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	35, // 61: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	60, // 62: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	33, // 63: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	13, // 64: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	16, // 65: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	16, // 66: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	61, // 67: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
-	35, // 68: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	11, // 69: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
-	5,  // 70: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 71: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	12, // 72: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	21, // 73: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	28, // 74: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	27, // 75: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 76: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	24, // 77: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 78: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	13, // 79: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	61, // 80: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
-	37, // 81: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	39, // 82: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	62, // 83: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
-	40, // 84: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	40, // 85: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	37, // 86: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 87: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	6,  // 88: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	42, // 89: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	43, // 90: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	63, // 91: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
-	37, // 92: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	37, // 93: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	12, // 94: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 95: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	52, // 96: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	3,   // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
+	2,   // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
+	50,  // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	2,   // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
+	3,   // 4: ringtalk.MemberInputs.selection:type_name -> ringtalk.MemberSelection
+	51,  // 5: ringtalk.MemberInputs.receive_only:type_name -> ringtalk.MemberInputs.Versions
+	51,  // 6: ringtalk.MemberInputs.max_priority:type_name -> ringtalk.MemberInputs.Versions
+	2,   // 7: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
+	5,   // 8: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
+	3,   // 9: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
+	2,   // 10: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
+	4,   // 11: ringtalk.GroupRecord.inputs:type_name -> ringtalk.MemberInputs
+	12,  // 12: ringtalk.GroupRecord.former_retentions:type_name -> ringtalk.FormerRetention
+	3,   // 13: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
+	7,   // 14: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
+	10,  // 15: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	13,  // 16: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
+	13,  // 17: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
+	9,   // 18: ringtalk.HandsetRecord.privilege_versions:type_name -> ringtalk.PrivilegeVersions
+	12,  // 19: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
+	11,  // 20: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	13,  // 21: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	52,  // 22: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	53,  // 23: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	59,  // 24: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
+	0,   // 25: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	6,   // 26: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	55,  // 27: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,   // 28: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	7,   // 29: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	7,   // 30: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	3,   // 31: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
+	18,  // 32: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
+	15,  // 33: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	16,  // 34: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	17,  // 35: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	13,  // 36: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	20,  // 37: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	21,  // 38: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	18,  // 39: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	22,  // 40: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	23,  // 41: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	13,  // 42: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	11,  // 43: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	38,  // 44: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	19,  // 45: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
+	14,  // 46: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	60,  // 47: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
+	26,  // 48: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	27,  // 49: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	13,  // 50: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	19,  // 51: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
+	30,  // 52: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,   // 53: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,   // 54: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,   // 55: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	56,  // 56: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	57,  // 57: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	58,  // 58: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	24,  // 59: ringtalk.DirectoryQuery.check:type_name -> ringtalk.DirectoryCommand
+	35,  // 60: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	33,  // 61: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	61,  // 62: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	6,   // 63: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	8,   // 64: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	13,  // 65: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	36,  // 66: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	62,  // 67: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	34,  // 68: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	14,  // 69: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	17,  // 70: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	17,  // 71: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	63,  // 72: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
+	36,  // 73: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	12,  // 74: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
+	6,   // 75: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	8,   // 76: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	13,  // 77: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	22,  // 78: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	29,  // 79: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	28,  // 80: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	6,   // 81: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	25,  // 82: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	6,   // 83: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	14,  // 84: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	63,  // 85: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
+	38,  // 86: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	40,  // 87: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	64,  // 88: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
+	41,  // 89: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	41,  // 90: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	38,  // 91: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	7,   // 92: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	7,   // 93: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	43,  // 94: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	44,  // 95: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	65,  // 96: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	38,  // 97: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	38,  // 98: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	13,  // 99: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,   // 100: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	54,  // 101: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -5454,9 +5672,9 @@ func file_directory_proto_init() {
 	file_restore_proto_init()
 	file_presence_proto_init()
 	file_search_proto_init()
-	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[13].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[19].OneofWrappers = []any{
+	file_directory_proto_msgTypes[4].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[14].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[20].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
 		(*DirectoryChange_Assignment)(nil),
@@ -5465,25 +5683,26 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[28].OneofWrappers = []any{
+	file_directory_proto_msgTypes[29].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
 		(*DirectoryQuery_Revocation)(nil),
 		(*DirectoryQuery_Outbox_)(nil),
 		(*DirectoryQuery_OperationId)(nil),
+		(*DirectoryQuery_Check)(nil),
 		(*DirectoryQuery_RecordingAccess)(nil),
 		(*DirectoryQuery_Rollback)(nil),
 		(*DirectoryQuery_Search)(nil),
 	}
-	file_directory_proto_msgTypes[29].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,7 @@ func WithOperationID(ctx context.Context) context.Context {
 	if ctx.Value(operationIDKey{}) != nil {
 		return ctx
 	}
+	ctx = context.WithValue(ctx, operationValuesKey{}, &sync.Map{})
 	return context.WithValue(ctx, operationIDKey{}, rand.Text())
 }
 
@@ -146,7 +148,8 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 			}
 			return err
 		})
-		if err == nil || isFinalRefusal(err) {
+		countAttempt(ctx)
+		if err == nil || isFinalRefusal(err) || HasOutdatedBase(err) {
 			return err
 		}
 		if stall, isStall := errors.AsType[*stallError](err); isStall && slices.Contains(pending, stall.responsiveURL) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"ringtalk/internal/cluster/directory"
@@ -82,7 +83,7 @@ func postChanges[Change any](
 	ctx context.Context, c *Client, path string, changes []Change, retryCount int,
 ) ([]ChangeResult, error) {
 	ctx = httpapi.WithOperationID(ctx)
-	results, err := callForResult[[]ChangeResult](ctx, c, http.MethodPost, path, changes)
+	results, err := callPreparedForResult[[]ChangeResult](ctx, c, http.MethodPost, path, changes)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +97,11 @@ func postChanges[Change any](
 			unanswered, unansweredIndexes = append(unanswered, changes[index]), append(unansweredIndexes, index)
 		}
 	}
+	isUncertain := func(index int) bool { return !httpapi.HasOutdatedBase(results[index].Failure) }
 	if len(unanswered) > 0 && retryCount > 0 {
+		if !slices.ContainsFunc(unansweredIndexes, isUncertain) {
+			getHeldBase(ctx, http.MethodPost, path).renew()
+		}
 		// If the retry fails as a whole, the first failures stand, and so do the issued codes.
 		retried, _ := postChanges(ctx, c, path, unanswered, retryCount-1)
 		for index, result := range retried {

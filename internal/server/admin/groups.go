@@ -21,11 +21,16 @@ func (h *Handler) addGroupRoutes() {
 	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
 	h.route("GET "+groupsPath, role, h.listGroups)
 	h.route("GET "+groupPath, role, h.getGroup)
-	h.routeWrite("POST "+groupPath, role, withBody(h.changeGroup))
-	h.routeWrite("DELETE "+groupPath, role, func(r *request) (any, error) {
+	h.routeChange("POST "+groupPath, role, withScopeBody(getGroupScope), withBody(h.changeGroup))
+	h.routeChange("DELETE "+groupPath, role, func(r *request) (directoryservice.Scope, error) {
+		return getGroupScope(r, directory.GroupChange{}), nil
+	}, func(r *request) (any, error) {
 		return h.changeGroup(r, directory.GroupChange{Mode: directory.ModeDelete})
 	})
-	h.routeWrite("POST "+groupChangesPath, role,
+	h.routeChange("POST "+groupChangesPath, role,
+		withScopeBody(func(_ *request, changes []directory.GroupChange) directoryservice.Scope {
+			return directoryservice.Scope{Groups: changes, IsBatch: true}
+		}),
 		withBody(func(r *request, changes []directory.GroupChange) (any, error) {
 			return h.changeGroupsAndSubstitutes(r, changes)
 		}))
@@ -61,6 +66,11 @@ func (h *Handler) fetchGroup(r *request, name string, withMembers bool) (directo
 	return encoded.DecodeGroup(name)
 }
 
+func getGroupScope(r *request, change directory.GroupChange) directoryservice.Scope {
+	change.Name = r.PathValue("name")
+	return directoryservice.Scope{Groups: []directory.GroupChange{change}}
+}
+
 func (h *Handler) changeGroup(r *request, change directory.GroupChange) (any, error) {
 	change.Name = r.PathValue("name")
 	return takeResult(h.changeGroupsAndSubstitutes(r, []directory.GroupChange{change}))
@@ -91,16 +101,16 @@ func (c *Client) ChangeGroup(ctx context.Context, change directory.GroupChange) 
 		// The members take several log entries. Only an update can be repeated after a failure between two.
 		creation := change
 		creation.Members, creation.RemovedMembers, change.Mode = nil, nil, directory.ModeUpdate
-		if err := c.Call(ctx, http.MethodPost, path, creation, nil); err != nil {
+		if err := c.callPrepared(ctx, http.MethodPost, path, creation, nil); err != nil {
 			return err
 		}
 	}
-	return c.Call(ctx, http.MethodPost, path, change, nil)
+	return c.callPrepared(ctx, http.MethodPost, path, change, nil)
 }
 
 // DeleteGroup deletes a group.
 func (c *Client) DeleteGroup(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, joinPath(groupsPath, name), nil, nil)
+	return c.callPrepared(ctx, http.MethodDelete, joinPath(groupsPath, name), nil, nil)
 }
 
 // PutGroups applies any number of changes in batches, and stops after a batch with a failure.

@@ -33,12 +33,17 @@ func (h *Handler) addHandsetRoutes() {
 	const handsetPath = handsetsPath + "/{name}"
 	h.route("GET "+handsetsPath, identity.RoleDispatcher, h.listHandsets)
 	h.route("GET "+handsetPath, identity.RoleDispatcher, h.getHandset)
-	h.routeWrite("POST "+handsetPath, identity.RoleOperator, withBody(h.changeHandset))
-	h.routeWrite("DELETE "+handsetPath, identity.RoleOperator, func(r *request) (any, error) {
+	h.routeChange("POST "+handsetPath, identity.RoleOperator, withScopeBody(getHandsetScope), withBody(h.changeHandset))
+	h.routeChange("DELETE "+handsetPath, identity.RoleOperator, func(r *request) (directoryservice.Scope, error) {
+		return getHandsetScope(r, directory.HandsetChange{Mode: directory.ModeDelete}), nil
+	}, func(r *request) (any, error) {
 		return h.changeHandset(r, directory.HandsetChange{Mode: directory.ModeDelete})
 	})
 	h.route("GET "+displayNamesPath, identity.RoleCrew, h.listDisplayNames)
-	h.routeWrite("POST "+handsetChangesPath, identity.RoleOperator,
+	h.routeChange("POST "+handsetChangesPath, identity.RoleOperator,
+		withScopeBody(func(_ *request, changes []directory.HandsetChange) directoryservice.Scope {
+			return directoryservice.Scope{Handsets: changes, IsBatch: true}
+		}),
 		withBody(func(r *request, changes []directory.HandsetChange) (any, error) {
 			return h.changeHandsets(r, changes)
 		}))
@@ -86,6 +91,11 @@ func (h *Handler) fetchHandset(r *request) (directory.HandsetInfo, error) {
 	return await(r, func(done func(directory.HandsetInfo, error)) {
 		h.config.Directory.FetchHandset(r.PathValue("name"), done)
 	})
+}
+
+func getHandsetScope(r *request, change directory.HandsetChange) directoryservice.Scope {
+	change.Name = r.PathValue("name")
+	return directoryservice.Scope{Handsets: []directory.HandsetChange{change}}
 }
 
 func (h *Handler) changeHandset(r *request, change directory.HandsetChange) (any, error) {
@@ -150,7 +160,7 @@ func (c *Client) ChangeHandset(ctx context.Context, change directory.HandsetChan
 	if err := change.Validate(); err != nil {
 		return ChangeResult{}, convertError(err)
 	}
-	return callForResult[ChangeResult](ctx, c, http.MethodPost, joinPath(handsetsPath, change.Name), change)
+	return callPreparedForResult[ChangeResult](ctx, c, http.MethodPost, joinPath(handsetsPath, change.Name), change)
 }
 
 // ChangeHandsets applies at most MaxBatchSize changes and returns one result for each.
@@ -160,5 +170,5 @@ func (c *Client) ChangeHandsets(ctx context.Context, changes []directory.Handset
 
 // DeleteHandset revokes a handset, deletes its record and removes it from its groups.
 func (c *Client) DeleteHandset(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, joinPath(handsetsPath, name), nil, nil)
+	return c.callPrepared(ctx, http.MethodDelete, joinPath(handsetsPath, name), nil, nil)
 }

@@ -10,6 +10,7 @@ import (
 	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -22,10 +23,17 @@ const (
 
 func (h *Handler) addIncidentRoutes() {
 	const incidentPath, role = incidentsPath + "/{name}", identity.RoleDispatcher
-	h.routeWrite("POST "+incidentsPath, role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
-		return h.changeIncident(r, spec, r.getDirectory().OpenIncident)
-	}))
-	h.routeWrite("POST "+incidentPath+"/members", role,
+	getPathScope := func(r *request) (directoryservice.Scope, error) {
+		return directoryservice.Scope{Incident: r.PathValue("name")}, nil
+	}
+	getBodyScope := withScopeBody(func(_ *request, spec directory.IncidentSpec) directoryservice.Scope {
+		return directoryservice.Scope{Incident: spec.Name}
+	})
+	h.routeChange("POST "+incidentsPath, role, getBodyScope,
+		withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
+			return h.changeIncident(r, spec, r.getDirectory().OpenIncident)
+		}))
+	h.routeChange("POST "+incidentPath+"/members", role, getPathScope,
 		withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
 			spec.Name = r.PathValue("name")
 			return h.changeIncident(r, spec, r.getDirectory().ExtendIncident)
@@ -34,7 +42,7 @@ func (h *Handler) addIncidentRoutes() {
 		return awaitValue(r, h.config.Directory.ListIncidents)
 	})
 	h.route("GET "+incidentPath, role, func(r *request) (any, error) { return h.fetchIncident(r, r.PathValue("name")) })
-	h.routeWrite("DELETE "+incidentPath, role, func(r *request) (any, error) {
+	h.routeChange("DELETE "+incidentPath, role, getPathScope, func(r *request) (any, error) {
 		return noContent{}, awaitError(r, func(done func(error)) {
 			r.getDirectory().CloseIncident(r.caller.Name, r.PathValue("name"), done)
 		})
@@ -56,7 +64,9 @@ func (h *Handler) changeIncident(
 	spec.MayShortenRetention = r.caller.Role >= identity.RoleOperator
 	change, isRepeated := directory.IncidentChange{Name: spec.Name}, true
 	err = r.runOnce(func() (isComplete bool, err error) {
-		isRepeated = false
+		if isRepeated, err = awaitValue(r, r.getDirectory().FetchIsApplied); isRepeated || err != nil {
+			return false, err
+		}
 		change, err = await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
 		if err == nil && change.IsRetentionChanged {
 			err = h.extendRetention(r, change.Name)
@@ -64,8 +74,12 @@ func (h *Handler) changeIncident(
 		return change.Warning == "" || r.recordWarning(), err
 	})
 	if isRepeated {
-		var hadWarning bool
-		if hadWarning, err = r.fetchOutcome(outcomeWarning); hadWarning {
+		// Without a record of its completion, the earlier attempt may have had a warning, or stopped before the stores.
+		isComplete, _ := r.fetchOutcome(outcomeComplete)
+		if !isComplete {
+			err = cmp.Or(err, h.extendRetention(r, spec.Name))
+		}
+		if hadWarning, fetchErr := r.fetchOutcome(outcomeWarning); !isComplete || hadWarning || fetchErr != nil {
 			change.Warning = "an earlier attempt of this request may have omitted members; add them again"
 		}
 	}
@@ -74,6 +88,10 @@ func (h *Handler) changeIncident(
 	}
 	for deadline := time.Now().Add(wait); ; time.Sleep(incidentPollInterval) {
 		incident, err := h.fetchIncident(r, change.Name)
+		if err != nil && !apierror.IsRefusal(err) && isRepeated && r.base != nil {
+			// The earlier attempt may have used a substitute, because the range of the name has no majority.
+			incident, err = h.fetchIncident(r, r.getDirectory().FindPreparedIncidentName(spec.Name))
+		}
 		change.Name = cmp.Or(incident.Name, change.Name) // A repeated attempt does not know a substitute name.
 		incident.IncidentChange = change
 		if apierror.IsRefusal(err) {
@@ -97,7 +115,7 @@ func (c *Client) OpenIncident(
 	ctx context.Context, spec directory.IncidentSpec, wait time.Duration,
 ) (directory.IncidentInfo, error) {
 	path := incidentsPath + "?" + url.Values{"wait": {wait.String()}}.Encode()
-	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
+	return callPreparedForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
 }
 
 // ExtendIncident is like OpenIncident for any open incident.
@@ -105,7 +123,7 @@ func (c *Client) ExtendIncident(
 	ctx context.Context, spec directory.IncidentSpec, wait time.Duration,
 ) (directory.IncidentInfo, error) {
 	path := joinPath(incidentsPath, spec.Name) + "/members?" + url.Values{"wait": {wait.String()}}.Encode()
-	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
+	return callPreparedForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
 }
 
 // ListIncidents returns the open incidents of the ranges that have a majority.
@@ -120,5 +138,5 @@ func (c *Client) GetIncident(ctx context.Context, name string) (directory.Incide
 
 // CloseIncident deletes an incident group.
 func (c *Client) CloseIncident(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, joinPath(incidentsPath, name), nil, nil)
+	return c.callPrepared(ctx, http.MethodDelete, joinPath(incidentsPath, name), nil, nil)
 }

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -24,7 +25,8 @@ type MutualAidEnd struct {
 }
 
 func (h *Handler) addMutualAidRoutes() {
-	h.routeWrite("DELETE "+mutualAidPath+"/{tag}", identity.RoleOperator, h.endMutualAidOnce)
+	h.routeChange("DELETE "+mutualAidPath+"/{tag}", identity.RoleOperator,
+		withFixedScope(directoryservice.Scope{HasAllRanges: true}), h.endMutualAidOnce)
 }
 
 func (h *Handler) endMutualAidOnce(r *request) (any, error) {
@@ -64,7 +66,12 @@ func (h *Handler) endMutualAid(r *request) (any, error) {
 	}
 	if err != nil {
 		// The cause is not wrapped, because a refusal would claim that nothing was changed.
-		return nil, fmt.Errorf("mutual aid %q has not ended for every handset; repeat the request: %s", tag, err.Error())
+		failure := httpapi.NewError(http.StatusServiceUnavailable,
+			"mutual aid %q has not ended for every handset; repeat the request: %v", tag, err)
+		if httpapi.HasOutdatedBase(err) {
+			failure.Reason = httpapi.ReasonOutdatedBase
+		}
+		return nil, failure
 	}
 	slices.Sort(result.Deleted)
 	slices.Sort(result.Kept)
@@ -73,5 +80,5 @@ func (h *Handler) endMutualAid(r *request) (any, error) {
 
 // EndMutualAid revokes and deletes every handset that has the tag and an expiry date.
 func (c *Client) EndMutualAid(ctx context.Context, tag string) (MutualAidEnd, error) {
-	return callForResult[MutualAidEnd](ctx, c, http.MethodDelete, joinPath(mutualAidPath, tag), nil)
+	return callPreparedForResult[MutualAidEnd](ctx, c, http.MethodDelete, joinPath(mutualAidPath, tag), nil)
 }

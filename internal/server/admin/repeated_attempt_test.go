@@ -216,3 +216,9 @@ func TestSecondAttemptOfAnIncidentThatOmittedMembersUndoesNothing(t *testing.T) 
 	assert.True(t, second.IsClosed)
 	assert.NotEmpty(t, second.Warning)
 }
+
+func TestSecondAttemptWithoutACompletionRecordUndoesNothing(t *testing.T) {
+	second := repeatIncidentDuringOutage(t, true)
+	assert.True(t, second.IsClosed)
+	assert.NotEmpty(t, second.Warning)
+}

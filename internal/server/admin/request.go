@@ -38,6 +38,8 @@ type request struct {
 	// viewErr says why other servers may know a different answer.
 	viewErr   error
 	arrivedAt clock.Time
+	// base is nil unless the request has stepCommit.
+	base *directory.Base
 	// directory is nil before the first getDirectory.
 	directory *directoryservice.Service
 }
@@ -157,6 +159,7 @@ func (r *request) getDirectory() *directoryservice.Service {
 		return r.directory
 	}
 	r.directory = r.handler.config.Directory.WithOrigin(directoryservice.Origin{
+		Base:        r.base,
 		OperationID: r.Header.Get(httpapi.OperationIDHeader),
 		IsAbandoned: r.isAbandoned,
 		GetAge:      func() time.Duration { return eventloop.Now().Sub(r.arrivedAt) },
@@ -202,10 +205,20 @@ func convertError(err error) *httpapi.Error {
 		converted.Reason = string(refusal.Reason)
 	} else if response, isResponse := errors.AsType[*httpapi.Error](err); isResponse {
 		converted.Status, converted.Reason = response.Status, response.Reason
-	} else if errors.Is(err, majority.ErrPartialView) {
-		converted.Reason = httpapi.ReasonPartialView
-	} else if errors.Is(err, directory.ErrSuperseded) {
-		converted.Reason = httpapi.ReasonSuperseded
+	} else {
+		converted.Reason = findTemporaryReason(err)
 	}
 	return converted
+}
+
+func findTemporaryReason(err error) string {
+	switch {
+	case errors.Is(err, majority.ErrPartialView):
+		return httpapi.ReasonPartialView
+	case errors.Is(err, directory.ErrSuperseded):
+		return httpapi.ReasonSuperseded
+	case errors.Is(err, directory.ErrOutdatedBase):
+		return httpapi.ReasonOutdatedBase
+	}
+	return ""
 }

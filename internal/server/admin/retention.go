@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -24,7 +25,8 @@ func (h *Handler) addRetentionRoutes() {
 		retention, err := await(r, h.config.Directory.FetchDefaultRetention)
 		return RetentionSetting{retention}, err
 	})
-	h.routeWrite("PUT "+retentionPath, identity.RoleOperator, withBody(h.setDefaultRetention))
+	h.routeChange("PUT "+retentionPath, identity.RoleOperator,
+		withFixedScope(directoryservice.Scope{HasDefaultRetention: true}), withBody(h.setDefaultRetention))
 }
 
 func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any, error) {
@@ -95,5 +97,5 @@ func (c *Client) GetDefaultRetention(ctx context.Context) (RetentionSetting, err
 
 // SetDefaultRetention replaces the retention of the groups without their own.
 func (c *Client) SetDefaultRetention(ctx context.Context, setting RetentionSetting) error {
-	return c.Call(ctx, http.MethodPut, retentionPath, setting, nil)
+	return c.callPrepared(ctx, http.MethodPut, retentionPath, setting, nil)
 }

@@ -80,13 +80,13 @@ export class AdminApi {
   /** The console becomes a member too. */
   async openIncident(spec: IncidentSpec): Promise<IncidentInfo> {
     const body = { ...spec, handsets: [...spec.handsets, this.session.account.name], must_be_new: true };
-    const result = await this.sendChange<IncidentInfo>("POST", "/v1/incidents", body);
+    const result = await this.sendPreparedChange<IncidentInfo>("POST", "/v1/incidents", body);
     this.session.membership.applyChange([result.name], "added_to_incident");
     return result;
   }
 
   async extendIncident(spec: IncidentSpec): Promise<IncidentInfo> {
-    const result = await this.sendChange<IncidentInfo>(
+    const result = await this.sendPreparedChange<IncidentInfo>(
       "POST",
       `${formatIncidentPath(spec.name)}/members`,
       spec,
@@ -97,13 +97,13 @@ export class AdminApi {
   }
 
   async closeIncident(name: string): Promise<void> {
-    await this.sendChange("DELETE", formatIncidentPath(name));
+    await this.sendPreparedChange("DELETE", formatIncidentPath(name));
     this.session.membership.applyChange([name], "removed");
   }
 
   async leaveGroup(group: string): Promise<void> {
     const body = { mode: "update", removed_members: [this.session.account.name] };
-    await this.sendChange("POST", formatGroupPath(group), body);
+    await this.sendPreparedChange("POST", formatGroupPath(group), body);
     this.session.membership.applyChange([group], "removed");
   }
 
@@ -115,7 +115,7 @@ export class AdminApi {
     for (let start = 0; start < groups.length; start += MAX_BATCH_SIZE) {
       const batch = groups.slice(start, start + MAX_BATCH_SIZE);
       const changes = batch.map((group) => ({ mode: "update", name: group, members: [{ name }] }));
-      const results = await this.sendChange<ChangeResult[]>("POST", "/v1/group-changes", changes);
+      const results = await this.sendPreparedChange<ChangeResult[]>("POST", "/v1/group-changes", changes);
       batch.forEach((group, index) => {
         const failure = results[index]?.failure;
         if (!failure) return;
@@ -132,6 +132,14 @@ export class AdminApi {
 
   private fetchPath<Result>(path: string): Promise<Result> {
     return this.session.pool.sendCall({ type: "call", method: "GET", path });
+  }
+
+  /** The base of the first step keeps a change that is delayed in transit from undoing a later one. */
+  private async sendPreparedChange<Result>(method: string, path: string, body?: unknown): Promise<Result> {
+    const prepared = await this.sendChange<{ base?: unknown }>(method, `${path}?step=prepare`, body);
+    // An overlay with a server of the previous release executes the first step.
+    if (prepared.base === undefined) return prepared as Result;
+    return this.sendChange<Result>(method, `${path}?step=commit`, { base: prepared.base, body });
   }
 
   private sendChange<Result>(method: string, path: string, body?: unknown): Promise<Result> {

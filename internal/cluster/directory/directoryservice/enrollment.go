@@ -1,6 +1,7 @@
 package directoryservice
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -135,7 +136,11 @@ func (s *Service) requestApproval(handset string, change *wire.DirectoryChange, 
 // attachCode generates an enrollment code, adds its hash to change, and returns the Outcome that
 // reports it.
 func (s *Service) attachCode(rangeID wire.RangeID, change *wire.HandsetChange) directory.Outcome {
-	code, err := directory.GenerateCode(s.Env.Entropy, rangeID)
+	entropy := s.Env.Entropy
+	if s.origin.Base != nil {
+		entropy = bytes.NewReader(s.deriveFromBase("code " + change.Name))
+	}
+	code, err := directory.GenerateCode(entropy, rangeID)
 	if err != nil {
 		return directory.Outcome{Err: err}
 	}

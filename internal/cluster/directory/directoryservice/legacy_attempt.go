@@ -1,34 +1,19 @@
 package directoryservice
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
+	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"ringtalk/internal/base/apierror"
-	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/shard"
-	"ringtalk/internal/cluster/directory/state"
 )
 
-// A range applies only the first of a client's equal commands. This file covers the attempts whose commands differ:
-// by their random enrollment codes, or by what the server has read before.
+// The clients of wire.ProtocolVersion3 send no directory.Base. For them the server chooses a base from the age of the
+// request, which a proxy's delay and a stopped clock do not show, and each attempt has other enrollment codes.
 
-// omitCodes returns changes without their codes.
-func omitCodes(changes []*wire.DirectoryChange) []*wire.DirectoryChange {
-	return sliceutil.ConvertAll(changes, func(change *wire.DirectoryChange) *wire.DirectoryChange {
-		if len(change.GetHandset().GetCodeHash()) == 0 {
-			return change
-		}
-		change = proto.CloneOf(change)
-		change.GetHandset().CodeHash, change.GetHandset().CodeExpiresAtMs = nil, 0
-		return change
-	})
-}
+// maxCurrentBaseAge is how long after the arrival of a request its commands may take a range's current revision as
+// their base. Later they take the time of arrival, because a partition can hide that the client has disconnected.
+const maxCurrentBaseAge = time.Second
 
 // replaceLostCodes stores the codes of command if result is that of another attempt, whose response had other codes.
 // It refuses if a handset has been written since that attempt, or since the base of this one.
@@ -57,11 +42,7 @@ func (b *batch) replaceLostCodes(
 		if stored.IsSuperseded && replacement.Base.Version < result.Version {
 			err = shard.WrapRangeError(rangeID, directory.ErrSuperseded)
 		} else if stored.IsSuperseded || len(stored.Failures) > 0 {
-			err = apierror.New(
-				apierror.CodeConflict,
-				"an earlier attempt applied this change, and other changes have followed it; "+
-					"if its enrollment code is lost, issue a new one",
-			)
+			err = newReplacedCodeError()
 		}
 		for _, outcome := range outcomes {
 			if err != nil {
@@ -72,36 +53,49 @@ func (b *batch) replaceLostCodes(
 	})
 }
 
-func (s *Service) computeCompletionID(request string) uint64 {
-	return binary.BigEndian.Uint64(directory.ComputeHash(fmt.Appendf(nil, "%q %s", s.origin.OperationID, request))) | 1
+// storeOnCurrentBase is storeInOrder for an Origin without a Base. StoreCommand checks IsAbandoned after the base was
+// read, so the base precedes every change that follows a disconnection which the server has noticed.
+func (s *Service) storeOnCurrentBase(
+	rangeID wire.RangeID, command *wire.DirectoryCommand, done func(*wire.DirectoryResult, error),
+) {
+	s.fetchBase(rangeID, func(base *wire.DirectoryRevision, err error) {
+		if err != nil {
+			done(&wire.DirectoryResult{}, err)
+			return
+		}
+		command.Base = base
+		s.StoreCommand(rangeID, command, func(result *wire.DirectoryResult, err error) {
+			switch {
+			case !result.IsSuperseded:
+				done(result, err)
+			case s.origin.GetAge() < maxCurrentBaseAge:
+				delete(s.origin.bases, rangeID)
+				s.storeOnCurrentBase(rangeID, command, done)
+			default:
+				done(result, shard.WrapRangeError(rangeID, directory.ErrSuperseded))
+			}
+		})
+	})
 }
 
-// FetchCompletion reports whether an attempt with the Origin's OperationID has called StoreCompletion for request.
-func (s *Service) FetchCompletion(request string, done func(isComplete bool, err error)) {
-	if s.origin.OperationID == "" || !s.IsMajorityAlive(s.Overlay.LocateRange(state.RevocationRange).ListVoters()) {
-		done(false, errors.New("the request has no operation ID, or range 0 has no majority"))
+func (s *Service) fetchBase(rangeID wire.RangeID, done func(*wire.DirectoryRevision, error)) {
+	if base := s.origin.bases[rangeID]; base != nil {
+		done(base, nil)
 		return
 	}
-	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_OperationId{OperationId: s.computeCompletionID(request)}}
-	s.FetchAnswer(
-		state.RevocationRange,
-		query,
-		func(answer *wire.DirectoryAnswer, err error) { done(answer.HasResult, err) },
-	)
+	s.FetchAnswer(rangeID, &wire.DirectoryQuery{}, func(answer *wire.DirectoryAnswer, err error) {
+		base := &wire.DirectoryRevision{Generation: answer.Generation, Version: s.limitBaseVersion(answer.Version)}
+		if err == nil {
+			s.origin.bases[rangeID] = base
+		}
+		done(base, err)
+	})
 }
 
-// StoreCompletion records that all commands of request, which is any text that identifies it, have been applied.
-func (s *Service) StoreCompletion(request string, done func(error)) {
-	command := &wire.DirectoryCommand{OperationId: s.computeCompletionID(request)}
-	s.StoreCommand(state.RevocationRange, command, func(_ *wire.DirectoryResult, err error) { done(err) })
-}
-
-// RepeatHandsetChanges is ChangeHandsets after an attempt that has ended the memberships. The ranges answer with the
-// results of that attempt.
-func (s *Service) RepeatHandsetChanges(
-	actor string,
-	changes []directory.HandsetChange,
-	done func([]directory.Outcome),
-) {
-	s.submitHandsetChanges(actor, changes, true, done)
+// limitBaseVersion applies maxCurrentBaseAge to a current version. That is at least its command's time in microseconds.
+func (s *Service) limitBaseVersion(version uint64) uint64 {
+	if s.origin.GetAge == nil || s.origin.GetAge() < maxCurrentBaseAge {
+		return version
+	}
+	return min(version, uint64(max(s.Env.WallClock().Add(-s.origin.GetAge()).UnixMicro(), 0)))
 }

@@ -2,9 +2,13 @@ package directoryservice
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/incident"
@@ -13,23 +17,21 @@ import (
 	"ringtalk/internal/cluster/rpc"
 )
 
-// maxCurrentBaseAge is how long after the arrival of a request its commands may take a range's current revision as
-// their base. Later they take the time of arrival, because a partition can hide that the client has disconnected.
-const maxCurrentBaseAge = time.Second
-
 // internalRequestID is that of the commands without an Origin. The others are odd.
 const internalRequestID = 2
 
 // Origin is the client's request for which a Service makes changes.
 type Origin struct {
+	// Base, unless nil, is the precondition of every command. It replaces OperationID and GetAge.
+	Base *directory.Base
 	// OperationID, unless empty, is the same in all attempts of the client, through any server.
 	OperationID string
 	// IsAbandoned, unless nil, reports whether the client has stopped waiting.
 	IsAbandoned func() bool
-	// GetAge returns the time since the request arrived. If it is nil, commands have no base.
+	// GetAge returns the time since the request arrived. If it and Base are nil, commands are unconditional.
 	GetAge func() time.Duration
 
-	// requestID distinguishes this attempt's writes from all others. It is zero before the first change.
+	// requestID distinguishes the request's writes from all others. Without a Base, each attempt has its own.
 	requestID uint64
 	// commandCounts counts the request's commands by the hash of their content.
 	commandCounts map[string]int
@@ -41,6 +43,11 @@ func (s *Service) WithOrigin(origin Origin) *Service {
 	origin.commandCounts, origin.bases = map[string]int{}, map[wire.RangeID]*wire.DirectoryRevision{}
 	copied := *s
 	copied.origin, copied.Client = origin, s.WithAbandonment(origin.IsAbandoned)
+	if origin.Base != nil {
+		id := copied.deriveFromBase("request")
+		copied.origin.OperationID, copied.origin.requestID = hex.EncodeToString(id), binary.BigEndian.Uint64(id)|1
+		copied.origin.GetAge = nil
+	}
 	copied.Manager = incident.NewManager(copied.Client, &copied)
 	return &copied
 }
@@ -70,60 +77,22 @@ func (s *Service) chooseOperationID(actor string, changes []*wire.DirectoryChang
 }
 
 // storeInOrder is StoreCommand for a client's command, which must not undo a change that follows the request.
-// StoreCommand checks IsAbandoned after the base was read, so the base precedes every such change.
 func (s *Service) storeInOrder(
 	rangeID wire.RangeID, command *wire.DirectoryCommand, done func(*wire.DirectoryResult, error),
 ) {
 	// A redemption and a renewal are conditional on their code and certificate.
-	first := command.Changes[0]
-	if first.GetGroup() == nil && first.GetHandset() == nil {
+	if first := command.Changes[0]; first.GetRedemption() != nil || first.GetRenewal() != nil {
 		s.StoreCommand(rangeID, command, done)
 		return
 	}
-	if command.RequestId = s.getRequestID(); s.origin.GetAge == nil {
+	switch command.RequestId = s.getRequestID(); {
+	case s.origin.Base != nil:
+		s.storeOnBase(rangeID, command, done)
+	case s.origin.GetAge != nil:
+		s.storeOnCurrentBase(rangeID, command, done)
+	default:
 		s.StoreCommand(rangeID, command, done)
-		return
 	}
-	s.fetchBase(rangeID, func(base *wire.DirectoryRevision, err error) {
-		if err != nil {
-			done(&wire.DirectoryResult{}, err)
-			return
-		}
-		command.Base = base
-		s.StoreCommand(rangeID, command, func(result *wire.DirectoryResult, err error) {
-			switch {
-			case !result.IsSuperseded:
-				done(result, err)
-			case s.origin.GetAge() < maxCurrentBaseAge:
-				delete(s.origin.bases, rangeID)
-				s.storeInOrder(rangeID, command, done)
-			default:
-				done(result, shard.WrapRangeError(rangeID, directory.ErrSuperseded))
-			}
-		})
-	})
-}
-
-func (s *Service) fetchBase(rangeID wire.RangeID, done func(*wire.DirectoryRevision, error)) {
-	if base := s.origin.bases[rangeID]; base != nil {
-		done(base, nil)
-		return
-	}
-	s.FetchAnswer(rangeID, &wire.DirectoryQuery{}, func(answer *wire.DirectoryAnswer, err error) {
-		base := &wire.DirectoryRevision{Generation: answer.Generation, Version: s.limitBaseVersion(answer.Version)}
-		if err == nil {
-			s.origin.bases[rangeID] = base
-		}
-		done(base, err)
-	})
-}
-
-// limitBaseVersion applies maxCurrentBaseAge to a current version. That is at least its command's time in microseconds.
-func (s *Service) limitBaseVersion(version uint64) uint64 {
-	if s.origin.GetAge == nil || s.origin.GetAge() < maxCurrentBaseAge {
-		return version
-	}
-	return min(version, uint64(max(s.Env.WallClock().Add(-s.origin.GetAge()).UnixMicro(), 0)))
 }
 
 // fenceAdditions makes every range refuse the earlier commands that would still add one of handsets to a group.
@@ -142,4 +111,16 @@ func (s *Service) fenceAdditions(handsets []string, done func(error)) {
 			finish(nil, shard.WrapRangeError(rangeID, replica.ErrNoQuorum))
 		}
 	}, func() { done(errs.GetFirst()) })
+}
+
+// omitCodes returns changes without their codes.
+func omitCodes(changes []*wire.DirectoryChange) []*wire.DirectoryChange {
+	return sliceutil.ConvertAll(changes, func(change *wire.DirectoryChange) *wire.DirectoryChange {
+		if len(change.GetHandset().GetCodeHash()) == 0 {
+			return change
+		}
+		change = proto.CloneOf(change)
+		change.GetHandset().CodeHash, change.GetHandset().CodeExpiresAtMs = nil, 0
+		return change
+	})
 }

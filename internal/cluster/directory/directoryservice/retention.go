@@ -1,6 +1,8 @@
 package directoryservice
 
 import (
+	"ringtalk/internal/base/sliceutil"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/state"
 )
@@ -16,7 +18,7 @@ func (s *Service) SetDefaultRetention(actor string, retention directory.Retentio
 			done(err)
 			return
 		}
-		s.StoreDefaultRetention(retention, s.StoreRevocations, func(err error) {
+		s.StoreDefaultRetention(retention, s.storeSetting, func(err error) {
 			if err != nil {
 				done(err)
 				return
@@ -29,6 +31,14 @@ func (s *Service) SetDefaultRetention(actor string, retention directory.Retentio
 	})
 }
 
+// storeSetting is StoreRevocations for entries that a client sets, and that a late request must therefore not replace.
+func (s *Service) storeSetting(entries []*wire.Revocation, done func(error)) {
+	s.storeInOrder(state.RevocationRange, &wire.DirectoryCommand{
+		Changes:     sliceutil.ConvertAll(entries, state.WrapRevocation),
+		FencedNames: sliceutil.ConvertAll(entries, (*wire.Revocation).GetHandset),
+	}, func(_ *wire.DirectoryResult, err error) { done(err) })
+}
+
 // ComputeExpiry is RecordingAccess.ComputeExpiry for a burst of group.
 func (s *Service) ComputeExpiry(
 	group *state.Group,
@@ -36,11 +46,6 @@ func (s *Service) ComputeExpiry(
 	startedAtMillis int64,
 ) (expiresAtMillis int64) {
 	history := group.FormerRetentions.IncludeDefault(group.Retention, s.GetDefaultRetention())
-	return directory.IncarnationRetention{
-		Retention: s.ResolveRetention(group.Retention),
-		History:   history,
-	}.ComputeExpiry(
-		groupVersion,
-		startedAtMillis,
-	)
+	incarnation := directory.IncarnationRetention{Retention: s.ResolveRetention(group.Retention), History: history}
+	return incarnation.ComputeExpiry(groupVersion, startedAtMillis)
 }

@@ -2,6 +2,7 @@ package directoryservice
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,6 +50,10 @@ func (s *Service) ChangeHandsets(actor string, changes []directory.HandsetChange
 		}
 	}
 	s.endMemberships(actor, deletedNames, func(wasMember map[string]bool, removalErr error) {
+		if errors.Is(removalErr, directory.ErrOutdatedBase) {
+			done(slices.Repeat([]directory.Outcome{{Err: removalErr}}, len(changes)))
+			return
+		}
 		s.submitHandsetChanges(actor, changes, removalErr == nil, func(outcomes []directory.Outcome) {
 			revocations := s.newBatch(actor, 0)
 			revocations.outcomes = outcomes
@@ -95,9 +100,15 @@ func (s *Service) endMemberships(actor string, handsets []string, done func(wasM
 		done(nil, nil)
 		return
 	}
-	s.fenceAdditions(handsets, func(fenceErr error) {
-		s.removeFromAllGroups(actor, handsets, func(wasMember map[string]bool, err error) {
-			done(wasMember, cmp.Or(err, fenceErr))
+	s.checkDeletions(handsets, func(isOutdated bool) {
+		if isOutdated {
+			done(nil, directory.ErrOutdatedBase)
+			return
+		}
+		s.fenceAdditions(handsets, func(fenceErr error) {
+			s.removeFromAllGroups(actor, handsets, func(wasMember map[string]bool, err error) {
+				done(wasMember, cmp.Or(err, fenceErr))
+			})
 		})
 	})
 }
@@ -200,7 +211,15 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 			}
 		}
 		part.reportFailedChecks(result.FailedChecks)
-		b.replaceLostCodes(rangeID, command, result, func() { b.confirmRevocations(part, result.Revocations, done) })
+		confirm := func() { b.confirmRevocations(part, result.Revocations, done) }
+		switch isRepeated := result.RequestId != command.RequestId; {
+		case err != nil || !isRepeated || !slices.ContainsFunc(part.changes, hasCode):
+			confirm()
+		case b.service.origin.Base != nil:
+			b.service.verifyCodes(part, confirm)
+		default:
+			b.replaceLostCodes(rangeID, command, result, confirm)
+		}
 	})
 }
 

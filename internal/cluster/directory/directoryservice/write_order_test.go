@@ -100,3 +100,22 @@ func TestAbandonedChangeDoesNotUndoLaterChange(t *testing.T) {
 		require.Len(t, s.FetchMembers("north"), len(addition.Members)+1)
 	})
 }
+
+func TestChangeOfAServerWhoseClocksStoppedDoesNotUndoLaterChange(t *testing.T) {
+	s := directorytest.StartSimulation(t, 1, 0)
+	s.PutGroup("north")
+	additions := []directory.GroupChange{{Name: "north", Members: directory.NewMembers("ann")}}
+	base, err := directorytest.CallNode(s, func(n *node.Node, done func(directory.Base, error)) {
+		n.Directory.PrepareBase(directoryservice.Scope{Groups: additions}, done)
+	})
+	require.NoError(t, err)
+	var changeErr error
+	heal := s.StartIsolatedRequest(directorytest.GetGroupRange("north"), "", false, func(service *directoryservice.Service) {
+		stopped := service.WithOrigin(directoryservice.Origin{Base: &base, GetAge: func() time.Duration { return 0 }})
+		stopped.ChangeGroups("dana", additions, func(outcomes []directory.Outcome) { changeErr = outcomes[0].Err })
+	})
+	s.ChangeGroups(additions[0], directory.GroupChange{Name: "north", RemovedMembers: []string{"ann"}})
+	heal()
+	require.Empty(t, s.FetchMembers("north"))
+	require.ErrorIs(t, changeErr, directory.ErrOutdatedBase)
+}

@@ -143,6 +143,17 @@ func (m *Manager) changeIncident(
 	})
 }
 
+// ResolveIncidentName passes to done the name under which the incident name is open, or would now be opened.
+func (m *Manager) ResolveIncidentName(name string, done func(string)) {
+	m.locateIncident(name, func(location incidentLocation) {
+		if location.open != nil {
+			done(location.open.Name)
+		} else {
+			done(cmp.Or(location.freeName, name))
+		}
+	})
+}
+
 // locateIncident reads the requested name and, unless that is taken, its substitutes.
 func (m *Manager) locateIncident(name string, done func(incidentLocation)) {
 	m.FetchGroupsByName([]string{name}, func(groups map[string]directory.GroupInfo, errs map[string]error) {
@@ -162,7 +173,7 @@ func (m *Manager) locateIncident(name string, done func(incidentLocation)) {
 }
 
 func (m *Manager) locateSubstitute(name string, location incidentLocation, done func(incidentLocation)) {
-	names := listSubstituteNames(name)
+	names := ListSubstituteNames(name)
 	m.FetchGroupsByName(names, func(groups map[string]directory.GroupInfo, errs map[string]error) {
 		for _, substitute := range names {
 			if group, exists := groups[substitute]; group.IsIncident && location.open == nil {

@@ -16,7 +16,8 @@ import (
 // standingSubstituteTimeout bounds how long the search of a standing group waits for the ranges of other names.
 const standingSubstituteTimeout = 200 * time.Millisecond
 
-func listSubstituteNames(name string) (names []string) {
+// ListSubstituteNames returns the names that an incident takes if the range of name has no majority.
+func ListSubstituteNames(name string) (names []string) {
 	for number := 2; number <= incidentNameCount; number++ {
 		if substitute := fmt.Sprintf("%s~%d", name, number); directory.ValidateName("incident", substitute) == nil {
 			names = append(names, substitute)
@@ -57,7 +58,7 @@ func (m *Manager) FetchSubstitutesByName(names []string, done func(map[string]di
 	}
 	var pending []string
 	for _, name := range names {
-		pending = append(pending, listSubstituteNames(name)...)
+		pending = append(pending, ListSubstituteNames(name)...)
 	}
 	var readNext func(finish func())
 	readNext = func(finish func()) {
@@ -93,7 +94,7 @@ func groupSubstitutes(names []string, answers map[string]*directory.Substitute) 
 	byName := map[string]directory.Substitutes{}
 	for _, name := range names {
 		var found directory.Substitutes
-		for _, substitute := range listSubstituteNames(name) {
+		for _, substitute := range ListSubstituteNames(name) {
 			if incident, isRead := answers[substitute]; !isRead {
 				found.Unreadable = append(found.Unreadable, substitute)
 			} else if incident != nil {

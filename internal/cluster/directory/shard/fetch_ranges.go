@@ -69,7 +69,7 @@ func (c *Client) FetchByName(
 		namesByRange[rangeID] = append(namesByRange[rangeID], name)
 	}
 	buildRangeQuery := func(rangeID wire.RangeID) *wire.DirectoryQuery { return buildQuery(namesByRange[rangeID]) }
-	c.fetchRanges(slices.Sorted(maps.Keys(namesByRange)), buildRangeQuery, collect, func(rangeErrs RangeErrors) {
+	c.FetchRanges(slices.Sorted(maps.Keys(namesByRange)), buildRangeQuery, collect, func(rangeErrs RangeErrors) {
 		for rangeID, err := range rangeErrs {
 			for _, name := range namesByRange[rangeID] {
 				errs[name] = err
@@ -140,8 +140,8 @@ func (e RangeErrors) GetFirst() error {
 	return e[slices.Min(slices.Collect(maps.Keys(e)))]
 }
 
-// fetchRanges passes the answer of each range to collect. That of a range without a majority is empty.
-func (c *Client) fetchRanges(
+// FetchRanges passes the answer of each range to collect. That of a range without a majority is empty.
+func (c *Client) FetchRanges(
 	rangeIDs []wire.RangeID, buildQuery func(wire.RangeID) *wire.DirectoryQuery,
 	collect func(*wire.DirectoryAnswer), done func(RangeErrors),
 ) {
@@ -160,5 +160,5 @@ func (c *Client) fetchRanges(
 func (c *Client) FetchAllRanges(
 	query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(RangeErrors),
 ) {
-	c.fetchRanges(c.ListRanges(), func(wire.RangeID) *wire.DirectoryQuery { return query }, collect, done)
+	c.FetchRanges(c.ListRanges(), func(wire.RangeID) *wire.DirectoryQuery { return query }, collect, done)
 }

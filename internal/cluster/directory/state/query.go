@@ -37,7 +37,7 @@ func (s *State) AnswerQuery(
 	case *wire.DirectoryQuery_OperationId:
 		answer.HasResult = s.findResult(query.OperationId) != nil
 	case *wire.DirectoryQuery_Check:
-		answer.IsSuperseded, answer.HasOwnWrite = s.isSuperseded(query.Check), s.hasWrite(query.Check.RequestId)
+		answer.IsSuperseded, answer.HasOwnResult = s.isSuperseded(query.Check), s.hasSucceeded(query.Check.RequestId)
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_Revocation:

@@ -131,6 +131,9 @@ func (s *State) HasWriteAfter(version uint64) bool {
 	})
 }
 
-func (s *State) hasWrite(requestID uint64) bool {
-	return slices.ContainsFunc(s.writes, func(write *wire.DirectoryWrite) bool { return write.RequestId == requestID })
+// hasSucceeded reports whether s still has the result of a command of the request that applied completely.
+func (s *State) hasSucceeded(requestID uint64) bool {
+	return slices.ContainsFunc(s.results, func(result *wire.DirectoryResult) bool {
+		return result.RequestId == requestID && len(result.Failures) == 0
+	})
 }

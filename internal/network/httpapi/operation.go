@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"sync"
+)
+
+// ReasonOutdatedBase is the Reason of a commit that might have undone a change since its preparation. The client may
+// prepare the request again only if no other attempt can have applied it.
+const ReasonOutdatedBase = "outdated_base"
+
+type operationValuesKey struct{}
+
+// GetOperationValues returns the values that the attempts of an operation share. ctx must come from WithOperationID.
+func GetOperationValues(ctx context.Context) *sync.Map {
+	return ctx.Value(operationValuesKey{}).(*sync.Map)
+}
+
+// HasOutdatedBase reports whether err is a response with ReasonOutdatedBase. Every server would give the same.
+func HasOutdatedBase(err error) bool {
+	response, isResponse := errors.AsType[*Error](err)
+	return isResponse && response.Reason == ReasonOutdatedBase
+}
+
+type attemptCountKey struct{}
+
+// WithAttemptCount returns a context for one Call, which adds the number of servers that it tries to count.
+func WithAttemptCount(ctx context.Context, count *int) context.Context {
+	return context.WithValue(ctx, attemptCountKey{}, count)
+}
+
+func countAttempt(ctx context.Context) {
+	if count, isCounted := ctx.Value(attemptCountKey{}).(*int); isCounted {
+		*count++
+	}
+}
