@@ -24,6 +24,12 @@ func selectStore(configured, alarms AlarmStore, suffix string) AlarmStore {
 	return configured
 }
 
+// IsReportingCrash reports whether the servers have yet to store the receipts of an earlier run that was not closed.
+func (h *Handset) IsReportingCrash() (isReporting bool) {
+	h.runOnLoop(func() { isReporting = h.inline.core.Recordings().IsReportingCrash() })
+	return isReporting
+}
+
 // HasUnconfirmedBursts reports whether the handset talks, or still uploads a burst of this run or an earlier one.
 func (h *Handset) HasUnconfirmedBursts() (hasBursts bool) {
 	h.runOnLoop(func() { hasBursts = h.inline.core.Recordings().HasUnconfirmedBursts() })

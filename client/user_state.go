@@ -14,7 +14,8 @@ const (
 	UserOffline   = UserState(wire.PresenceState_PRESENCE_STATE_OFFLINE)   // A gateway does not reach its user.
 )
 
-// SetUserState changes the state for all groups. Frames are delivered in every state.
+// SetUserState changes the state for all groups. Frames are delivered in every state, so call ReportUnheard for
+// those that the user does not hear.
 func (h *Handset) SetUserState(state UserState) {
 	h.runOnLoop(func() { h.inline.SetUserState(state) })
 }

@@ -9,7 +9,7 @@ Session 1.
 - Dates still select the joins that overlap a burst, so servers' clocks that are wrong by seconds can select the wrong ones (K16).
 - Two runs that each played a part of one burst give `unknown`. Their counts cannot be added, because two instances of a handset can run at once.
 - A page that is removed from a group while it has no coverage stays `unknown` for the bursts of that outage: its gateway cannot end a join that may continue on another.
-- A frozen page reports when it runs again, and is `unknown` until then. It compares the burst's date with its own clock to say `suspended`.
+- A gateway notices a frozen page after up to 6 s, and the bursts until then are `unknown` until the page runs again. The page then compares the burst's date with its own clock to say `suspended`.
 - `mayPrecedeRun` still guesses by dates, but now only whether a count is sent as exact or as a lower bound. Once no version 3 server remains,
   every count before the run's first live burst can be a bound, which the servers resolve.
 

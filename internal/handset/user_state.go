@@ -18,6 +18,9 @@ func (h *Handset) SetUserState(state wire.PresenceState) {
 		return
 	}
 	h.user.state = state
+	if state != wire.PresenceState_PRESENCE_STATE_OFFLINE { // A user without contact may still be suspended.
+		h.recordings.SetSuspended(state == wire.PresenceState_PRESENCE_STATE_SUSPENDED)
+	}
 	h.registration.Refresh()
 	for _, joined := range h.calls {
 		joined.subscription.Refresh()

@@ -13,17 +13,29 @@ async function waitForAnswer(group: string, token: number, handset: string, expe
   await expect.poll(fetchAnswer, REPORT_POLLING).toMatch(expected);
 }
 
-test("heard says why a muted, a closed and a crashed page, and a handset without a device, played nothing", async () => {
-  await cluster.runCommand("group", "create", "North", "Talker", "Muted", "Closed", "Crashed", "Spare");
+test("heard says why a muted, frozen, closed or crashed page, or a member without a device, played nothing", async () => {
+  await cluster.runCommand(
+    "group",
+    "create",
+    "North",
+    "Talker",
+    "Muted",
+    "Frozen",
+    "Closed",
+    "Crashed",
+    "Spare",
+  );
   await cluster.addHandset("Spare");
-  const [talker, muted, closed, crashed] = await Promise.all([
+  const [talker, muted, frozen, closed, crashed] = await Promise.all([
     fixture.signIn("Talker"),
     fixture.signIn("Muted"),
+    fixture.signIn("Frozen"),
     fixture.signIn("Closed"),
     fixture.signIn("Crashed"),
   ]);
   await talker.talkAndStore(25);
   await Promise.all([closed.waitForSilence(), crashed.waitForSilence()]);
+  await frozen.setFrozen(true);
   await muted.page.evaluate(() => window.audioContext?.suspend());
   await closed.page.close({ runBeforeUnload: true });
   const url = crashed.page.url();
@@ -31,12 +43,15 @@ test("heard says why a muted, a closed and a crashed page, and a handset without
   const crash = crashed.page.waitForEvent("crash");
   debuggerSession.send("Page.crash").catch(() => undefined); // A crashed page does not reply.
   await crash;
+  const showGroup = async () => JSON.stringify(await cluster.runCommand("group", "show", "North"));
+  await expect.poll(showGroup, REPORT_POLLING).toMatch(/"(state|presence)":"suspended"/);
 
   await talker.talkAndStore(25);
   await crashed.page.close();
   await fixture.openTab(crashed, url);
   await waitForAnswer("North", 2, "Spare", /"outcome":"offline".*had not enrolled/);
   await waitForAnswer("North", 2, "Muted", /"outcome":"sound_off"/);
+  await waitForAnswer("North", 2, "Frozen", /"outcome":"suspended"/);
   await waitForAnswer("North", 2, "Closed", /"outcome":"offline".*had disconnected/);
   await waitForAnswer("North", 2, "Crashed", /"outcome":"offline"/);
   await waitForAnswer("North", 1, "Closed", /"outcome":"live"/);

@@ -279,7 +279,8 @@ func (s *sharedHandset) closeHandset() {
 	s.connection = nil
 }
 
-// closeIfUnused keeps a handset that has a call, or must still send an alarm or a burst. It requires s.mutex.
+// closeIfUnused keeps a handset that has a call, or must still send an alarm, a burst or the receipts of a crashed
+// run. It requires s.mutex.
 func (s *sharedHandset) closeIfUnused() {
 	if s.connection == nil || len(s.connection.listeners) > 0 {
 		return
@@ -287,7 +288,7 @@ func (s *sharedHandset) closeIfUnused() {
 	handset := s.connection.handset
 	// Close waits for the stores, which must not delay the next alarm.
 	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() || len(s.queuedSpeech) > 0 ||
-		slices.ContainsFunc(handset.OwnAlarms(), needsRepetition)
+		slices.ContainsFunc(handset.OwnAlarms(), needsRepetition) || handset.IsReportingCrash()
 	if s.isStopped || !isNeeded {
 		s.rememberAlarms(handset)
 		s.closeHandset()

@@ -105,14 +105,14 @@ type Client struct {
 	downloads  []*download
 	prefetches []*download
 	// partialDownloads has the frame counts of the bursts whose latest download was incomplete.
-	partialDownloads             map[burstID]int
-	savedVersions                []savedVersion
-	saveTimer, receiptSaveTimer  *clock.Timer
-	isStandby, hasOtherInstances bool
-	isClosing, hasUserLeft       bool
-	lastLiveAudio                clock.Time
-	uploadWindow, downloadWindow window
-	profileGroups                []string
+	partialDownloads                    map[burstID]int
+	savedVersions                       []savedVersion
+	saveTimer, receiptSaveTimer         *clock.Timer
+	isStandby, hasOtherInstances        bool
+	isClosing, hasUserLeft, isSuspended bool
+	lastLiveAudio                       clock.Time
+	uploadWindow, downloadWindow        window
+	profileGroups                       []string
 	// latestRemovalMillis is the highest removed_at_ms of any profile.
 	latestRemovalMillis int64
 	hasProfile          bool

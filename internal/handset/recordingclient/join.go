@@ -49,23 +49,24 @@ func (g *groupState) endJoin() {
 		return
 	}
 	clear(g.client.liveBursts[:]) // A further batch must begin another join.
-	if g.client.mayReportAbsence() {
-		for _, receipt := range g.join.describeEnd() {
+	ended := g.join
+	if g.join = nil; g.client.mayReportAbsence() {
+		for _, receipt := range ended.describeEnd() {
 			g.queueReceipt(receipt)
 		}
 	}
-	g.join = nil
 }
 
 // describeEnd returns the receipts that are true if no further frame arrives.
 func (j *join) describeEnd() []queuedReceipt {
 	interval := proto.CloneOf(j.receipt.Join)
 	interval.AfterToken, interval.LastToken = j.getUnplayedToken(), j.lastToken
-	receipts := []queuedReceipt{{&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, Join: interval}, j.contactAt}}
-	if j.receipt.Join.AfterToken == 0 { // The servers read only the receipts that are dated near a burst.
-		receipts = append(receipts, queuedReceipt{&wire.Receipt{Type: j.receipt.Type, Join: interval}, j.receipt.createdAt})
+	end := queuedReceipt{&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, Join: interval}, j.contactAt}
+	if j.receipt.Join.AfterToken != 0 {
+		return []queuedReceipt{end}
 	}
-	return receipts
+	// The servers read only the receipts that are dated near a burst, so the start is repeated with the tokens.
+	return []queuedReceipt{end, {&wire.Receipt{Type: j.receipt.Type, Join: interval}, j.receipt.createdAt}}
 }
 
 // getUnplayedToken returns the highest token up to which the join has played nothing so far.
@@ -99,7 +100,8 @@ func (g *groupState) recordPlayableToken(token uint64) {
 		j.lastToken = token
 		g.client.saveReceipts()
 	}
-	if g.isJoinUnreported && len(g.servers) > 0 { // The servers' latest state of the handset must not exclude the audio.
+	// The servers' latest state of the handset must not exclude the audio.
+	if g.isJoinUnreported && len(g.servers) > 0 {
 		g.isJoinUnreported = false
 		for _, server := range g.servers {
 			g.sendReceiptsTo(server)

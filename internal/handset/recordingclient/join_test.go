@@ -36,6 +36,12 @@ func TestNextRunEndsTheJoinAtTheTokenThatWasSavedBeforeItsPlayout(t *testing.T) 
 	next := newFixture(t, Config{})
 	require.NoError(t, next.RestoreReceipts(saved))
 	assert.Equal(t, []uint64{4}, next.listEndedJoins())
+	assert.True(t, next.IsReportingCrash())
+
+	crashed.Close()
+	afterClose := newFixture(t, Config{})
+	require.NoError(t, afterClose.RestoreReceipts(saved))
+	assert.False(t, afterClose.IsReportingCrash())
 }
 
 func TestDamagedSavedReceiptsStateNothing(t *testing.T) {
@@ -81,4 +87,16 @@ func TestRequestWithJoinsFitsInOneDatagram(t *testing.T) {
 	request := &wire.ReceiptsRequest{Id: math.MaxUint64, Group: wire.GroupID("north").Bytes(), SentAt: math.MaxInt64}
 	request.Receipts = slices.Repeat([]*wire.Receipt{receipt}, countReceiptsOfRequest(queue))
 	assert.LessOrEqual(t, proto.Size(request), transport.MaxUnfragmentedSize)
+}
+
+func TestJoinOfASuspendedUserEndsAndBeginsAgainWhenItRuns(t *testing.T) {
+	f := newFixture(t, Config{ReportsPlayout: true})
+	getLatestState := func() wire.ReceiptType { return f.group.receipts[len(f.group.receipts)-1].Type }
+	f.deliverPlayableBatch(1)
+	f.SetSuspended(true)
+	f.deliverPlayableBatch(2)
+	assert.Equal(t, []uint64{1}, f.listEndedJoins())
+	assert.Equal(t, wire.ReceiptType_RECEIPT_TYPE_SUSPENDED, getLatestState())
+	f.SetSuspended(false)
+	assert.Equal(t, wire.ReceiptType_RECEIPT_TYPE_JOINED, getLatestState())
 }

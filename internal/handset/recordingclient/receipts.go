@@ -37,6 +37,8 @@ type receiptQueue struct {
 	hasReportedState bool
 	// isJoinUnreported says that the latest join has been neither acknowledged nor sent by recordPlayableToken.
 	isJoinUnreported bool
+	// isReportingCrash says that receipts may have those of an earlier run that was not closed.
+	isReportingCrash bool
 }
 
 type queuedReceipt struct {
@@ -123,13 +125,13 @@ func (c *Client) repeatStates() {
 
 // mayReportJoins reports whether this handset speaks for its user. That of a gateway may continue on another handset.
 func (c *Client) mayReportJoins() bool {
-	return !c.isStandby && !c.hasUserLeft && (!c.isClosing || !c.config.ReportsPlayout)
+	return !c.isStandby && !c.hasUserLeft && !c.isSuspended && (!c.isClosing || !c.config.ReportsPlayout)
 }
 
 // mayReportAbsence reports whether the user hears nothing that this handset does not receive.
 func (c *Client) mayReportAbsence() bool { return c.mayReportJoins() && !c.hasOtherInstances }
 
-// reportState reports RECEIPT_TYPE_NOT_JOINED or RECEIPT_TYPE_CLOSED.
+// reportState reports a state in which the handset plays nothing.
 func (g *groupState) reportState(state wire.ReceiptType) {
 	if !g.client.mayReportAbsence() {
 		return
@@ -165,9 +167,9 @@ func (g *groupState) scheduleReceipts() {
 	g.sentReceiptCount = 0
 	switch {
 	case len(g.receipts) == 0:
-		g.isJoinUnreported = false
+		g.isJoinUnreported, g.isReportingCrash = false, false
 		g.receiptRequest.close()
-	case g.joinedAt == 0 || countReceiptsOfRequest(g.receipts) < len(g.receipts):
+	case g.join == nil || countReceiptsOfRequest(g.receipts) < len(g.receipts):
 		g.receiptRequest.startRound(unjoinedReceiptDelay)
 	default:
 		g.receiptRequest.startRound(joinedReceiptDelay)
@@ -215,11 +217,34 @@ func (g *groupState) handleReceiptsReply(reply *wire.ReceiptsReply) {
 		g.addProvisionalReceipts(g.receipts[:g.sentReceiptCount])
 	}
 	// The next run would date a saved state by its own wall clock. Any other receipt can be repeated without effect.
-	if slices.ContainsFunc(g.receipts[:g.sentReceiptCount], func(queued queuedReceipt) bool { return queued.Token == 0 }) {
+	isState := func(queued queuedReceipt) bool { return queued.Token == 0 }
+	if slices.ContainsFunc(g.receipts[:g.sentReceiptCount], isState) {
 		g.client.scheduleReceiptSave()
 	}
 	g.receipts = slices.Delete(g.receipts, 0, g.sentReceiptCount)
 	g.scheduleReceipts()
+}
+
+// SetSuspended says whether a gateway's user has stopped running, and so can neither play nor report. Its joins end
+// meanwhile.
+func (c *Client) SetSuspended(isSuspended bool) {
+	if !c.config.ReportsPlayout || isSuspended == c.isSuspended {
+		return
+	}
+	c.isSuspended = false
+	for _, id := range wire.SortedIDs(c.groups) {
+		switch g := c.groups[id]; {
+		case g.joinedAt == 0:
+		case isSuspended:
+			g.endJoin()
+			g.reportState(wire.ReceiptType_RECEIPT_TYPE_SUSPENDED)
+		default:
+			g.beginJoin()
+		}
+	}
+	clear(c.liveBursts[:]) // The burst in progress belongs to the new join.
+	c.isSuspended = isSuspended
+	c.repeatStates()
 }
 
 // ReportClosed says that a gateway's user has stopped listening, and will not continue on another gateway.

@@ -69,12 +69,16 @@ func (c *Client) RestoreReceipts(state []byte) error {
 	saved.Checksum = 0
 	switch {
 	case saved.FormatVersion > savedReceiptsVersion:
-		return fmt.Errorf("the saved receipts have format version %d, expected %d", saved.FormatVersion, savedReceiptsVersion)
+		return fmt.Errorf("the saved receipts have format version %d, expected %d",
+			saved.FormatVersion, savedReceiptsVersion)
 	case err != nil || checksum != computeChecksum(saved):
 		return fmt.Errorf("the saved receipts of %d bytes are damaged", len(state))
 	}
 	for _, group := range saved.Groups {
 		g := c.getOrCreateGroup(group.Name)
+		g.isReportingCrash = !slices.ContainsFunc(group.Receipts, func(receipt *wire.Receipt) bool {
+			return receipt.Type == wire.ReceiptType_RECEIPT_TYPE_CLOSED
+		})
 		for _, receipt := range group.Receipts {
 			// A wall clock that was set back must not date a state in this run.
 			createdAt := min(c.getTime().Add(time.UnixMilli(receipt.ChangedAtMs).Sub(c.env.WallClock())), c.startedAt)
@@ -83,4 +87,14 @@ func (c *Client) RestoreReceipts(state []byte) error {
 		}
 	}
 	return nil
+}
+
+// IsReportingCrash reports whether the receipts of an earlier run that was not closed are unacknowledged.
+func (c *Client) IsReportingCrash() bool {
+	for _, g := range c.groups {
+		if g.isReportingCrash {
+			return true
+		}
+	}
+	return false
 }

@@ -85,6 +85,13 @@ func coversJoin(count *wire.Receipt, join *wire.JoinInterval) bool {
 	return count.Join != nil && join != nil && join.RunId == count.Join.RunId && join.Number <= count.Join.Number
 }
 
+// idleFindings has the states in which a handset plays nothing.
+var idleFindings = map[wire.ReceiptType]finding{
+	wire.ReceiptType_RECEIPT_TYPE_CLOSED:     {OutcomeOffline, "had disconnected before the burst", nil},
+	wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED: {OutcomeOtherGroup, "was not listening to this group", nil},
+	wire.ReceiptType_RECEIPT_TYPE_SUSPENDED:  {OutcomeSuspended, "was suspended by its device", nil},
+}
+
 // explainAbsence returns why the handset played nothing of the burst, if that follows from its joins.
 func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 	if !h.isComplete || len(h.playing) > 0 || len(h.states) == 0 {
@@ -93,17 +100,15 @@ func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 	// The last state before the burst decides. If the handset was joined then, the last one during the burst does.
 	var cause *wire.Receipt
 	for _, state := range h.states {
-		isIdle := state.Type == wire.ReceiptType_RECEIPT_TYPE_CLOSED || state.Type == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED
+		_, isIdle := idleFindings[state.Type]
 		wasIdle := cause != nil && cause.ChangedAtMs <= h.info.StartedAtMs
 		if isIdle && (state.ChangedAtMs <= h.info.StartedAtMs || !wasIdle && state.ChangedAtMs <= h.info.GetEndMillis()) {
 			cause = state
 		}
 	}
-	switch cause.GetType() {
-	case wire.ReceiptType_RECEIPT_TYPE_CLOSED:
-		return finding{OutcomeOffline, "had disconnected before the burst reached it", cause}, true
-	case wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED:
-		return finding{OutcomeOtherGroup, "was not listening to this group", cause}, true
+	if found, isIdle := idleFindings[cause.GetType()]; isIdle {
+		found.state = cause
+		return found, true
 	}
 	return finding{OutcomeOffline, "was out of contact or not running", h.states[0]}, true
 }
