@@ -8,7 +8,7 @@ Session 1.
   gives `offline` for a burst of which some was played and never reported. Only blocking playout, or a lease that is written ahead, would close that.
 - Dates still select the joins that overlap a burst, so servers' clocks that are wrong by seconds can select the wrong ones (K16).
 - Two runs that each played a part of one burst give `unknown`. Their counts cannot be added, because two instances of a handset can run at once.
-- A page that is removed from a group while it has no coverage stays `unknown` for the bursts of that outage: its gateway cannot end a join that may continue on another.
+- A gateway ends the join of a silent page when it drops the socket. The bursts that it forwarded until then are `unknown` unless the page reports them, which a removed member cannot.
 - A gateway notices a frozen page after up to 6 s, and the bursts until then are `unknown` until the page runs again. The page then compares the burst's date with its own clock to say `suspended`.
 - `mayPrecedeRun` still guesses by dates, but now only whether a count is sent as exact or as a lower bound. Once no version 3 server remains,
   every count before the run's first live burst can be a bound, which the servers resolve.
@@ -29,6 +29,7 @@ The missing fact was which tokens an earlier run, or an ended join, could have p
 | A run saves the receipts that are due if it ends at once | The next run sends them (heard-3), also a "played live" that no server had yet |
 | A run sends only lower bounds for earlier bursts | heard-1 and fix-201 |
 | The page stores a burst before its first frame, and says when it closes | A crashed or closed page has definite answers |
+| A gateway ends its own join when the socket closes, dated before any successor's can have begun | A page that is killed or without coverage is `offline` before it returns |
 | The directory says who had no certificate | No hedge about a member without a device |
 
 The cost is two small writes per burst on a handset with a store, and up to two more receipts per join.

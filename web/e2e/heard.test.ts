@@ -38,7 +38,6 @@ test("heard says why a muted, frozen, closed or crashed page, or a member withou
   await frozen.setFrozen(true);
   await muted.page.evaluate(() => window.audioContext?.suspend());
   await closed.page.close({ runBeforeUnload: true });
-  const url = crashed.page.url();
   const debuggerSession = await crashed.page.context().newCDPSession(crashed.page);
   const crash = crashed.page.waitForEvent("crash");
   debuggerSession.send("Page.crash").catch(() => undefined); // A crashed page does not reply.
@@ -47,12 +46,10 @@ test("heard says why a muted, frozen, closed or crashed page, or a member withou
   await expect.poll(showGroup, REPORT_POLLING).toMatch(/"(state|presence)":"suspended"/);
 
   await talker.talkAndStore(25);
-  await crashed.page.close();
-  await fixture.openTab(crashed, url);
   await waitForAnswer("North", 2, "Spare", /"outcome":"offline".*had not enrolled/);
   await waitForAnswer("North", 2, "Muted", /"outcome":"sound_off"/);
   await waitForAnswer("North", 2, "Frozen", /"outcome":"suspended"/);
   await waitForAnswer("North", 2, "Closed", /"outcome":"offline".*had disconnected/);
-  await waitForAnswer("North", 2, "Crashed", /"outcome":"offline"/);
+  await waitForAnswer("North", 2, "Crashed", /"outcome":"offline".*not running/);
   await waitForAnswer("North", 1, "Closed", /"outcome":"live"/);
 });

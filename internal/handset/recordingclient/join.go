@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +12,10 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 )
+
+// maxGatewayOverlap exceeds the time for which a gateway keeps the handset of a user who has continued on another.
+// The end of its join is dated that much earlier, since the servers read only the latest state before a burst.
+const maxGatewayOverlap = 45 * time.Second
 
 // join is a period in which the handset can receive a group's audio. Its receipts bound the tokens that it played, so
 // the servers can answer for the bursts of which the handset never learns.
@@ -24,6 +29,8 @@ type join struct {
 	// endedToken is the latest hold that had ended according to the first reply, which arrived at answeredAt.
 	endedToken uint64
 	answeredAt clock.Time
+	// ownToken is the latest of the handset's own that followed no missed burst.
+	ownToken uint64
 	// contactAt precedes every burst after lastToken that the join has missed.
 	contactAt clock.Time
 }
@@ -45,12 +52,16 @@ func (g *groupState) identifyLatestJoin() *wire.JoinInterval {
 }
 
 func (g *groupState) endJoin() {
-	if g.join == nil {
+	c, ended := g.client, g.join
+	if ended == nil {
 		return
 	}
-	clear(g.client.liveBursts[:]) // A further batch must begin another join.
-	ended := g.join
-	if g.join = nil; g.client.mayReportAbsence() {
+	g.join = nil
+	clear(c.liveBursts[:]) // A further batch must begin another join.
+	if c.isClosing && c.config.ReportsPlayout {
+		ended.contactAt = max(ended.receipt.createdAt, min(ended.contactAt, c.getTime().Add(-maxGatewayOverlap)))
+	}
+	if c.speaksForUser() && !c.hasOtherInstances {
 		for _, receipt := range ended.describeEnd() {
 			g.queueReceipt(receipt)
 		}
@@ -85,8 +96,15 @@ func (g *groupState) recordReply(endedToken uint64) {
 	j, now := g.join, g.client.getTime()
 	if j.answeredAt == 0 {
 		j.endedToken, j.answeredAt = endedToken, now
-	} else if endedToken <= max(j.lastToken, j.endedToken) {
+	} else if endedToken <= max(j.lastToken, j.endedToken, j.ownToken) {
 		j.contactAt = now
+	}
+}
+
+// recordOwnToken keeps the handset's own burst from counting as one that the join has missed.
+func (g *groupState) recordOwnToken(token uint64) {
+	if j := g.join; j != nil && j.answeredAt != 0 && token == max(j.lastToken, j.endedToken, j.ownToken)+1 {
+		j.ownToken = token
 	}
 }
 

@@ -67,19 +67,6 @@ func TestAudioAfterARefusalBeginsAnotherJoin(t *testing.T) {
 	assert.Equal(t, []uint64{1, 1, 2}, f.listEndedJoins())
 }
 
-func TestGatewayEndsAJoinOnlyIfItsUserHasClosed(t *testing.T) {
-	for hasUserLeft, expected := range map[bool][]uint64{false: nil, true: {3}} {
-		f := newFixture(t, Config{ReportsPlayout: true})
-		if f.deliverPlayableBatch(3); hasUserLeft {
-			f.ReportClosed()
-			f.deliverPlayableBatch(4)
-		}
-		f.BeginClose()
-		f.Leave(f.group.id)
-		assert.Equal(t, expected, f.listEndedJoins())
-	}
-}
-
 func TestRequestWithJoinsFitsInOneDatagram(t *testing.T) {
 	join := &wire.JoinInterval{RunId: 1, Number: 1 << 14, AfterToken: math.MaxUint64, LastToken: 1 << 55}
 	receipt := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, AgeMs: 1 << 30, Join: join}
@@ -99,4 +86,24 @@ func TestJoinOfASuspendedUserEndsAndBeginsAgainWhenItRuns(t *testing.T) {
 	assert.Equal(t, wire.ReceiptType_RECEIPT_TYPE_SUSPENDED, getLatestState())
 	f.SetSuspended(false)
 	assert.Equal(t, wire.ReceiptType_RECEIPT_TYPE_JOINED, getLatestState())
+}
+
+func TestGatewayReportsItsUserAsClosedOnlyIfTheUserSaidSo(t *testing.T) {
+	for _, hasUserLeft := range []bool{false, true} {
+		f := newFixture(t, Config{ReportsPlayout: true})
+		if f.deliverPlayableBatch(3); hasUserLeft {
+			f.ReportClosed()
+			f.deliverPlayableBatch(4)
+		}
+		f.BeginClose()
+		f.Leave(f.group.id)
+		f.Close()
+		assert.Equal(t, []uint64{3}, f.listEndedJoins())
+		latest := f.group.receipts[len(f.group.receipts)-1]
+		assert.Equal(t, hasUserLeft, latest.Type == wire.ReceiptType_RECEIPT_TYPE_CLOSED)
+		if !hasUserLeft {
+			end := f.group.receipts[1]
+			assert.Equal(t, maxGatewayOverlap, f.getTime().Sub(end.createdAt), "the next gateway's join must follow it")
+		}
+	}
 }

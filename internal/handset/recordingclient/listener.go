@@ -245,6 +245,7 @@ func (g *groupState) observeOwnToken(token uint64) {
 	if g.client.isStandby {
 		return
 	}
+	g.recordOwnToken(token)
 	g.advanceTo(token, token-1)
 	if own := g.findTokenRange(token); own != nil {
 		own.remove()

@@ -123,9 +123,12 @@ func (c *Client) repeatStates() {
 	}
 }
 
-// mayReportJoins reports whether this handset speaks for its user. That of a gateway may continue on another handset.
+// speaksForUser is false for a gateway's handset whose user plays nothing, or reports through another.
+func (c *Client) speaksForUser() bool { return !c.isStandby && !c.hasUserLeft && !c.isSuspended }
+
+// mayReportJoins is also false while a gateway's handset closes, because its user may continue on another.
 func (c *Client) mayReportJoins() bool {
-	return !c.isStandby && !c.hasUserLeft && !c.isSuspended && (!c.isClosing || !c.config.ReportsPlayout)
+	return c.speaksForUser() && (!c.isClosing || !c.config.ReportsPlayout)
 }
 
 // mayReportAbsence reports whether the user hears nothing that this handset does not receive.
