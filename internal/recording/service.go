@@ -53,7 +53,8 @@ type Service struct {
 func New(env machine.Environment, layers Layers, config Config) *Service {
 	endpoint, ring := layers.Endpoint, layers.Overlay
 	locations := location.New(env, ring, layers.Host)
-	permissions := access.New(env, access.Layers{Overlay: ring, Directory: layers.Directory, Forwarder: layers.Forwarder})
+	permissions := access.New(env,
+		access.Layers{Overlay: ring, Directory: layers.Directory, Forwarder: layers.Forwarder})
 	s := &Service{}
 	s.Store = replication.NewStore(env, replication.Layers{
 		Endpoint: endpoint, Overlay: ring, Directory: layers.Directory, Locations: locations,

@@ -105,7 +105,8 @@ const (
 	ReceiptType_RECEIPT_TYPE_FRAMES_LOST ReceiptType = 4
 	ReceiptType_RECEIPT_TYPE_REPLAYED    ReceiptType = 5
 	ReceiptType_RECEIPT_TYPE_SOUND_OFF   ReceiptType = 9
-	ReceiptType_RECEIPT_TYPE_SUSPENDED   ReceiptType = 10
+	// Without a token it is a state, like those below.
+	ReceiptType_RECEIPT_TYPE_SUSPENDED ReceiptType = 10
 	// The handset's state in the group from the receipt's time on. These have no token.
 	ReceiptType_RECEIPT_TYPE_JOINED     ReceiptType = 6
 	ReceiptType_RECEIPT_TYPE_NOT_JOINED ReceiptType = 7

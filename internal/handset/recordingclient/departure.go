@@ -11,8 +11,8 @@ import (
 
 const maxDepartureCount = 16
 
-// departure finds the last burst that began before the handset left a group, or was refused in it. Without coverage, the handset
-// may have learned of none of the bursts after afterToken, and no refresh follows.
+// departure finds the last burst that began before the handset left a group, or was refused in it. Without coverage,
+// the handset may have learned of none of the bursts after afterToken, and no refresh follows.
 type departure struct {
 	group                 *groupState
 	afterToken, lastToken uint64
@@ -66,8 +66,8 @@ func (g *groupState) limitDepartures(lastToken uint64) {
 	}
 }
 
-// advanceDepartures runs before ranges are opened from latestToken up to token. One parent can still forward audio after
-// another's refusal, and a second range of that burst would count only some of its frames.
+// advanceDepartures runs before ranges are opened from latestToken up to token. One parent can still forward audio
+// after another's refusal, and a second range of that burst would count only some of its frames.
 func (g *groupState) advanceDepartures(token uint64) {
 	for _, pending := range g.departures {
 		if g.isRefused && pending.leftAt > g.joinedAt && pending.afterToken == g.latestToken {
@@ -134,7 +134,8 @@ func (d *departure) finishPage(isPartial bool) {
 
 func (d *departure) addRange(lastToken uint64) {
 	g := d.group
-	// A second range of a burst with live audio would count only some of its frames. split applies that to longer ranges.
+	// A second range of a burst with live audio would count only some of its frames. split applies that to longer
+	// ranges.
 	if live := g.findTokenRange(lastToken); d.afterToken+1 < lastToken || live == nil || live.lastArrival == 0 {
 		missed := g.addTokenRange(d.afterToken, lastToken)
 		missed.notBefore, missed.mayPrecedeAssignment, missed.unassignedAt = d.joinedAt, d.mayPrecedeAssignment, d.unassignedAt

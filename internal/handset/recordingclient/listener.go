@@ -29,7 +29,8 @@ const (
 type listener struct {
 	// joinedAt is zero while the group is not joined.
 	joinedAt clock.Time
-	// From unjoinedAt until joinedAt, the group was in the profile or had been left, and was not joined. It is zero before both.
+	// From unjoinedAt until joinedAt, the group was in the profile or had been left, and was not joined. It is zero
+	// before both.
 	unjoinedAt clock.Time
 	// isRefused says that the group has been closed, or the handset removed from it.
 	isRefused bool

@@ -11,7 +11,8 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// A burst is saved only while a restart could lose it, so a handset that talks directly to a running replica writes nothing.
+// A burst is saved only while a restart could lose it, so a handset that talks directly to a running replica writes
+// nothing.
 const (
 	savedFormatVersion = 1
 	saveInterval       = 500 * time.Millisecond
@@ -34,7 +35,8 @@ func (c *Client) scheduleSave() {
 	}
 }
 
-// ObserveTalkGap notes that frames of the hold in group expired without an acknowledgement, or that their replica may lose them.
+// ObserveTalkGap notes that frames of the hold in group expired without an acknowledgement, or that their replica may
+// lose them.
 // Until the upload, the handset may have their only copy.
 func (c *Client) ObserveTalkGap(group wire.ID) {
 	if hold := c.findHold(group); hold != nil {
@@ -44,7 +46,8 @@ func (c *Client) ObserveTalkGap(group wire.ID) {
 }
 
 // SetBacklog retains the captured frames that AddFrame will get next for the hold in group. No server has them, so
-// the burst is saved with them once they exceed saveInterval. That starts at once, because their source may drop its copy.
+// the burst is saved with them once they exceed saveInterval. That starts at once, because their source may drop its
+// copy.
 func (c *Client) SetBacklog(group wire.ID, frames [][]byte) {
 	hold := c.findHold(group)
 	if hold == nil {

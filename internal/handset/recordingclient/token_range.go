@@ -57,7 +57,8 @@ type tokenRange struct {
 	wasJoined bool
 	state     rangeState
 	request   *request
-	// mayPrecedeAssignment limits the range to the bursts of the present membership, and of any other since unassignedAt.
+	// mayPrecedeAssignment limits the range to the bursts of the present membership, and of any other since
+	// unassignedAt.
 	mayPrecedeAssignment  bool
 	unassignedAt          clock.Time
 	retryCount, pollCount int
@@ -366,8 +367,8 @@ func (r *tokenRange) addMissedReceipt(frameCount uint32, mayPrecedeRun bool) {
 }
 
 // addCountReceipt reports the played count unless that repeats the previous receipt. The servers compare it with
-// whatever the burst has later. mayContinue says that the burst may be in progress. A gateway's user counts the frames of
-// its earlier runs too, so mayPrecedeRun does not apply to it.
+// whatever the burst has later. mayContinue says that the burst may be in progress. A gateway's user counts the frames
+// of its earlier runs too, so mayPrecedeRun does not apply to it.
 func (r *tokenRange) addCountReceipt(mayPrecedeRun, mayContinue bool) {
 	g, previous := r.group, r.receipt
 	receipt := &wire.Receipt{

@@ -17,7 +17,8 @@ const (
 	authorizationLifetime = 3 * time.Second
 	// maxAccessBatchSize bounds the handsets of one read of the directory.
 	maxAccessBatchSize = 1024
-	// restoreGracePeriod is how long after a loss a backup is awaited that may raise the retention of an expired ticket.
+	// restoreGracePeriod is how long after a loss a backup is awaited that may raise the retention of an expired
+	// ticket.
 	restoreGracePeriod = 7 * clock.Day
 )
 
@@ -52,7 +53,9 @@ func (a *group) dropOutdatedAuthorizations(now clock.Time) {
 }
 
 // CheckMembership passes the versions of the group whose bursts handset may fetch to done.
-func (s *Service) CheckMembership(id, handset wire.ID, done func(access directory.Entitlement, refusal wire.RecordingRefusal)) {
+func (s *Service) CheckMembership(
+	id, handset wire.ID, done func(access directory.Entitlement, refusal wire.RecordingRefusal),
+) {
 	if s.accessWaiterCount >= maxWaiterCount || len(s.groups) >= maxGroupCount && s.groups[id] == nil {
 		done(nil, unavailable)
 		return
@@ -81,7 +84,8 @@ func (s *Service) fetchAccess(g *group) {
 	s.Directory.FetchAccessHistory(g.id, handsets, func(history directory.RecordingAccess, err error) {
 		g.isFetchingAccess, s.accessWaiterCount = false, s.accessWaiterCount-count
 		if err == nil {
-			g.reportTerms, g.termsReadAt, g.isUnknownGroup = history.ReportTerms, s.env.Scheduler.Now(), history.IsUnknownGroup
+			g.reportTerms, g.isUnknownGroup = history.ReportTerms, history.IsUnknownGroup
+			g.termsReadAt = s.env.Scheduler.Now()
 		}
 		if g.authorizations == nil {
 			g.authorizations, g.formerMembers = map[wire.ID]authorization{}, map[wire.ID]bool{}

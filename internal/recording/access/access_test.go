@@ -18,9 +18,10 @@ import (
 var groupID = wire.GroupID(recordingtest.GroupName)
 
 func checkMembership(s *recordingtest.Simulation, name string) (directory.Entitlement, wire.RecordingRefusal) {
-	return recordingtest.Call(s, func(service *recording.Service, done func(directory.Entitlement, wire.RecordingRefusal)) {
-		service.Queries.Access.CheckMembership(groupID, wire.HandsetID(name), done)
-	})
+	return recordingtest.Call(s,
+		func(service *recording.Service, done func(directory.Entitlement, wire.RecordingRefusal)) {
+			service.Queries.Access.CheckMembership(groupID, wire.HandsetID(name), done)
+		})
 }
 
 func TestMemberIsEntitledToTheVersionsOfItsMembership(t *testing.T) {

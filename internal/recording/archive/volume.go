@@ -21,7 +21,8 @@ type Volume interface {
 	// Lineage is storage.Disk.Lineage for the index. It runs on the writer, after Open has succeeded.
 	Lineage() uint64
 	// MergeConfirmedPeers adds peers to the servers that have replaced the copies of a volume which does not open, and
-	// returns all of them. The set outlasts a restart, but neither a new lineage nor a successful Open. It runs on the writer.
+	// returns all of them. The set outlasts a restart, but neither a new lineage nor a successful Open. It runs on the
+	// writer.
 	MergeConfirmedPeers(peers []wire.ID) []wire.ID
 	// Get returns a copy of the value of key, or nil if key is absent.
 	Get(key []byte) ([]byte, error)

@@ -41,8 +41,8 @@ func newIncompleteExport(selection Selection) incompleteExport {
 	return export
 }
 
-// repeatSearch returns e with a new search result. If the search returns an error, the earlier failure remains. If a recording that
-// the failed search omitted may have expired since, a second element has expiredFailure.
+// repeatSearch returns e with a new search result. If the search returns an error, the earlier failure remains. If a
+// recording that the failed search omitted may have expired since, a second element has expiredFailure.
 func (e incompleteExport) repeatSearch(source Source) []incompleteExport {
 	if e.SearchFailure == expiredFailure {
 		return []incompleteExport{e}

@@ -43,7 +43,8 @@ func decodeManifestLine(encoded []byte) (line manifestLine, isIntact bool) {
 	return line, filepath.IsLocal(line.File) || line.File == "" && (line.Failure != "" || line.IncompleteExports != nil)
 }
 
-// checkCompleteness returns an error if the tables name a recording that items lack, so that new ones would drop its rows.
+// checkCompleteness returns an error if the tables name a recording that items lack, so that new ones would drop its
+// rows.
 func (d *outputDirectory) checkCompleteness(items []*item) error {
 	checksums, err := os.ReadFile(filepath.Join(d.path, checksumsName))
 	if os.IsNotExist(err) {

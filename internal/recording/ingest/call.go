@@ -40,19 +40,20 @@ func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, repl
 	}
 	write := &archive.Write{Record: &wire.ArchiveRecord{Info: info, Partner: request.Partner}, Audio: request.Audio}
 	isUrgent := request.IsUrgent || len(request.Audio) == 0 && info.PresentFrameCount > 0
-	s.Store.AcceptWrites(caller, request.PartnerBootId, []*archive.Write{write}, isUrgent, func(result *wire.ArchiveResult) {
-		if isAmendment && result.Refusal == accepted {
-			s.Locations.AddAmendment(id, info)
-		}
-		if b := s.findBurst(id, info.Token); b != nil && result.Refusal == accepted && info.IsComplete() {
-			b.archived = info
-			b.dropUnrequestedFrames()
-		}
-		if result.Refusal == accepted {
-			s.Store.CheckRetention(info, isAmendment)
-		}
-		reply(result)
-	})
+	s.Store.AcceptWrites(caller, request.PartnerBootId, []*archive.Write{write}, isUrgent,
+		func(result *wire.ArchiveResult) {
+			if isAmendment && result.Refusal == accepted {
+				s.Locations.AddAmendment(id, info)
+			}
+			if b := s.findBurst(id, info.Token); b != nil && result.Refusal == accepted && info.IsComplete() {
+				b.archived = info
+				b.dropUnrequestedFrames()
+			}
+			if result.Refusal == accepted {
+				s.Store.CheckRetention(info, isAmendment)
+			}
+			reply(result)
+		})
 }
 
 // hasVersion reports whether the burst has as many frames as info, and is final if that is.

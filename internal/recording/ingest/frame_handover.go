@@ -13,9 +13,11 @@ import (
 
 const (
 	maxHandoverCalls = 8
-	// A burst is handed over again only after minRepeatedHandoverFrames further frames, so that a talker cannot delay a stop forever.
+	// A burst is handed over again only after minRepeatedHandoverFrames further frames, so that a talker cannot delay a
+	// stop forever.
 	minRepeatedHandoverFrames = 25
-	// The local store gets the frames that no replica has accepted within remoteHandoverPeriod, before a stop times out.
+	// The local store gets the frames that no replica has accepted within remoteHandoverPeriod, before a stop times
+	// out.
 	remoteHandoverPeriod = 3 * time.Second
 )
 
@@ -28,7 +30,8 @@ func (s *Service) HandOverFrames() (isFinished bool) {
 	var pending []*Burst
 	for _, g := range s.groups {
 		for _, b := range g.bursts {
-			if b.phase != phaseSettled && b.info.PresentFrameCount > b.handoverThreshold && b.archived == nil && b.needsStoring() {
+			if b.phase != phaseSettled && b.info.PresentFrameCount > b.handoverThreshold && b.archived == nil &&
+				b.needsStoring() {
 				pending = append(pending, b)
 			}
 		}
@@ -42,7 +45,9 @@ func (s *Service) HandOverFrames() (isFinished bool) {
 
 func (b *Burst) handOverFrames(deadline clock.Time, finish func()) {
 	s := b.service
-	replicas := slices.DeleteFunc(s.Locations.ListReplicas(b.group.id), func(server wire.ID) bool { return !s.Store.IsAvailable(server) })
+	replicas := slices.DeleteFunc(s.Locations.ListReplicas(b.group.id), func(server wire.ID) bool {
+		return !s.Store.IsAvailable(server)
+	})
 	b.handoverThreshold = b.info.PresentFrameCount + minRepeatedHandoverFrames
 	if b.phase == phaseSettled {
 		finish()
@@ -67,18 +72,21 @@ func (b *Burst) handOverFrames(deadline clock.Time, finish func()) {
 }
 
 // sendFrames tries one of replicas after the other, and starts no call after deadline.
-func (s *Service) sendFrames(frames *wire.ArchiveCall_Copy, replicas []wire.ID, deadline clock.Time, done func(isAccepted bool)) {
+func (s *Service) sendFrames(
+	frames *wire.ArchiveCall_Copy, replicas []wire.ID, deadline clock.Time, done func(isAccepted bool),
+) {
 	if len(replicas) == 0 || s.getTime() >= deadline {
 		done(false)
 		return
 	}
-	s.Store.Call(replicas[0], &wire.ArchiveCall{Method: &wire.ArchiveCall_Handover{Handover: frames}}, func(result *wire.ArchiveResult) {
-		if result.Refusal == accepted {
-			done(true)
-		} else {
-			s.sendFrames(frames, replicas[1:], deadline, done)
-		}
-	})
+	s.Store.Call(replicas[0], &wire.ArchiveCall{Method: &wire.ArchiveCall_Handover{Handover: frames}},
+		func(result *wire.ArchiveResult) {
+			if result.Refusal == accepted {
+				done(true)
+			} else {
+				s.sendFrames(frames, replicas[1:], deadline, done)
+			}
+		})
 }
 
 // acceptFrames takes over the duty to store frames, unless their talker completes the burst.

@@ -126,7 +126,9 @@ func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply replication.Reply
 
 // LoadBurst passes the burst to done with every frame that exists, unless its hold is in progress. The audio
 // is acquired.
-func (s *Service) LoadBurst(id wire.ID, token uint64, scope replication.Scope, done func(*Burst, wire.RecordingRefusal)) {
+func (s *Service) LoadBurst(
+	id wire.ID, token uint64, scope replication.Scope, done func(*Burst, wire.RecordingRefusal),
+) {
 	if token == 0 {
 		done(nil, notFound)
 		return

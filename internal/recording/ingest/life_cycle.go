@@ -257,7 +257,8 @@ func (b *Burst) storeGathered() {
 func (b *Burst) mayHaveSettled() bool {
 	s := b.service
 	return b.isGrantObserved &&
-		(!s.Locations.HasCurrentReplica(b.group.id) || b.endedAt != 0 && s.env.Scheduler.Since(b.endedAt) > awaitedDuration)
+		(!s.Locations.HasCurrentReplica(b.group.id) ||
+			b.endedAt != 0 && s.env.Scheduler.Since(b.endedAt) > awaitedDuration)
 }
 
 // store enters phaseStoring: it makes the present version durable in two sites, and tells the uploader.
@@ -317,7 +318,8 @@ func (b *Burst) finishStoring(info *wire.BurstInfo, refusal wire.RecordingRefusa
 	}
 }
 
-// retryStoring keeps a refused burst whose talker will not offer it again. It leaves half of the memory to other bursts.
+// retryStoring keeps a refused burst whose talker will not offer it again. It leaves half of the memory to other
+// bursts.
 func (b *Burst) retryStoring() {
 	s := b.service
 	hasCapacity := s.stats.MemoryBytes < maxMemoryBytes/2 && s.burstCount < maxBurstCount/2

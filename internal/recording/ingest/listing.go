@@ -134,7 +134,8 @@ func (s *Service) runListing(l *Listing) {
 			s.runListing(l)
 			return
 		}
-		l.finishedAt, l.coverage = s.getTime(), coverage{s.Store.MayHideRecords(silent), s.Store.MayHideBothCopies(silent)}
+		l.finishedAt, l.coverage = s.getTime(),
+			coverage{s.Store.MayHideRecords(silent), s.Store.MayHideBothCopies(silent)}
 		if len(l.nextWaiters) > 0 {
 			s.startListing(l.ListingKey, l.nextWaiters...)
 		}
@@ -219,7 +220,8 @@ func (s *Service) addTiming(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
 	return info
 }
 
-// isInMemory reports whether the disk has nothing to add to a lookup. It can have a burst before the replica applies its grant.
+// isInMemory reports whether the disk has nothing to add to a lookup. It can have a burst before the replica applies
+// its grant.
 func (s *Service) isInMemory(id wire.ID, afterToken, lastToken uint64) bool {
 	for token := lastToken; token > afterToken && lastToken-token < ListingLimit; token-- {
 		b := s.findBurst(id, token)

@@ -108,7 +108,8 @@ func (s *Service) authorizeUpload(
 func (s *Service) mayRestoreTicketKey(request *wire.UploadRequest) bool {
 	lostAtMillis, mayBeLost := s.Directory.GetLossTime(wire.ParseID(request.Group))
 	unverified := controller.ParseTicket(request.Ticket)
-	return mayBeLost && unverified.IsRecorded() && (!s.Store.HasExpired(unverified) || s.Access.IsLossRecent(lostAtMillis))
+	return mayBeLost && unverified.IsRecorded() &&
+		(!s.Store.HasExpired(unverified) || s.Access.IsLossRecent(lostAtMillis))
 }
 
 // verifyTicket passes the definition in ticket to done, or nil if the replicas do not accept it.

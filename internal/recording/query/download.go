@@ -74,7 +74,9 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 }
 
 // selectMemberships returns the suffix of access that request asks for.
-func (s *Service) selectMemberships(access directory.Entitlement, bursts []*wire.BurstInfo, request *wire.ListRequest) directory.Entitlement {
+func (s *Service) selectMemberships(
+	access directory.Entitlement, bursts []*wire.BurstInfo, request *wire.ListRequest,
+) directory.Entitlement {
 	isUnseen := func(info *wire.BurstInfo) bool {
 		ageMillis := s.measureAge(info) // It is negative after a wrong wall clock.
 		return access[:1].Contains(info.GroupVersion) && max(ageMillis, -ageMillis) < int64(request.UnassignedAgeMs)
@@ -105,7 +107,8 @@ func (s *Service) followListReply(session *transport.Session, request *wire.List
 func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) (recent []*wire.BurstInfo) {
 	followsRecent, limit := maxAgeMillis == 0, int64(maxAgeMillis)
 	for _, info := range slices.Backward(bursts) {
-		if ageMillis := s.measureAge(info) - (info.GetEndMillis() - info.StartedAtMs); followsRecent || ageMillis <= limit {
+		ageMillis := s.measureAge(info) - (info.GetEndMillis() - info.StartedAtMs)
+		if followsRecent || ageMillis <= limit {
 			// A date far in the future is wrong, and implies nothing about the later bursts.
 			recent, followsRecent = append(recent, info), followsRecent || ageMillis >= -limit
 		}
@@ -163,21 +166,23 @@ func (s *Service) handleDownloadRequest(session *transport.Session, request *wir
 		if isRefused(refusal) {
 			return
 		}
-		s.Bursts.LoadBurst(id, request.Token, replication.AskIndexedStores, func(b *ingest.Burst, refusal wire.RecordingRefusal) {
-			if isRefused(refusal) {
-				return
-			}
-			s.Access.SelectEntitled(peer, access, []*wire.BurstInfo{b.GetInfo()}, func(entitled []*wire.BurstInfo, err error) {
-				switch {
-				case err != nil:
-					isRefused(unavailable)
-				case len(entitled) == 0:
-					isRefused(notEntitled)
-				default:
-					isRefused(s.sendChunks(session, request, b))
+		s.Bursts.LoadBurst(id, request.Token, replication.AskIndexedStores,
+			func(b *ingest.Burst, refusal wire.RecordingRefusal) {
+				if isRefused(refusal) {
+					return
 				}
+				s.Access.SelectEntitled(peer, access, []*wire.BurstInfo{b.GetInfo()},
+					func(entitled []*wire.BurstInfo, err error) {
+						switch {
+						case err != nil:
+							isRefused(unavailable)
+						case len(entitled) == 0:
+							isRefused(notEntitled)
+						default:
+							isRefused(s.sendChunks(session, request, b))
+						}
+					})
 			})
-		})
 	})
 }
 

@@ -56,7 +56,9 @@ func (s *Service) auditDownloads() {
 }
 
 func describeDownloads(info *wire.BurstInfo, names []string) (entries []directory.AuditEntry) {
-	entry := directory.AuditEntry{Action: "recording.download", Target: info.Group, Detail: fmt.Sprint("token ", info.Token)}
+	entry := directory.AuditEntry{
+		Action: "recording.download", Target: info.Group, Detail: fmt.Sprint("token ", info.Token),
+	}
 	if len(names) <= maxSeparateEntryCount {
 		for _, entry.Actor = range names {
 			entries = append(entries, entry)

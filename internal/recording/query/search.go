@@ -165,20 +165,23 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 
 // NewNotFoundError returns the error for a burst that no store has.
 func NewNotFoundError(group string, token uint64) error {
-	return newRefusal(apierror.CodeNotFound, "group %q has no recording with token %d; it may have expired", group, token)
+	return newRefusal(apierror.CodeNotFound, "group %q has no recording with token %d; it may have expired", group,
+		token)
 }
 
 // Fetch collects one recording, without a check of entitlement.
 func (s *Service) Fetch(group string, token uint64, done func(Recording, error)) {
-	s.Bursts.LoadBurst(wire.GroupID(group), token, replication.AskStoresOrEveryone, func(b *ingest.Burst, refusal wire.RecordingRefusal) {
-		switch refusal {
-		case accepted:
-			frames, err := wire.ParseAudio(b.GetAudio())
-			done(Recording{describeEntry(b.GetInfo()), wire.PadFrames(frames, b.GetInfo())}, err)
-		case notFound:
-			done(Recording{}, NewNotFoundError(group, token))
-		default:
-			done(Recording{}, fmt.Errorf("burst %d of group %q is in progress, or its servers do not answer", token, group))
-		}
-	})
+	s.Bursts.LoadBurst(wire.GroupID(group), token, replication.AskStoresOrEveryone,
+		func(b *ingest.Burst, refusal wire.RecordingRefusal) {
+			switch refusal {
+			case accepted:
+				frames, err := wire.ParseAudio(b.GetAudio())
+				done(Recording{describeEntry(b.GetInfo()), wire.PadFrames(frames, b.GetInfo())}, err)
+			case notFound:
+				done(Recording{}, NewNotFoundError(group, token))
+			default:
+				done(Recording{},
+					fmt.Errorf("burst %d of group %q is in progress, or its servers do not answer", token, group))
+			}
+		})
 }

@@ -102,7 +102,8 @@ func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 	for _, state := range h.states {
 		_, isIdle := idleFindings[state.Type]
 		wasIdle := cause != nil && cause.ChangedAtMs <= h.info.StartedAtMs
-		if isIdle && (state.ChangedAtMs <= h.info.StartedAtMs || !wasIdle && state.ChangedAtMs <= h.info.GetEndMillis()) {
+		if isIdle &&
+			(state.ChangedAtMs <= h.info.StartedAtMs || !wasIdle && state.ChangedAtMs <= h.info.GetEndMillis()) {
 			cause = state
 		}
 	}

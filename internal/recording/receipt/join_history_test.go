@@ -44,24 +44,29 @@ func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
 		own      receipts
 		expected Outcome
 	}{
-		"the join is open":                     {receipts{joined}, OutcomeUnknown},
-		"it ended with an earlier token":       {receipts{joined, newEnd(-2000, 6)}, OutcomeOffline},
-		"it ended with this token":             {receipts{joined, newEnd(100, 7)}, OutcomeUnknown},
-		"the token outranks a wrong date":      {receipts{joined, newEnd(-2000, 7)}, OutcomeUnknown},
-		"an old server dropped the tokens":     {receipts{joined, withoutTokens}, OutcomeUnknown},
-		"it was left before a frame arrived":   {receipts{joined, newEnd(-2000, 6), leftDuring}, OutcomeOtherGroup},
-		"a join began after the token":         {receipts{left, newStart(2000, 1, 7)}, OutcomeOtherGroup},
-		"a repetition adds that token":         {receipts{left, newStart(2000, 1, 0), newStart(2001, 1, 7)}, OutcomeOtherGroup},
-		"it began before the token":            {receipts{left, newStart(2000, 1, 6)}, OutcomeUnknown},
-		"the state before it is unknown":       {receipts{newStart(2000, 1, 7)}, OutcomeUnknown},
-		"a bound covers the only join":         {receipts{joined, newEnd(100, 7), newBound(1, 20)}, OutcomeFramesLost},
-		"the start of that join has expired":   {receipts{newEnd(100, 7), newBound(1, 20)}, OutcomeFramesLost},
-		"a crashed run may have played more":   {receipts{joined, newStart(500, 2, 6), newBound(2, 20)}, OutcomeUnknown},
-		"the earlier run counted no frame":     {receipts{joined, newStart(500, 2, 6), newBound(1, 0), newBound(2, 20)}, OutcomeFramesLost},
+		"the join is open":                   {receipts{joined}, OutcomeUnknown},
+		"it ended with an earlier token":     {receipts{joined, newEnd(-2000, 6)}, OutcomeOffline},
+		"it ended with this token":           {receipts{joined, newEnd(100, 7)}, OutcomeUnknown},
+		"the token outranks a wrong date":    {receipts{joined, newEnd(-2000, 7)}, OutcomeUnknown},
+		"an old server dropped the tokens":   {receipts{joined, withoutTokens}, OutcomeUnknown},
+		"it was left before a frame arrived": {receipts{joined, newEnd(-2000, 6), leftDuring}, OutcomeOtherGroup},
+		"a join began after the token":       {receipts{left, newStart(2000, 1, 7)}, OutcomeOtherGroup},
+		"a repetition adds that token": {receipts{left, newStart(2000, 1, 0), newStart(2001, 1, 7)},
+			OutcomeOtherGroup},
+		"it began before the token":          {receipts{left, newStart(2000, 1, 6)}, OutcomeUnknown},
+		"the state before it is unknown":     {receipts{newStart(2000, 1, 7)}, OutcomeUnknown},
+		"a bound covers the only join":       {receipts{joined, newEnd(100, 7), newBound(1, 20)}, OutcomeFramesLost},
+		"the start of that join has expired": {receipts{newEnd(100, 7), newBound(1, 20)}, OutcomeFramesLost},
+		"a crashed run may have played more": {receipts{joined, newStart(500, 2, 6), newBound(2, 20)},
+			OutcomeUnknown},
+		"the earlier run counted no frame": {receipts{joined, newStart(500, 2, 6), newBound(1, 0), newBound(2, 20)},
+			OutcomeFramesLost},
 		"the page's reason outranks another's": {receipts{lost, soundOff}, OutcomeSoundOff},
 	} {
 		e := evidence{
-			info:     &wire.BurstInfo{Token: 7, Talker: "ada", StartedAtMs: burstStartMillis, ExpiresAtMs: 1, FrameCount: 50},
+			info: &wire.BurstInfo{
+				Token: 7, Talker: "ada", StartedAtMs: burstStartMillis, ExpiresAtMs: 1, FrameCount: 50,
+			},
 			receipts: map[wire.ID]receipts{wire.HandsetID("bo"): test.own},
 		}
 		assert.Equal(t, test.expected, e.judge("bo").Outcome, name)

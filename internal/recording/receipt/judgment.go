@@ -62,7 +62,8 @@ func hasReceipt(receipts []*wire.Receipt, receiptType wire.ReceiptType) bool {
 // countReplayedFrames returns the frames of the longest replay, and whether those are all that the recording has now.
 func (e *evidence) countReplayedFrames(receipts []*wire.Receipt) (frameCount uint32, isWhole bool) {
 	for _, receipt := range receipts {
-		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_REPLAYED { // Stored receipts of protocol version 2 have no count.
+		// Stored receipts of protocol version 2 have no count.
+		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_REPLAYED {
 			frameCount = max(frameCount, cmp.Or(receipt.ReplayedFrameCount, e.info.PresentFrameCount))
 			isWhole = frameCount >= e.info.PresentFrameCount
 		}
@@ -147,7 +148,8 @@ func (e *evidence) explainCounts(delivery Delivery, counts []*wire.Receipt) (fou
 	case hasPlayedAll && (e.info.IsFinal || hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_LIVE)):
 		found.outcome, found.phrase = OutcomeLive, "played the whole burst live"
 	case hasPlayedAll:
-		found.outcome, found.phrase = OutcomeLive, "played live all that reached the servers; the talker may have said more"
+		found.outcome, found.phrase = OutcomeLive,
+			"played live all that reached the servers; the talker may have said more"
 	case slices.ContainsFunc(counts, (*wire.Receipt).GetIsLowerBound):
 		found.outcome, found.phrase = OutcomeUnknown, unknownPhrase+"no report covers all of it, and one run "+share
 	case hasReceipt(counts, wire.ReceiptType_RECEIPT_TYPE_SUSPENDED):

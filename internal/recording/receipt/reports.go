@@ -96,7 +96,9 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 				finish()
 			})
 		}, func() {
-			receipts := slices.DeleteFunc(request.Receipts, func(receipt *wire.Receipt) bool { return expiries[receipt] <= sentAt })
+			receipts := slices.DeleteFunc(request.Receipts, func(receipt *wire.Receipt) bool {
+				return expiries[receipt] <= sentAt
+			})
 			mustBeDurable := len(receipts) > 0 && (s.Overlay.Self().State != overlay.StateActive || q.refusedCount > 0)
 			for _, receipt := range receipts {
 				s.addReceipt(id, receipt, sentAt, expiries[receipt])
@@ -219,7 +221,8 @@ func (s *Service) findReportExpiry(
 ) {
 	current, longest := sentAt+terms.Retention.Milliseconds(), sentAt+terms.LongestRetention.Milliseconds()
 	switch {
-	case current == longest, receipt.Token == 0 && receipt.ChangedAtMs > terms.ChangedAtMs+wire.PlayoutAllowance.Milliseconds():
+	case current == longest,
+		receipt.Token == 0 && receipt.ChangedAtMs > terms.ChangedAtMs+wire.PlayoutAllowance.Milliseconds():
 		done(current)
 	case receipt.Token == 0:
 		done(longest)

@@ -11,8 +11,9 @@ import (
 	"ringtalk/internal/recording/archive"
 )
 
-// awaitedCopies has the peers that may have the only copy of a record which this store has lost. While one of them is silent,
-// the absence of a record here proves nothing. A peer is removed only when it confirms the replacement or leaves the ring.
+// awaitedCopies has the peers that may have the only copy of a record which this store has lost. While one of them is
+// silent, the absence of a record here proves nothing. A peer is removed only when it confirms the replacement or
+// leaves the ring.
 type awaitedCopies struct {
 	// requests has the zero ID while a store that opened empty, or in a new lineage, has not determined its peers.
 	requests replacementRequests
@@ -22,7 +23,8 @@ type awaitedCopies struct {
 	isPolling bool
 	// lineage is that of the volume, once it has opened.
 	lineage uint64
-	// failedVersions is the value of stored.FailedVersions when the store opened, if a new lineage is its only loss. Otherwise it is nil.
+	// failedVersions is the value of stored.FailedVersions when the store opened, if a new lineage is its only loss.
+	// Otherwise it is nil.
 	failedVersions map[wire.ID]uint64
 	// currentFailedVersions is the next value of stored.FailedVersions.
 	currentFailedVersions map[wire.ID]uint64
@@ -30,7 +32,8 @@ type awaitedCopies struct {
 
 func (s *Store) initializeAwaitedCopies() {
 	s.awaited = awaitedCopies{
-		requests: replacementRequests{}, currentFailedVersions: map[wire.ID]uint64{}, timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers),
+		requests: replacementRequests{}, currentFailedVersions: map[wire.ID]uint64{},
+		timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers),
 	}
 	for _, member := range s.Overlay.Members() {
 		s.updateFailedVersion(member.ID)

@@ -27,9 +27,11 @@ const (
 // catchUp collects the evidence that a store which has just opened lacks nothing: each peer has compared the
 // records that name this server, and this server those that name the peer.
 type catchUp struct {
-	// unconfirmed has the peers whose evidence is outstanding. It is nil until the store is open and the server has joined.
+	// unconfirmed has the peers whose evidence is outstanding. It is nil until the store is open and the server has
+	// joined.
 	unconfirmed map[wire.ID]bool
-	// wasEmpty says that the store opened without a record. includesAllPeers is false for a server that is new to the ring.
+	// wasEmpty says that the store opened without a record. includesAllPeers is false for a server that is new to the
+	// ring.
 	wasEmpty, includesAllPeers bool
 	// hasWitness says that a peer has answered whether it knows an earlier run.
 	hasWitness      bool
@@ -58,8 +60,8 @@ func (s *Store) beginCatchUp(hasRecords bool) {
 	}
 }
 
-// discardLostAudio removes the records of deleted segments, which the digests would count as present. previous is the first record
-// of the preceding call. If that is still there, the store takes no writes.
+// discardLostAudio removes the records of deleted segments, which the digests would count as present. previous is the
+// first record of the preceding call. If that is still there, the store takes no writes.
 func (s *Store) discardLostAudio(previous *wire.ArchiveRecord) {
 	var lost []*wire.ArchiveRecord
 	s.readArchive(func(_ *wire.ArchiveResult, now int64) (err error) {
@@ -140,7 +142,8 @@ func (s *Store) pollCatchUp() {
 	}
 	rpc.VisitWithLimit(maxCatchUpCalls, s.listUnconfirmedPeers(), s.askPeer, func() {
 		if len(c.unconfirmed) == 0 || c.hasWitness && len(s.listUnconfirmedPeers()) == 0 {
-			if s.awaited.requests[wire.ID{}] != nil && s.Overlay.HasEarlierRun() { // The witnesses may have restarted since.
+			// The witnesses may have restarted since.
+			if s.awaited.requests[wire.ID{}] != nil && s.Overlay.HasEarlierRun() {
 				s.includeAllPeers()
 			}
 			s.resolveAwaitedPeers(nil)
@@ -198,7 +201,8 @@ func (s *Store) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp) 
 	case s.repair.unverified[caller] != 0:
 		result.Refusal = unavailable
 		s.scheduleRepair(caller, 0)
-	case (isLeaving(member) || s.mayTakeSecondCopy(caller) || s.getRecentRefusal(caller) == storeFailed) && s.expediteReplacements():
+	case (isLeaving(member) || s.mayTakeSecondCopy(caller) || s.getRecentRefusal(caller) == storeFailed) &&
+		s.expediteReplacements():
 		result.Refusal = unavailable
 	}
 	return result
@@ -210,7 +214,8 @@ func (s *Store) mayTakeSecondCopy(server wire.ID) bool {
 	return !isLeaving(member) && s.areSeparate(s.Overlay.SelfID(), server) && s.getRecentRefusal(server) == accepted
 }
 
-// expediteReplacements starts the passes for the records whose partner is invalid or may not have them yet, and reports whether there is any.
+// expediteReplacements starts the passes for the records whose partner is invalid or may not have them yet, and reports
+// whether there is any.
 func (s *Store) expediteReplacements() (isPending bool) {
 	for _, partner := range wire.SortedIDs(s.repair.unverified) {
 		if !s.isValidPartner(partner) || s.repair.isSuccessor[partner] && s.IsAvailable(partner) {
@@ -227,7 +232,8 @@ func (s *Store) expeditePass(partner wire.ID) {
 	}
 }
 
-// ExpediteRepair starts the passes that can restore a second copy on an available server, and reports whether there is any.
+// ExpediteRepair starts the passes that can restore a second copy on an available server, and reports whether there is
+// any.
 func (s *Store) ExpediteRepair() (isPending bool) {
 	for _, partner := range wire.SortedIDs(s.repair.unverified) {
 		if _, isNamed := s.repair.sharedBytes[partner]; isNamed && s.IsAvailable(partner) && s.writer.isOpen {

@@ -21,7 +21,8 @@ func (s *Store) loadClockCorrections(encoded []byte) {
 }
 
 func (s *Store) saveClockCorrections() {
-	encoded, _ := binary.Append(nil, binary.BigEndian, s.Overlay.ListClockCorrections()) // Every field has a fixed size.
+	// Every field has a fixed size.
+	encoded, _ := binary.Append(nil, binary.BigEndian, s.Overlay.ListClockCorrections())
 	write := &archive.Write{Action: archive.ActionSetClockCorrections, ClockCorrections: encoded}
 	s.writeArchive([]*archive.Write{write}, true, func(error) {}) // The writer reports a failure.
 }

@@ -18,12 +18,13 @@ type lostServers struct {
 	timer        *clock.Timer
 	// requests ask the peers, while this store is not open, to confirm that none of their records depends on it.
 	requests replacementRequests
-	// unindexed has the stores that every query asks, because the store that would name them in the index has lost its records:
-	// those that await copies, and those that failed before they repaired a loss.
+	// unindexed has the stores that every query asks, because the store that would name them in the index has lost its
+	// records: those that await copies, and those that failed before they repaired a loss.
 	unindexed map[wire.ID]bool
 }
 
-// initializeLostServers must follow initializeRepair, so that the pass for a lost server is due when its loss is recorded.
+// initializeLostServers must follow initializeRepair, so that the pass for a lost server is due when its loss is
+// recorded.
 func (s *Store) initializeLostServers() {
 	s.lost = lostServers{
 		numbers: map[wire.ID]uint64{}, requests: replacementRequests{}, unindexed: map[wire.ID]bool{},
@@ -49,7 +50,8 @@ func (s *Store) recordLoss(server wire.ID) {
 }
 
 func (s *Store) updateUnindexed(member overlay.Member) {
-	if member.AwaitsCopies && member.State != overlay.StateLeft || member.IsFailed && member.RepairedLossNumber < s.lost.latestNumber {
+	if member.AwaitsCopies && member.State != overlay.StateLeft ||
+		member.IsFailed && member.RepairedLossNumber < s.lost.latestNumber {
 		s.lost.unindexed[member.ID] = true
 	} else {
 		delete(s.lost.unindexed, member.ID)

@@ -186,7 +186,8 @@ func (s *Store) PlaceCopies(p Placement, done func(storedCount int, refusal wire
 	if len(servers) < s.countRequiredCopies() && p.Policy == PlaceNewBurst {
 		replicas := s.Locations.ListReplicas(p.Group)
 		servers = s.selectStorageServers(p, func(server wire.ID) bool {
-			return isEligible(server) || slices.Contains(replicas, server) && s.IsAvailable(server) && p.refusals[server] == accepted
+			return isEligible(server) ||
+				slices.Contains(replicas, server) && s.IsAvailable(server) && p.refusals[server] == accepted
 		})
 	}
 	refusalCount := len(p.refusals)

@@ -103,13 +103,17 @@ func (s *Store) countPendingBytes() (byteCount int64) {
 
 func getMemberStatus(member overlay.Member) memberStatus {
 	hasLeft := member.State == overlay.StateLeft
-	return memberStatus{member.BootID, member.IsFailed || hasLeft, member.State == overlay.StateDraining, hasLeft, member.LossNumber != 0}
+	return memberStatus{
+		bootID: member.BootID, isGone: member.IsFailed || hasLeft, isDraining: member.State == overlay.StateDraining,
+		hasLeft: hasLeft, isLost: member.LossNumber != 0,
+	}
 }
 
 func (s *Store) initializeRepair() {
 	s.repair = repair{
 		due: map[wire.ID]clock.Time{}, members: map[wire.ID]memberStatus{}, lacksCopyFrom: map[wire.ID]bool{},
-		restartedAt: map[wire.ID]clock.Time{}, wasDrained: map[wire.ID]bool{}, timer: s.env.Scheduler.NewTimer(s.startRound),
+		restartedAt: map[wire.ID]clock.Time{}, wasDrained: map[wire.ID]bool{},
+		timer:      s.env.Scheduler.NewTimer(s.startRound),
 		unverified: map[wire.ID]uint64{}, sharedBytes: map[wire.ID]int64{}, isSuccessor: map[wire.ID]bool{},
 	}
 	// No change is reported for the members that the server has stored.

@@ -76,7 +76,9 @@ type retentionPass struct {
 }
 
 func (s *Store) initializeExpiry() {
-	s.expiry = expiry{startedAt: s.getTime(), startedAtMillis: s.getWallMillis(), unconfirmedRaises: map[string]*clock.Timer{}}
+	s.expiry = expiry{
+		startedAt: s.getTime(), startedAtMillis: s.getWallMillis(), unconfirmedRaises: map[string]*clock.Timer{},
+	}
 	s.expiry.unwrittenRaises = map[wire.ID][]unwrittenRaise{}
 	s.expiry.timer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.runExpiryPass)
 	s.Directory.OnDefaultRetentionRaise(func() {
@@ -108,7 +110,9 @@ func (s *Store) getExpiredBefore() int64 { return min(s.getWallMillis(), s.expir
 
 // selectUnexpired passes the records that have not expired to done, with their present retention. isComplete is false
 // if it has omitted one whose retention is unknown.
-func (s *Store) selectUnexpired(records []*wire.ArchiveRecord, done func(unexpired []*wire.ArchiveRecord, isComplete bool)) {
+func (s *Store) selectUnexpired(
+	records []*wire.ArchiveRecord, done func(unexpired []*wire.ArchiveRecord, isComplete bool),
+) {
 	// The store that gets a copy reads the retention of a later expiry itself.
 	verifiesBefore := s.getWallMillis() + expiryLookahead.Milliseconds()
 	unverified := slices.DeleteFunc(slices.Clone(records), func(record *wire.ArchiveRecord) bool {
@@ -135,7 +139,8 @@ func (s *Store) readUnexpired(read func(result *wire.ArchiveResult, now int64) e
 			s.applyUnwrittenRaises(&wire.ArchiveRecord{Info: info}, 0)
 		}
 		if slices.ContainsFunc(result.Bursts, s.HasExpired) {
-			result.Bursts, result.Audio, result.Refusal = slices.DeleteFunc(result.Bursts, s.HasExpired), nil, unavailable
+			result.Bursts = slices.DeleteFunc(result.Bursts, s.HasExpired)
+			result.Audio, result.Refusal = nil, unavailable
 		}
 		done(result)
 	})
@@ -149,7 +154,8 @@ func (s *Store) runExpiryPass() {
 	now := min(s.getWallMillis(), e.startedAtMillis+s.env.Scheduler.Since(e.startedAt).Milliseconds())
 	hour, raisedAt := archive.TruncateToHour(now), e.defaultRaisedAt
 	var selection archive.Selection
-	verifiedUntil, isExhaustive := s.getWallMillis()+expiryLookahead.Milliseconds(), raisedAt != 0 || e.mayLackRaise && e.verifiedUntil != 0
+	verifiedUntil := s.getWallMillis() + expiryLookahead.Milliseconds()
+	isExhaustive := raisedAt != 0 || e.mayLackRaise && e.verifiedUntil != 0
 	if selection.ToMs = verifiedUntil; isExhaustive {
 		selection.ToMs = math.MaxInt64
 	} else if e.removedBefore == hour {
@@ -313,7 +319,8 @@ func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()
 		}
 		isRaised := p.store.applyUnwrittenRaises(record, p.removesBefore)
 		if raiseExpiry(record, access, p.removesBefore) {
-			isRaised, newRaises[id] = true, unwrittenRaise{access, max(newRaises[id].atMillis, p.store.getWallMillis(), getCreationMillis(record))}
+			isRaised, newRaises[id] = true,
+				unwrittenRaise{access, max(newRaises[id].atMillis, p.store.getWallMillis(), getCreationMillis(record))}
 		}
 		if isRaised {
 			writes = append(writes, &archive.Write{Action: archive.ActionExtend, Record: record})
@@ -362,7 +369,8 @@ func raiseExpiry(record *wire.ArchiveRecord, access *directory.RecordingAccess, 
 		version := uint64(time.UnixMilli(report.ReportedAtMs).UnixMicro())
 		expiresAt, retainedUntil = &report.ExpiresAtMs, access.ComputeExpiry(version, report.ReportedAtMs)
 	} else {
-		expiresAt, retainedUntil = &record.Info.ExpiresAtMs, access.ComputeExpiry(record.Info.GroupVersion, record.Info.StartedAtMs)
+		expiresAt, retainedUntil = &record.Info.ExpiresAtMs,
+			access.ComputeExpiry(record.Info.GroupVersion, record.Info.StartedAtMs)
 	}
 	if isRaised = retainedUntil > *expiresAt && retainedUntil >= earliest; isRaised {
 		*expiresAt = retainedUntil

@@ -36,7 +36,9 @@ func (s *Store) runScrub() {
 func (s *Store) scrubPage(records []*wire.ArchiveRecord, next func()) {
 	var damaged []*wire.ArchiveRecord
 	s.readArchive(func(*wire.ArchiveResult, int64) error {
-		damaged = slices.DeleteFunc(records, func(record *wire.ArchiveRecord) bool { return !s.archive.IsDamaged(record) })
+		damaged = slices.DeleteFunc(records, func(record *wire.ArchiveRecord) bool {
+			return !s.archive.IsDamaged(record)
+		})
 		return nil
 	}, func(*wire.ArchiveResult) {
 		if len(damaged) > 0 {

@@ -81,7 +81,8 @@ func (s *Store) readArchive(read func(result *wire.ArchiveResult, now int64) err
 	isStarted := s.writer.isOpen && s.volume.RunRead(func() { err = read(result, now) }, func() {
 		if err != nil {
 			s.reportDiskError(err)
-			s.writer.timer.ResetIfEarlier(s.getTime().Add(commitInterval)) // A commit determines whether the store has failed.
+			// A commit determines whether the store has failed.
+			s.writer.timer.ResetIfEarlier(s.getTime().Add(commitInterval))
 			result.Refusal = unavailable
 		}
 		done(result)

@@ -11,7 +11,8 @@ import (
 // maxBroadcastCount bounds the queries that ask every server at one time. Handsets can take half of them.
 const maxBroadcastCount = 64
 
-// maxUnindexedCount bounds the lostServers.unindexed that a query asks. One with a silent partner makes the answer partial.
+// maxUnindexedCount bounds the lostServers.unindexed that a query asks. One with a silent partner makes the answer
+// partial.
 const maxUnindexedCount = 16
 
 var errBusy = errors.New("too many searches are in progress; retry later")
@@ -116,7 +117,8 @@ func (q *Query) handleResult(server wire.ID, result *wire.ArchiveResult) {
 	q.advance()
 }
 
-// askAwaitedPeers covers a replica that failed before the index named it. Of unlisted peers it asks those that are down.
+// askAwaitedPeers covers a replica that failed before the index named it. Of unlisted peers it asks those that are
+// down.
 func (q *Query) askAwaitedPeers(awaitedPeers [][]byte) {
 	ring := q.store.Overlay
 	for _, encoded := range awaitedPeers {
@@ -171,7 +173,8 @@ func (q *Query) finish() {
 	done(slices.Concat(q.silent, q.listUnrestoredStores(), q.store.listUnreplacedStores(q.silent)))
 }
 
-// listUnrestoredStores returns the stores whose answers count for nothing, because they await the copies of a silent one.
+// listUnrestoredStores returns the stores whose answers count for nothing, because they await the copies of a silent
+// one.
 func (q *Query) listUnrestoredStores() []wire.ID {
 	isSilent := func(encoded []byte) bool {
 		peer := wire.ParseID(encoded)

@@ -34,7 +34,9 @@ func TestPlacementSelectsAgainAfterARefusal(t *testing.T) {
 	} {
 		// The first refusingCount servers that get the record are full.
 		isFull := map[wire.ID]bool{}
-		placement := replication.Placement{Group: wire.GroupID(recordingtest.GroupName), Policy: replication.PlaceNewBurst}
+		placement := replication.Placement{
+			Group: wire.GroupID(recordingtest.GroupName), Policy: replication.PlaceNewBurst,
+		}
 		placement.Send = func(server, _ wire.ID, done func(wire.RecordingRefusal)) {
 			if len(isFull) < refusingCount {
 				isFull[server] = true
@@ -59,7 +61,9 @@ func TestPartnerRefillsAnEmptiedStoreBeforeThatIsReady(t *testing.T) {
 	stores[0].Recordings = archive.NewMemoryVolume()
 	outage.End()
 	require.Len(t, s.ListStores(press), 1)
-	require.True(t, s.WaitUntil(func() bool { return stores[0].Node.Recordings.Store.CheckCatchUp() == nil }, time.Minute))
+	require.True(t, s.WaitUntil(func() bool {
+		return stores[0].Node.Recordings.Store.CheckCatchUp() == nil
+	}, time.Minute))
 	assert.ElementsMatch(t, stores, s.ListStores(press))
 }
 
