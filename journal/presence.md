@@ -39,5 +39,6 @@ A change of state costs one registration and one Subscribe per parent and group,
   freeze for 4 s more. Its evidence therefore counts only if there is no other.
 - Silence alone cannot tell a frozen page from a dead zone. A browser answers a WebSocket ping without running the page,
   so the gateway sends one when a ping is overdue. Chromium does this while its debugger pauses the page. No phone was tried.
+  In one run, after a rolling upgrade from dcdc0b6, `incident show` reported a frozen page of that release after 6.1 s.
 - A registration is timely for 23 s and a subscription for 15 s. In between, a handset without coverage would be "on
   another group". An overdue subscription therefore overrides a registration that is not clearly newer.

@@ -100,7 +100,9 @@ func selectStronger(a, b *Evidence) *Evidence {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	order := cmp.Or(cmp.Compare(a.getTier(), b.getTier()), cmp.Compare(a.getState(), b.getState()), cmp.Compare(a.Age, b.Age))
+	order := cmp.Or(
+		cmp.Compare(a.getTier(), b.getTier()), cmp.Compare(a.getState(), b.getState()), cmp.Compare(a.Age, b.Age),
+	)
 	if order <= 0 {
 		return a
 	}

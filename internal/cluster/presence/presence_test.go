@@ -28,7 +28,8 @@ func describeTruck(evidence []Evidence) Member {
 }
 
 func TestStateFollowsTheStrongestEvidence(t *testing.T) {
-	subscribed, lapsed := Evidence{IsSubscription: true}, Evidence{IsSubscription: true, IsOverdue: true, Age: 16 * time.Second}
+	subscribed := Evidence{IsSubscription: true}
+	lapsed := Evidence{IsSubscription: true, IsOverdue: true, Age: 16 * time.Second}
 	for name, test := range map[string]struct {
 		evidence []Evidence
 		expected State

@@ -200,8 +200,11 @@ func (b *bridge) handleEvent(event client.Event) {
 func (b *bridge) handleFrame(frame client.Frame) client.Reason {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.isRunning || b.hasEnded || !b.downlink.Session.CallerReceives {
+	if !b.isRunning || b.hasEnded {
 		return client.ReasonOtherGroup
+	}
+	if !b.downlink.Session.CallerReceives {
+		return client.ReasonSoundOff
 	}
 	packet := b.downlink.ConvertFrame(time.Now(), frame.Token, frame.Sequence, frame.Payload)
 	if packet == nil {

@@ -32,7 +32,7 @@ func TestCallOnHoldDoesNotCountAsListening(t *testing.T) {
 	console := connectCaller(t, network.gateway, testGroup)
 	offer := strings.Replace(console.buildOffer(), "m=application", "a=sendonly\r\nm=application", 1)
 	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INVITE, offer).StatusCode)
-	network.requireMissedBurst(t, createFrames("native", 50), client.ReasonOtherGroup)
+	network.requireMissedBurst(t, createFrames("native", 50), client.ReasonSoundOff)
 }
 
 func TestFramesThatCannotBeTranscodedDoNotCountAsHeard(t *testing.T) {
