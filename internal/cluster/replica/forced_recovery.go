@@ -16,6 +16,9 @@ const (
 	availabilityTimeout = 3 * time.Second
 	// A replica counts as lost if its server does not describe it within inspectionTimeout.
 	inspectionTimeout = 2 * time.Second
+	// maxRebuildsPerServer bounds the orders that one survivor has from this server. Each occupies its event loop for
+	// as long as it takes to encode and decode the range, so further ones would exceed their timeout.
+	maxRebuildsPerServer = 4
 )
 
 // ErrRangeAvailable means that ForceRecovery did nothing, because the range has a majority.
@@ -123,15 +126,47 @@ func (f *forcedRecovery) orderRebuild() {
 		f.done(summary, nil)
 		return
 	}
-	if f.isAbandoned() {
-		f.done(summary, errDeadlinePassed)
-		return
-	}
 	generation = f.host.computeNextGeneration(generation)
 	order := mustMarshal(&wire.RangeRebuild{Generation: generation, Term: max(term+1, generation)})
 	request := newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_REBUILD, 0, order)
 	server := cmp.Or(summary.Survivor, f.host.selfID)
-	f.host.callServer(server, request, RequestTimeout, func(_ []byte, err error) { f.done(summary, err) })
+	if f.host.rebuildQueues[server] == nil {
+		f.host.rebuildQueues[server] = &rebuildQueue{}
+	}
+	f.host.rebuildQueues[server].add(func(release func()) {
+		finish := func(_ []byte, err error) {
+			release()
+			f.done(summary, err)
+		}
+		if f.isAbandoned() {
+			finish(nil, errDeadlinePassed)
+		} else {
+			f.host.callServer(server, request, RequestTimeout, finish)
+		}
+	})
+}
+
+// rebuildQueue runs at most maxRebuildsPerServer orders at once.
+type rebuildQueue struct {
+	waiting      []func(release func())
+	runningCount int
+}
+
+func (q *rebuildQueue) add(sendOrder func(release func())) {
+	q.waiting = append(q.waiting, sendOrder)
+	q.runNext()
+}
+
+func (q *rebuildQueue) runNext() {
+	if len(q.waiting) == 0 || q.runningCount == maxRebuildsPerServer {
+		return
+	}
+	sendOrder := q.waiting[0]
+	q.waiting, q.runningCount = q.waiting[1:], q.runningCount+1
+	sendOrder(func() {
+		q.runningCount--
+		q.runNext()
+	})
 }
 
 func (h *Host) inspectReplica(rangeID wire.RangeID) []byte {

@@ -57,6 +57,7 @@ type Host struct {
 	stats           Stats
 	// replacementGeneration is the Unix time at which this overlay replaced another, or zero.
 	replacementGeneration uint64
+	rebuildQueues         map[wire.ID]*rebuildQueue
 	replacedStates        []*ReplacedState
 	// encodeLostState and notifyReplacedState may be nil.
 	notifyReplacedState func()
@@ -71,6 +72,7 @@ func NewHost(env machine.Environment, endpoint *transport.Endpoint, ring *overla
 		ranges:            make([]*Range, ring.RangeCount()),
 		removedReplicaIDs: map[wire.RangeID]uint64{},
 		firstReplicaIDs:   map[wire.RangeID]uint64{},
+		rebuildQueues:     map[wire.ID]*rebuildQueue{},
 		background:        newBackgroundQueue(env.Scheduler),
 	}
 	h.calls = rpc.NewTable(env, endpoint, ring, rpc.Protocol[*wire.RangeRequest, *wire.RangeResponse]{

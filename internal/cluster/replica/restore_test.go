@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -86,4 +87,22 @@ func TestInvalidImportChangesNothing(t *testing.T) {
 	}
 	require.EqualValues(t, 1, c.mustFetch(leader, 0))
 	require.Zero(t, leader.GetRange(0).Generation())
+}
+
+func TestSurvivorRebuildsFewRangesAtOnce(t *testing.T) {
+	const rangeCount = 8 * maxRebuildsPerServer
+	c := startCluster(t, 1, 3, rangeCount)
+	survivor, doneCount := c.servers[0], 0
+	c.killServers(c.servers[1:]...)
+	survivor.computer.Call(func() {
+		for rangeID := range wire.RangeID(rangeCount) {
+			survivor.ForceRecovery(rangeID, false, func(_ RecoveryReport, err error) {
+				require.NoError(t, err)
+				rebuilt := slices.DeleteFunc(survivor.ListLocalRanges(), func(r *Range) bool { return r.Generation() == 0 })
+				require.LessOrEqual(t, len(rebuilt)-doneCount, maxRebuildsPerServer)
+				doneCount++
+			})
+		}
+	})
+	c.waitUntil(time.Minute, func() bool { return doneCount == rangeCount })
 }
