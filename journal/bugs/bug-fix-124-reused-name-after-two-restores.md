@@ -7,8 +7,7 @@
   that holder's in `successor_access`, and the import of a later backup takes them from there. Any change but a revocation clears the field.
 - **Test.** `TestRestoresKeepThePrivilegesOfAReusedName`, which failed on the old code.
 - **Cost.** It depends on the import's flag of protocol version 3, so an overlay in an upgrade behaves as before.
-- **Open.** The handset stays revoked and needs a new code, so the tester's script still fails
-  (`TestReusedNameIsEnrolledAfterAnOlderAndTheLatestRestore`, expected to fail).
+- **Second fix.** The handset stayed revoked and needed a new code; see [lost-ranges](../lost-ranges.md).
 - **Failed attempt.** The field also said whether the holder had access, an explicit revocation cleared that, and the second import ended the revocation.
   The tester's script passed. But between the restores the handset is listed as revoked, so `--revoke-unlisted`, which the command decides, skips it.
   With real servers and the command of `f440436`, a handset that such a roster omitted was enrolled again after the second restore, and renewed its certificate.

@@ -1,4 +1,4 @@
-# fix-183 (open): with every handset in the revocation list, `restore --range 0` ends holds of other ranges
+# fix-183: with every handset in the revocation list, `restore --range 0` ends holds of other ranges
 
 - **Found by** an independent tester (a model) of the fixes of restores. It is a regression of operator-81, for a replacement overlay that was filled without a restore.
 - **Shown.** Six servers with links of 20 Mbit/s, and 40,000 imported crews. During `restore --overwrite --range 0`, two and four of eight holds ended. The servers sent 155 MB instead of 47.
@@ -7,4 +7,4 @@
 - **Undone attempt,** `9ae6403b`. The new crews of one command shared an entry, with 6 bytes of each ID. The list had 247 kB, no hold ended in two runs, and the import
   passed at 8 Mbit/s. It caused [wrong access](bug-fix-220-222-shared-entries.md), which is worse than this bug, and did not help enrollments.
 - **Rejected.** Undoing operator-81, which leaves stolen devices and demoted operators their access. One entry per range instead: it would demote every dispatcher until the restore, and each enrollment needs its own entry anyway.
-- **Test.** `TestNewCrewsOfAReplacementOverlayDoNotLengthenTheRevocationList` is expected to fail. It shows the cause, not the ended holds.
+- **Fix.** See [lost-ranges](../lost-ranges.md).

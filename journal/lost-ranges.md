@@ -1,0 +1,56 @@
+# Lost ranges and replaced states
+
+Session 1.
+
+## Still open
+
+- substitute-2: if a restore of an older backup drops a group, its name is used again, and a newer backup is then restored, a
+  member that the second group lacked cannot fetch the bursts from before. No range was lost, so none waits.
+- A conflict is found only by the directory's version. A majority that only granted the floor leaves none.
+- A range that restarted empty and was restored counts every returning state as a conflict, even if the backup was current.
+- Only removals are merged. The other changes of the replaced side need `restore --overwrite`, which drops those of this side.
+- In a range that was restored twice or recovered, each new handset still has an entry in the revocation list.
+- Nothing of the reconciliation could be deleted: stored logs need its apply rules, and two restores in a row still reach the rest.
+- While a server of protocol version 3 is a member, `recover` records neither the wait nor the fork.
+
+## No change precedes a restore
+
+An empty range accepted groups and handsets that its restore then had to reconcile, which caused about 14 bugs. Now it stores that
+it waits. `init --authority` writes that into the first snapshots, and a rebuild without a survivor into its own.
+
+A flag in the configuration, copied into each command, was rejected: it does not cover `recover`, and servers could disagree.
+`has_lost_groups` could not serve, because it is also set for a range that was merely never written, and in overlays that are in use.
+
+A backup from before `restore --empty` is refused by the time of that command, which every later snapshot carries, so no two clocks
+are compared. A first version still answered that a waiting range's handsets do not exist. `handset revoke` then asked for `--force`,
+and a valid enrollment code was refused for good.
+
+fix-124 needed no new apply rule. The command repeats the deletion in the backup if the name was used again, and the import treats
+the new holder like any later handset. The same audit entry removes the name from the restored groups.
+
+## The revocation list
+
+A new generation of range 0 made each server receive the whole list before it accepted frames: 760 kB for 10,000 entries in the
+simulator, and now under a quarter of that, which the test requires. A long difference omits the buckets whose digests agree. The digests ignore
+list versions, because after the restore of an older backup those differ everywhere.
+
+The random test failed with the sum of FNV hashes, in which two changed versions cancelled; it is now a sum of SHA-256. I first
+blamed the omitted entries that the range lacks. That was a second flaw, found by reading: a server could come to regard such an
+entry as stored. One bit per omitted entry now says so.
+
+## A recovery beside a running majority
+
+`recover` in a cut-off site made the majority delete its replicas after healing. Of 118 confirmed groups 40 were gone, a removed
+member was back, and `status` was healthy. Now the rebuilt range stores the version from which it continued, and an abandoned
+replica keeps its state in the write that deletes it. A later version reopens the range's repair, once the audit entries have arrived.
+
+Comparing the two states directly would need no audit log, but a second implementation of every rule for incidents. Comparing
+them without the stored fork misses a group that both sides changed.
+
+With nine real servers and calls, 46 of 124 confirmed groups were missing after healing. `status` named each, the member stayed
+removed, and the restore of `backup --replaced` returned all 46.
+
+## The reason `restored`
+
+The handset knows the generation in which its request was last open, so it can tell a restore from an expired lease without a new
+message. An earlier attempt had rejected a new reason, because the SIP gateway presses again after `lease_expired`. It now does so after both.
