@@ -10,6 +10,7 @@ Session 1.
 - Two runs that each played a part of one burst give `unknown`. Their counts cannot be added, because two instances of a handset can run at once.
 - A gateway ends the join of a silent page when it drops the socket. The bursts that it forwarded until then are `unknown` unless the page reports them, which a removed member cannot.
 - A gateway notices a frozen page after up to 6 s, and the bursts until then are `unknown` until the page runs again. The page then compares the burst's date with its own clock to say `suspended`.
+- A burst whose two copies are lost is still reported like an expired one. Holds without frames leave gaps in the tokens, so saying "lost" needs a stored list of bursts outside the two stores.
 - `mayPrecedeRun` still guesses by dates, but now only whether a count is sent as exact or as a lower bound. Once no version 3 server remains,
   every count before the run's first live burst can be a bound, which the servers resolve.
 
@@ -51,6 +52,11 @@ and later in about 1 of 15. With these fixes 450 seeds pass (`-heard-seeds`).
 - A member that was added during a burst and crashed was `not_member` with 0 frames.
 - Bursts that a rejoin without coverage missed were `other_group`, also in `EventBurstMissed`. So was one whose token a refresh had named just before a leave.
 - A closing handset reported a leave first, which made the next 40 ms `other_group`.
+
+Chromium found one more: a page changes its primary gateway with its selection, and the join of the previous one stayed open. That made 5 of 12 answers `unknown`, and none once a gateway ends its join when it becomes a standby.
+
+A first rule said "had not enrolled" of every member without a certificate in the directory. The random scenarios refuted it at once: their certificates come from the CA key.
+So a member that was never added as a handset stays `unknown`.
 
 ## The talker's notice (talker-1)
 

@@ -58,13 +58,18 @@ func (g *groupState) endJoin() {
 	}
 	g.join = nil
 	clear(c.liveBursts[:]) // A further batch must begin another join.
-	if c.isClosing && c.config.ReportsPlayout {
-		ended.contactAt = max(ended.receipt.createdAt, min(ended.contactAt, c.getTime().Add(-maxGatewayOverlap)))
-	}
 	if c.speaksForUser() && !c.hasOtherInstances {
 		for _, receipt := range ended.describeEnd() {
 			g.queueReceipt(receipt)
 		}
+	}
+}
+
+// handOverJoin ends the join of a gateway's handset whose user may have continued on another already.
+func (g *groupState) handOverJoin() {
+	if j := g.join; j != nil {
+		j.contactAt = max(j.receipt.createdAt, min(j.contactAt, g.client.getTime().Add(-maxGatewayOverlap)))
+		g.endJoin()
 	}
 }
 

@@ -107,3 +107,11 @@ func TestGatewayReportsItsUserAsClosedOnlyIfTheUserSaidSo(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayThatBecomesAStandbyEndsItsJoin(t *testing.T) {
+	f := newFixture(t, Config{ReportsPlayout: true})
+	f.deliverPlayableBatch(3)
+	f.SetTracking(false)
+	f.SetTracking(true)
+	assert.Equal(t, []uint64{3}, f.listEndedJoins())
+}

@@ -80,6 +80,9 @@ func (c *Client) SetTracking(isTracking bool) {
 	if c.isStandby != isTracking {
 		return
 	}
+	for _, id := range wire.SortedIDs(c.groups) {
+		c.groups[id].handOverJoin()
+	}
 	c.isStandby = !isTracking
 	clear(c.liveBursts[:])
 	for _, id := range wire.SortedIDs(c.groups) {
@@ -124,6 +127,9 @@ func (c *Client) Leave(group wire.ID) {
 	state.reviewProvisionalReceipts(true)
 	state.joinedAt, state.unjoinedAt, state.hasLatestToken, state.isResumed = 0, c.getTime(), false, false
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
+	if c.isClosing && c.config.ReportsPlayout {
+		state.handOverJoin()
+	}
 	if state.endJoin(); !c.isClosing {
 		state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 	}

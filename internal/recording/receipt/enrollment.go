@@ -27,10 +27,11 @@ func (s *Service) addUnenrolled(e *evidence, handsets []string, done func()) {
 }
 
 // wasUnenrolled reports whether record, which may be nil, shows that no certificate was issued by the Unix time millis.
-// Each enrollment but the first revokes the earlier certificates, and so sets MinIssuedAtS.
+// Each enrollment but the first revokes the earlier certificates, and so sets MinIssuedAtS. A member that
+// was never added as a handset may have a certificate that the CA key issued directly.
 func wasUnenrolled(record *wire.HandsetRecord, millis int64) bool {
 	if record.GetIsEnrolled() {
 		return record.MinIssuedAtS == 0 && record.EnrolledAtS*1000 > millis
 	}
-	return record.GetLastIssuedAtS() == 0 && record.GetMinIssuedAtS() == 0
+	return record.GetIsDefined() && record.GetLastIssuedAtS() == 0 && record.GetMinIssuedAtS() == 0
 }

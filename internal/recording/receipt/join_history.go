@@ -102,9 +102,11 @@ func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 	for _, state := range h.states {
 		_, isIdle := idleFindings[state.Type]
 		wasIdle := cause != nil && cause.ChangedAtMs <= h.info.StartedAtMs
-		if isIdle &&
-			(state.ChangedAtMs <= h.info.StartedAtMs || !wasIdle && state.ChangedAtMs <= h.info.GetEndMillis()) {
+		switch isBefore := state.ChangedAtMs <= h.info.StartedAtMs; {
+		case isIdle && (isBefore || !wasIdle && state.ChangedAtMs <= h.info.GetEndMillis()):
 			cause = state
+		case isBefore && state.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && state.ChangedAtMs > cause.GetChangedAtMs():
+			cause = nil
 		}
 	}
 	if found, isIdle := idleFindings[cause.GetType()]; isIdle {

@@ -46,6 +46,7 @@ func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
 	}{
 		"the join is open":                   {receipts{joined}, OutcomeUnknown},
 		"it ended with an earlier token":     {receipts{joined, newEnd(-2000, 6)}, OutcomeOffline},
+		"it began just after a leave":        {receipts{left, newStart(-4900, 1, 0), newEnd(-4900, 6)}, OutcomeOffline},
 		"it ended with this token":           {receipts{joined, newEnd(100, 7)}, OutcomeUnknown},
 		"the token outranks a wrong date":    {receipts{joined, newEnd(-2000, 7)}, OutcomeUnknown},
 		"an old server dropped the tokens":   {receipts{joined, withoutTokens}, OutcomeUnknown},
@@ -78,7 +79,7 @@ func TestHandsetWasUnenrolledOnlyBeforeItsFirstCertificate(t *testing.T) {
 		record   *wire.HandsetRecord
 		expected bool
 	}{
-		"it has no record":        {nil, true},
+		"it has no record":        {nil, false},
 		"its code is unused":      {&wire.HandsetRecord{IsDefined: true}, true},
 		"it enrolled later":       {&wire.HandsetRecord{IsEnrolled: true, EnrolledAtS: 101}, true},
 		"it enrolled before":      {&wire.HandsetRecord{IsEnrolled: true, EnrolledAtS: 99}, false},

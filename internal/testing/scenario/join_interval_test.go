@@ -78,6 +78,7 @@ func TestNextRunAnswersForTheBurstsAfterACrashWithoutReportMissedAfter(t *testin
 
 func TestMemberThatNeverEnrolledWasOffline(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	f.changeHandsetAt(f.Servers[0], directory.HandsetChange{Name: "spare", IssueCode: true})
 	f.changeGroup(directory.GroupChange{Members: directory.NewMembers("spare")})
 	delivery := f.fetchDelivery(f.storeBurst(f.members[0]).Token, "spare")
 	assert.Equal(t, receipt.OutcomeOffline, delivery.Outcome)
