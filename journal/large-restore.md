@@ -34,7 +34,7 @@ although every server ran. All figures are for three servers 15 ms apart, which 
 | The sender's deadline; a longer log (2, 3) | No failure, but 28 ranges in 240 s |
 | The import names all ranges of its restore, and the comparison waits for them (1); 8 MB in flight while no range serves | 82 s, with the repair unfinished |
 | Three scans at once; expired reads are skipped (4) | 65 and 86 s, repaired |
-| The audit log follows the repair | 73 and 75 s |
+| The audit log follows the repair | 73 and 75 s; 84 s while 300 handsets call |
 
 The last row is slower at its best, but steadier. Right after an import, the repair read the backup's own entries as they
 arrived: 22 s of a 32 s restore of 40,000. The wait ends 30 s after the latest import, so an interrupted restore is still repaired.
