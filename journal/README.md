@@ -14,6 +14,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [replica-recovery](replica-recovery.md) | A restarted voter checks its state with other voters first, so an old disk cannot repeat a token | |
 | [raft-messages](raft-messages.md) | Omitting redundant messages cut a grant from 73 Raft messages to 43 | |
 | [control-plane-scale](control-plane-scale.md) | At 1,000 simulated servers, a large incident's controller and the sessions between servers grow worst | |
+| [stability](stability.md) | An overload must not feed itself: servers allow for their own lateness, and watch a bounded set of peers | |
+| [drain-requests](drain-requests.md) | A drain request has its own version, and revoked servers are removed again | |
 
 ## Floor, alarms and overload
 
@@ -25,6 +27,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [admission-budget](admission-budget.md) | Listener streams spend one budget, which also reflects packet limits, CPU quotas and busy neighbors | |
 | [full-links](full-links.md) | A server says that its link is full, and handsets then repeat their requests less often | |
 | [overload](overload.md) | Repairs lengthened the queues that caused them, so they are limited under congestion | [media-paths](media-paths.md), in part |
+| [alarm-resolution](alarm-resolution.md) | An acknowledged alarm stays until it is resolved; each event is audited once | |
 
 ## Media
 
@@ -48,6 +51,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [recording-storage](recording-storage.md) | A burst stays on the servers of its time, and is copied to a second site once, after its end | [recording-location](recording-location.md), in part |
 | [recording-catch-up](recording-catch-up.md) | A listener downloads a missed burst whole; prefetching is an option | [recording-location](recording-location.md), in part |
 | [recording-location](recording-location.md) | A ticket from the grant defines a burst, and a replicated index locates it | |
+| [heard-receipts](heard-receipts.md) | Receipts state the tokens of each join | |
 
 ## Directory and security
 
@@ -63,6 +67,11 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [access-after-restore](access-after-restore.md) | Revocations survive a restore or a forced recovery | |
 | [ca-key-custody](ca-key-custody.md) | Each site stores one share of the CA key, which exists whole only in servers' memory | |
 | [audit-archive](audit-archive.md) | The audit log is an archive outside the ranges, whose copies merge in any order | |
+| [incident-permissions](incident-permissions.md) | An incident's permissions are a function of inputs | |
+| [request-preconditions](request-preconditions.md) | The client holds a request's precondition | |
+| [large-restore](large-restore.md) | A restore's repair waits for its other ranges, and large bodies travel in parts | |
+| [lost-ranges](lost-ranges.md) | No change precedes a restore, and a recovery keeps the state that it replaces | |
+| [presence](presence.md) | Who is listening is merged from subscriptions and registrations for each query | |
 
 ## Transport and CPU cost
 
@@ -86,6 +95,9 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [page-visibility-and-notices](page-visibility-and-notices.md) | An alarm counts as shown only when it is visible; notices store facts, not sentences | |
 | [sip-gateway](sip-gateway.md) | A separate process runs one handset per SIP account | |
 | [sip-negotiation](sip-negotiation.md) | The RTP source port follows the SSRC, and each SDP stream is parsed alone | |
+| [floor-proxy](floor-proxy.md) | One queue of bursts serves every endpoint that knows no floor | |
+| [sip-signaling](sip-signaling.md) | SIP transports, transactions and dialogs are our own, on sipgo's parser | |
+| [search](search.md) | Ranked search on the servers and the page; the console's API types are generated | |
 
 ## Operation and releases
 
@@ -99,6 +111,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [protocol-version](protocol-version.md) | One version number, in the handshake and the boot ID, replaces the detection of old peers | |
 | [layout](layout.md) | 42 sibling packages became enforced layers, and `client` declares its own types | |
 | [code-size](code-size.md) | No dead or copied code explains the growth; long lines were wrapped although that raises the count | |
+| [slow-dependencies](slow-dependencies.md) | Name servers, paused servers and closed tunnels | |
+| [release-compatibility](release-compatibility.md) | Each release has a fixture that it wrote itself; peers below version 3 are rejected with a reason | |
 
 ## Testing
 

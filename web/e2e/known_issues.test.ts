@@ -14,7 +14,7 @@ const { cluster } = fixture;
 function expectFailure(bugId: string, check: () => void): void {
   expect(
     check,
-    `known issue ${bugId} no longer fails: remove expectFailure and its line in README.md`,
+    `known issue ${bugId} no longer fails: remove expectFailure and its row in docs/known-issues.md`,
   ).toThrow();
 }
 

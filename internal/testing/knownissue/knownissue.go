@@ -13,8 +13,8 @@ import (
 // T receives the assertions that are expected to fail.
 type T = testing.TB
 
-// ExpectFailure runs check, and fails t unless check reports a failure. bugID names the bug in the README's
-// known issues. Setup belongs outside check, so that a failure of the setup still fails t.
+// ExpectFailure runs check, and fails t unless check reports a failure. bugID names the bug in
+// docs/known-issues.md. Setup belongs outside check, so that a failure of the setup still fails t.
 func ExpectFailure(t testing.TB, bugID string, check func(t T)) {
 	t.Helper()
 	recorder := &failureRecorder{TB: t}
@@ -23,7 +23,7 @@ func ExpectFailure(t testing.TB, bugID string, check func(t T)) {
 	group.Go(func() { check(recorder) })
 	group.Wait()
 	if !recorder.Failed() {
-		t.Errorf("known issue %s no longer fails: remove ExpectFailure and the issue's line in README.md", bugID)
+		t.Errorf("known issue %s no longer fails: remove ExpectFailure and the issue's row in docs/known-issues.md", bugID)
 		return
 	}
 	t.Logf("known issue %s fails as expected: %s", bugID, strings.Join(recorder.getMessages(), "\n"))
