@@ -19,7 +19,7 @@ const generatorGCPercent = 300
 var benchCommand = &cobra.Command{
 	Use:   "bench --workload FILE [--report REPORT.json] [--history HISTORY.jsonl]",
 	Short: "Run a workload on local server processes, check the promises and report",
-	Long: "Run a workload on server processes on loopback, check the promises P1 to P8 and report.\n" +
+	Long: "Run a workload on server processes on loopback, check the promises P1 to P9 and report.\n" +
 		"The subcommands run a workload on several hosts.\n" +
 		"Exit status: 0 no violation, 1 violation, 2 bad input or invalid run.",
 	Args: cobra.NoArgs,

@@ -15,8 +15,8 @@ func init() {
 	var reportPath string
 	command := &cobra.Command{
 		Use:   "check HISTORY.jsonl...",
-		Short: "Check recorded histories against the promises P1 to P8",
-		Long: "Check the union of the history files (plain, .gz or .zst) against the promises P1 to P8.\n" +
+		Short: "Check recorded histories against the promises P1 to P9",
+		Long: "Check the union of the history files (plain, .gz or .zst) against the promises P1 to P9.\n" +
 			"Exit status: 0 no violation, 1 violation, 2 bad input.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {

@@ -38,6 +38,8 @@ func sampleOverlay(n *node.Node) []sample {
 		newSample("members", memberCount, "Servers in the ring."),
 		newSample("members_down", downCount, "Servers that this server knows to be down."),
 		newSample("members_failed", failedCount, "Servers that have been down for the hold-down period."),
+		newSample("mass_failure", countIf(n.Overlay.IsMassFailure()), "1 while so many have that none is replaced."),
+		newSample("lateness_seconds", n.Overlay.GetExcessLateness().Seconds(), "What timeouts add for an overload."),
 		newSample("pings_sent_total", stats.PingsSent, "Heartbeats, probes and their answers."),
 		newSample("gossip_records_sent_total", stats.RecordsSent, "Member records and range descriptors sent."),
 		newSample("gossip_digests_sent_total", stats.DigestsSent, "Anti-entropy digests sent."),

@@ -10,7 +10,7 @@ const (
 	KindRevocationList
 	KindDeregistration   // Handset to server, with an empty payload.
 	KindRegistrarHint    // Server to handset. The payload is the ID of a server that may have lost its registrations.
-	KindRegistrarFailure // Server to server. The payload is a RegistrarAddress with only the ID.
+	KindRegistrarFailure // From a server of protocol version 3. The payload is a RegistrarAddress with only the ID.
 )
 
 // IsAfter reports whether r is a later revision than other. A nil revision is the earliest.

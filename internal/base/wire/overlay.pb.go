@@ -437,7 +437,9 @@ type OverlayPing struct {
 	MonotonicMs int64 `protobuf:"varint,8,opt,name=monotonic_ms,json=monotonicMs,proto3" json:"monotonic_ms,omitempty"`
 	IsLinkSlow  bool  `protobuf:"varint,9,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
 	// has_fast_peer shows that the sender's own link works well.
-	HasFastPeer   bool `protobuf:"varint,10,opt,name=has_fast_peer,json=hasFastPeer,proto3" json:"has_fast_peer,omitempty"`
+	HasFastPeer bool `protobuf:"varint,10,opt,name=has_fast_peer,json=hasFastPeer,proto3" json:"has_fast_peer,omitempty"`
+	// Protocol version 3 ignores them.
+	Rumors        []*OverlayRumor `protobuf:"bytes,11,rep,name=rumors,proto3" json:"rumors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,66 @@ func (x *OverlayPing) GetHasFastPeer() bool {
 	return false
 }
 
+func (x *OverlayPing) GetRumors() []*OverlayRumor {
+	if x != nil {
+		return x.Rumors
+	}
+	return nil
+}
+
+// OverlayRumor says that some server found another to be down age_ms ago.
+type OverlayRumor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        []byte                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	AgeMs         uint32                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverlayRumor) Reset() {
+	*x = OverlayRumor{}
+	mi := &file_overlay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverlayRumor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverlayRumor) ProtoMessage() {}
+
+func (x *OverlayRumor) ProtoReflect() protoreflect.Message {
+	mi := &file_overlay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverlayRumor.ProtoReflect.Descriptor instead.
+func (*OverlayRumor) Descriptor() ([]byte, []int) {
+	return file_overlay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OverlayRumor) GetServer() []byte {
+	if x != nil {
+		return x.Server
+	}
+	return nil
+}
+
+func (x *OverlayRumor) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // OverlayConflict tells a process that it may not use its server's name.
 type OverlayConflict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +618,7 @@ type OverlayConflict struct {
 
 func (x *OverlayConflict) Reset() {
 	*x = OverlayConflict{}
-	mi := &file_overlay_proto_msgTypes[5]
+	mi := &file_overlay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +630,7 @@ func (x *OverlayConflict) String() string {
 func (*OverlayConflict) ProtoMessage() {}
 
 func (x *OverlayConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_overlay_proto_msgTypes[5]
+	mi := &file_overlay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +643,7 @@ func (x *OverlayConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayConflict.ProtoReflect.Descriptor instead.
 func (*OverlayConflict) Descriptor() ([]byte, []int) {
-	return file_overlay_proto_rawDescGZIP(), []int{5}
+	return file_overlay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OverlayConflict) GetBootId() uint64 {
@@ -649,7 +711,7 @@ const file_overlay_proto_rawDesc = "" +
 	"\troot_hash\x18\x02 \x01(\x06R\brootHash\x12#\n" +
 	"\rbucket_hashes\x18\x03 \x03(\aR\fbucketHashes\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12\x17\n" +
-	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xf9\x02\n" +
+	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xa9\x03\n" +
 	"\vOverlayPing\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12'\n" +
 	"\x0fechoed_sequence\x18\x02 \x01(\x06R\x0eechoedSequence\x12)\n" +
@@ -662,7 +724,11 @@ const file_overlay_proto_rawDesc = "" +
 	"\fis_link_slow\x18\t \x01(\bR\n" +
 	"isLinkSlow\x12\"\n" +
 	"\rhas_fast_peer\x18\n" +
-	" \x01(\bR\vhasFastPeer\"e\n" +
+	" \x01(\bR\vhasFastPeer\x12.\n" +
+	"\x06rumors\x18\v \x03(\v2\x16.ringtalk.OverlayRumorR\x06rumors\"=\n" +
+	"\fOverlayRumor\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\fR\x06server\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"e\n" +
 	"\x0fOverlayConflict\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -681,23 +747,25 @@ func file_overlay_proto_rawDescGZIP() []byte {
 	return file_overlay_proto_rawDescData
 }
 
-var file_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_overlay_proto_goTypes = []any{
 	(*OverlayMember)(nil),   // 0: ringtalk.OverlayMember
 	(*OverlayRange)(nil),    // 1: ringtalk.OverlayRange
 	(*OverlayUpdate)(nil),   // 2: ringtalk.OverlayUpdate
 	(*OverlayDigest)(nil),   // 3: ringtalk.OverlayDigest
 	(*OverlayPing)(nil),     // 4: ringtalk.OverlayPing
-	(*OverlayConflict)(nil), // 5: ringtalk.OverlayConflict
+	(*OverlayRumor)(nil),    // 5: ringtalk.OverlayRumor
+	(*OverlayConflict)(nil), // 6: ringtalk.OverlayConflict
 }
 var file_overlay_proto_depIdxs = []int32{
 	0, // 0: ringtalk.OverlayUpdate.members:type_name -> ringtalk.OverlayMember
 	1, // 1: ringtalk.OverlayUpdate.ranges:type_name -> ringtalk.OverlayRange
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: ringtalk.OverlayPing.rumors:type_name -> ringtalk.OverlayRumor
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_overlay_proto_init() }
@@ -711,7 +779,7 @@ func file_overlay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_overlay_proto_rawDesc), len(file_overlay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

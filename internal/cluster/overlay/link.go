@@ -44,7 +44,8 @@ type link struct {
 	watchCount int
 	liveness
 	processes
-	attachments []attachment
+	attachments    []attachment
+	sentRumorCount int
 }
 
 type linkTable struct {

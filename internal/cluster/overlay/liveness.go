@@ -250,8 +250,8 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 	ping := &wire.OverlayPing{
 		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence, BootId: o.self.BootID,
 		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, HasFastPeer: o.hasFastPeer,
-		IsReplyRequested: isReplyRequested,
-		WallClockMs:      o.env.WallClock().UnixMilli(), MonotonicMs: time.Duration(o.env.Scheduler.Now()).Milliseconds(),
+		IsReplyRequested: isReplyRequested, Rumors: o.takeRumors(link),
+		WallClockMs: o.env.WallClock().UnixMilli(), MonotonicMs: time.Duration(o.env.Scheduler.Now()).Milliseconds(),
 	}
 	if entry := o.members[link.id]; entry != nil {
 		ping.ReceiverVersion = entry.Version
@@ -299,6 +299,9 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 		link.nextHeartbeatAt = now.Add(heartbeatInterval + probeInterval)
 	}
 	o.reconcileRecords(session, ping)
+	for _, record := range ping.Rumors {
+		o.addRumor(wire.ParseID(record.Server), time.Duration(record.AgeMs)*time.Millisecond)
+	}
 	if ping.IsReplyRequested {
 		o.sendPing(link, session, link.isDown)
 	}

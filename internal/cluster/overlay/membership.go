@@ -42,6 +42,8 @@ type membership struct {
 	hasEarlierRun        bool
 	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
 	clusterVersion wire.ProtocolVersion
+	// isMassFailure caches IsMassFailure, or is nil.
+	isMassFailure *bool
 }
 
 func (o *Overlay) initializeMembership() {
@@ -242,7 +244,7 @@ func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFaile
 		o.invalidatePlacement()
 	}
 	entry.Member, entry.failureReportedAt = member, 0
-	o.areNeighborsStale, o.clusterVersion = true, 0
+	o.areNeighborsStale, o.clusterVersion, o.isMassFailure = true, 0, nil
 	if isReportedFailed {
 		entry.failureReportedAt = o.env.Scheduler.Now()
 		if !slices.Contains(o.unconfirmedFailures, entry) {

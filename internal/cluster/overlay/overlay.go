@@ -73,6 +73,7 @@ type Overlay struct {
 	membership
 	linkTable
 	gossipState
+	rumorTable
 	joinState
 	conflictState
 	peerClocks

@@ -260,6 +260,9 @@ func (r *Range) acquireHandoffPermit() bool {
 			interval = replacementInterval
 		}
 	}
+	if interval == replacementInterval && h.overlay.IsMassFailure() {
+		return false // The sweep repeats the attempt.
+	}
 	h.nextHandoffAt = max(h.nextHandoffAt, now.Add(-handoffBurstPeriod)).Add(interval)
 	r.leadership.handoffStartAt = 0
 	return true

@@ -204,7 +204,7 @@ func (s *Server) WaitUntilReady(ctx context.Context) error {
 
 func (s *Server) waitUntilReady(ctx context.Context, checkProcesses func() error) error {
 	for {
-		readinessErr := s.checkReadiness()
+		readinessErr := CheckReadiness(context.WithoutCancel(ctx), s.readinessClient, s.URL)
 		if err := checkProcesses(); err != nil || readinessErr == nil {
 			return err
 		}
@@ -214,8 +214,13 @@ func (s *Server) waitUntilReady(ctx context.Context, checkProcesses func() error
 	}
 }
 
-func (s *Server) checkReadiness() error {
-	response, err := s.readinessClient.Get(s.URL + "/readyz")
+// CheckReadiness returns why the server at the base URL url is not ready, or nil.
+func CheckReadiness(ctx context.Context, client *http.Client, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

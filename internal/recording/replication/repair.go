@@ -252,6 +252,7 @@ func (s *Store) startRound() {
 		r.timer.ResetAfter(repairDelay)
 		return
 	}
+	s.postponeReplacements()
 	due := r.takeDue(s.getTime())
 	if r.isRunning = len(due) > 0; !r.isRunning {
 		r.timer.ResetAt(slices.Min(slices.Collect(maps.Values(r.due))))
@@ -275,6 +276,15 @@ func (s *Store) startRound() {
 		}
 		s.continueRound()
 	})
+}
+
+// postponeReplacements keeps the copies on failed partners from being replaced during a mass failure.
+func (s *Store) postponeReplacements() {
+	for partner := range s.repair.due {
+		if member, _ := s.Overlay.GetMember(partner); member.IsFailed && s.Overlay.IsMassFailure() {
+			s.repair.due[partner] = s.getTime().Add(repairDelay)
+		}
+	}
 }
 
 // measurePartners passes the audio that is shared with each partner to done, and updates the store's size.

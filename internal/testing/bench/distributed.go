@@ -167,6 +167,9 @@ func (d *distributedHost) setUpGenerator(ctx context.Context) error {
 	}
 	prepareGroups := d.waitForGroups
 	if d.isCoordinator() {
+		if err := d.waitForServers(ctx); err != nil {
+			return err
+		}
 		prepareGroups = d.provisionGroups
 	}
 	if err := prepareGroups(ctx); err != nil {

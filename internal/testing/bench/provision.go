@@ -5,14 +5,28 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/workload"
 )
 
-// putBatchTimeout bounds one attempt at one request. All groups take hundreds of consecutive requests.
-const putBatchTimeout = 10 * time.Second
+const (
+	// putBatchTimeout bounds one attempt at one request. All groups take hundreds of requests.
+	putBatchTimeout = 10 * time.Second
+	// A request is in progress per serversPerRequest servers, and at most maxRequestCount.
+	serversPerRequest = 10
+	maxRequestCount   = 24
+)
+
+// waitForServers waits until each founder has been ready, on whichever host it runs. Load on a ring that is still
+// forming would prolong that.
+func (h *host) waitForServers(ctx context.Context) error {
+	h.logf("waiting until all servers are ready")
+	return h.admin.WaitUntilReady(ctx, maxRequestCount)
+}
 
 // provisionGroups creates the standing groups. The first is created last, so that its existence
 // tells other hosts that all exist.
@@ -52,13 +66,18 @@ func (h *host) putGroups(ctx context.Context, groups ...workload.Group) error {
 		}
 		changes = append(changes, change)
 	}
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(min(h.plan.Workload.Servers/serversPerRequest+1, maxRequestCount))
 	for _, batch := range admin.BatchGroupChanges(changes) {
-		err := h.admin.Call(ctx, putBatchTimeout, func(ctx context.Context, client *admin.Client) error {
-			return client.PutGroups(ctx, batch)
+		requests.Go(func() error {
+			err := h.admin.Call(ctx, putBatchTimeout, func(ctx context.Context, client *admin.Client) error {
+				return client.PutGroups(ctx, batch)
+			})
+			if err != nil {
+				return fmt.Errorf("create %s: %w", batch[0].Name, err)
+			}
+			return nil
 		})
-		if err != nil {
-			return fmt.Errorf("create %s: %w", batch[0].Name, err)
-		}
 	}
-	return nil
+	return requests.Wait()
 }

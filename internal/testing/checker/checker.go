@@ -1,4 +1,4 @@
-// Package checker judges a history against the promises P1 to P8 and computes the report figures
+// Package checker judges a history against the promises P1 to P9 and computes the report figures
 // that follow from it. docs/testing.md lists the rules.
 package checker
 
@@ -27,14 +27,15 @@ type Options struct {
 
 // Checker is a history.Sink that indexes records for Check. It is not safe for concurrent use.
 type Checker struct {
-	handsets      map[string]*handsetHistory
-	hosts         map[string]*hostHistory
-	groups        map[string]*groupHistory
-	requests      map[string]*request
-	faults        []*fault
-	restrictions  []history.Record
-	linkRecords   []history.Record
-	serverOutages []interval
+	handsets          map[string]*handsetHistory
+	hosts             map[string]*hostHistory
+	groups            map[string]*groupHistory
+	requests          map[string]*request
+	faults            []*fault
+	restrictions      []history.Record
+	linkRecords       []history.Record
+	serverOutages     []interval
+	declaredOverloads []interval
 	// overload spans the requests that were refused as overloaded.
 	overload interval
 	endTime  history.Time
@@ -91,6 +92,8 @@ func (c *Checker) Check(options Options) (*Report, error) {
 		run.checkGroup(c.groups[name])
 	}
 	run.checkAlarms(c.handsets)
+	run.checkOverloadRecovery(c)
+	run.checkReconnections(c)
 	duration := options.Duration
 	if duration == 0 && run.presses.start < run.presses.end {
 		duration = (run.presses.end - run.presses.start).Duration()
@@ -115,6 +118,7 @@ type analysis struct {
 
 	total, standing, incident, faultWindows tally
 	alarmDelays, alarmDelaysOutsideFaults   histogram
+	reconnections                           histogram
 }
 
 func (a *analysis) checkGroup(group *groupHistory) {

@@ -30,6 +30,8 @@ const (
 	maxAlarmDistribution = second
 	// maxAlarmDelay adds a second for the alarm to reach a server.
 	maxAlarmDelay = maxAlarmDistribution + second
+	// maxOverloadRecovery is the time from the end of an overload's cause to normal service (P9).
+	maxOverloadRecovery = 30 * second
 	// minPlayedPercent is the share of a burst's frames below which a listener has missed it.
 	minPlayedPercent = 99
 )

@@ -10,7 +10,7 @@ import (
 
 // Report is the result of checking a history and the figures that follow from it.
 type Report struct {
-	// Violations maps each of "P1" to "P8", and "other" if it has any, to a count.
+	// Violations maps each of "P1" to "P9", and "other" if it has any, to a count.
 	Violations       map[string]int `json:"violations"`
 	ViolationsByRule map[string]int `json:"violations_by_rule,omitempty"`
 	ViolationSamples []Violation    `json:"violation_samples,omitempty"`
@@ -25,6 +25,8 @@ type Report struct {
 	Alarm          Distribution `json:"alarm_ms"`
 	// AlarmOutsideFaults omits the alarms that were raised or under way in a fault window.
 	AlarmOutsideFaults Distribution `json:"alarm_outside_faults_ms"`
+	// Reconnect is the time from a handset's restart until it receives all of its groups.
+	Reconnect Distribution `json:"reconnect_ms"`
 
 	Figures
 	// RelayShare is the share of the incident groups' listener-frames that relays delivered.
@@ -98,7 +100,7 @@ type ByFaultKind[T any] struct {
 
 func newReport() *Report {
 	return &Report{
-		Violations:       map[string]int{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0, "P8": 0},
+		Violations:       map[string]int{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0, "P8": 0, "P9": 0},
 		ExcusedFrames:    map[string]int{},
 		ViolationsByRule: map[string]int{},
 		MissesByCause:    map[string]int{},
@@ -119,6 +121,7 @@ func (a *analysis) finishReport(duration time.Duration) {
 	report.Figures = a.total.computeFigures(duration)
 	report.Alarm = a.alarmDelays.computeDistribution()
 	report.AlarmOutsideFaults = a.alarmDelaysOutsideFaults.computeDistribution()
+	report.Reconnect = a.reconnections.computeDistribution()
 	report.Standing = a.standing.computeFigures(duration)
 	report.Incident = a.incident.computeFigures(duration)
 	periods, length := a.mergeFaultWindows()

@@ -50,6 +50,7 @@ func (r *Report) FormatSummary() string {
 	addDistribution("release to grant", r.ReleaseToGrant)
 	addDistribution("emergency to grant", r.EmergencyToGrant)
 	addDistribution("join to audio", r.JoinToAudio)
+	addDistribution("reconnect", r.Reconnect)
 	addDistribution("frame delay", r.FrameDelay)
 	addDistribution("catch-up", r.CatchUp)
 	if r.CatchUp.Count > 0 {

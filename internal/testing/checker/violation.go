@@ -9,7 +9,7 @@ import (
 
 // Violation is one breach of a promise.
 type Violation struct {
-	// Promise is "P1" to "P8", or "other" for a rule of docs/guarantees.md beyond those.
+	// Promise is "P1" to "P9", or "other" for a rule of docs/guarantees.md beyond those.
 	Promise string       `json:"promise"`
 	Rule    string       `json:"rule"`
 	Time    history.Time `json:"t"`
@@ -51,6 +51,8 @@ var (
 	rulePartialRecovery       = rule{"P7", "partial_recovery"}
 	ruleOverloadRefusal       = rule{"P8", "overload_refusal"}
 	ruleOverloadCost          = rule{"P8", "overload_cost"}
+	ruleLastingOverload       = rule{"P9", "lasting_overload"}
+	ruleNoReconnection        = rule{"P9", "no_reconnection"}
 	ruleRemovedListener       = rule{"other", "removed_listener"}
 	ruleRemovedTalker         = rule{"other", "removed_talker"}
 	ruleMaxBurst              = rule{"other", "max_burst"}

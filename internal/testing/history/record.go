@@ -28,7 +28,7 @@ const (
 	TypeJoin     Type = "join"      // Handset, Group, Incident, CatchUp
 	TypeLeave    Type = "leave"     // Handset, Group
 	TypeOffline  Type = "offline"   // Handset, Suspended
-	TypeOnline   Type = "online"    // Handset; Dispatcher if it is a console, which must then see every alarm
+	TypeOnline   Type = "online"    // Handset, Restarted; Dispatcher if it is a console, which must then see every alarm
 	TypeRequest  Type = "request"   // Handset, Group, Request, Priority
 	TypeQueued   Type = "queued"    // Request
 	TypeCancel   Type = "cancel"    // Request
@@ -46,6 +46,9 @@ const (
 	TypeQuorumLoss   Type = "quorum_loss"   // Groups, Certain; EndTime if it ends
 	TypeRestriction  Type = "restriction"   // Action; Handset and Group, or empty for all; EndTime if it ends
 	TypeGroupLimits  Type = "group_limits"  // Group, MaxBurst, QueueLimit; 0 is the default; confirmed at Time
+
+	TypeConnected Type = "connected" // Handset; it receives all of its groups, for the first time since its restart
+	TypeOverload  Type = "overload"  // EndTime; the workload may exceed the servers' capacity
 
 	TypeLinkModel Type = "link_model" // Model; only with outages or traces
 	TypeLink      Type = "link"       // Handset, Site, Seed; Time is the start of the link's schedule
@@ -94,6 +97,8 @@ type Record struct {
 	Incident bool `json:"incident,omitzero"`
 	// Suspended means that the offline handset keeps its state, so its requests must still end.
 	Suspended bool `json:"suspended,omitzero"`
+	// Restarted means that the handset has lost its state, and that a connected record is due.
+	Restarted bool `json:"restarted,omitzero"`
 	// CatchUp means that the member fetches each burst that it missed.
 	CatchUp     bool `json:"catch_up,omitzero"`
 	CaptureTime Time `json:"capture_t,omitzero"`
@@ -159,7 +164,7 @@ func (r *Record) Validate() error {
 	switch r.Type {
 	case TypeJoin, TypeLeave, TypeRecovered:
 		isValid, requirement = r.Handset != "" && r.Group != "", "handset and group"
-	case TypeOffline, TypeOnline, TypeAlarmRaised, TypeAlarmStored:
+	case TypeOffline, TypeOnline, TypeConnected, TypeAlarmRaised, TypeAlarmStored:
 		isValid, requirement = r.Handset != "", "handset"
 	case TypeRequest:
 		isValid, requirement = r.Handset != "" && r.Group != "" && r.Request != "", "handset, group and request"
@@ -181,6 +186,8 @@ func (r *Record) Validate() error {
 		requirement = "the action revoke_hold, mute, remove or exclude"
 	case TypeGroupLimits:
 		isValid, requirement = r.Group != "", "group"
+	case TypeOverload:
+		isValid, requirement = r.Time <= r.EndTime, "t <= end_t"
 	case TypeServerOutage:
 		return nil
 	case TypeLinkModel:

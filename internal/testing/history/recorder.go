@@ -18,6 +18,9 @@ type Recorder struct {
 	pressCount int
 	presses    []openPress
 	runs       []openRun
+	groups     []string
+	// awaitedGroups are the groups that no server has answered for since the handset lost its state.
+	awaitedGroups []string
 }
 
 // openPress is a press that has been neither refused nor ended. A group has at most one.
@@ -36,6 +39,7 @@ func NewRecorder(handsetName string, sink Sink) *Recorder {
 
 // RecordJoin records that the user asks to join group.
 func (r *Recorder) RecordJoin(now Time, group string, isIncident bool) {
+	r.groups = append(r.groups, group)
 	r.sink.Add(&Record{
 		Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident, CatchUp: r.CatchUp,
 	})
@@ -95,8 +99,14 @@ func (r *Recorder) CountCapturedFrame(group string) {
 	}
 }
 
-// RecordEvent records an event that concerns an open press, and ignores any other.
+// RecordEvent records an event that concerns an open press or ends a reconnection, and ignores any other.
 func (r *Recorder) RecordEvent(now Time, event handset.Event) {
+	if len(r.awaitedGroups) > 0 && (event.Type == handset.EventJoined || event.Type == handset.EventJoinRefused) {
+		r.awaitedGroups = slices.DeleteFunc(r.awaitedGroups, func(group string) bool { return group == event.Group })
+		if len(r.awaitedGroups) == 0 {
+			r.sink.Add(&Record{Type: TypeConnected, Time: now, Handset: r.handset})
+		}
+	}
 	press := r.findPress(event.Group)
 	if press == nil {
 		return
@@ -130,7 +140,7 @@ func (r *Recorder) RecordOffline(now Time) {
 			r.endHold(now, press, handset.ReasonOffline)
 		}
 	}
-	r.presses = nil
+	r.presses, r.awaitedGroups = nil, slices.Clone(r.groups)
 }
 
 // RecordSuspend records that the handset is paused or out of coverage. Its presses stay open.
@@ -141,7 +151,7 @@ func (r *Recorder) RecordSuspend(now Time) {
 // RecordOnline records the end of RecordOffline or RecordSuspend; call it before the handset runs.
 // A paused handset cannot report that its lease expired, so such a hold ends at its deadline.
 func (r *Recorder) RecordOnline(now Time) {
-	r.sink.Add(&Record{Type: TypeOnline, Time: now, Handset: r.handset})
+	r.sink.Add(&Record{Type: TypeOnline, Time: now, Handset: r.handset, Restarted: len(r.awaitedGroups) > 0})
 	for _, press := range slices.Clone(r.presses) {
 		if press.isGranted && press.leaseDeadline+maxLeaseDrift < now {
 			r.endHold(press.leaseDeadline, press, handset.ReasonLeaseExpired)

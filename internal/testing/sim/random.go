@@ -44,6 +44,9 @@ const (
 // selectKind depends only on seed, so that consecutive seeds cover every kind.
 func selectKind(seed uint64) scenarioKind {
 	const largeRingInterval = 60
+	if seed >= FirstOverloadSeed && seed < FirstOverloadSeed+FirstLinkSeed {
+		return kindOverload
+	}
 	if seed >= FirstLinkSeed {
 		return linkKinds[seed%uint64(len(linkKinds))]
 	}
@@ -99,6 +102,11 @@ func (s *scenario) createGroups() error {
 	s.AddSiteDispatchers()
 	if s.kind == kindLargeRing {
 		return s.createDelegatedGroups()
+	}
+	if s.kind == kindOverload {
+		var err error
+		s.groups, err = s.StoreCrews(len(s.Servers) * (10 + s.random.IntN(16)))
+		return err
 	}
 	crew := s.AddHandsets(3+s.random.IntN(3), handset.RelayConfig{})
 	for index := range 1 + s.random.IntN(2) {
@@ -167,6 +175,9 @@ func (s *scenario) runFaultPhase() {
 	case kindLargeRing:
 		duration, pressInterval = largeRingPhaseDuration, 200*time.Millisecond
 		s.scheduleSiteFailure()
+	case kindOverload:
+		s.runOverloadPhase()
+		return
 	case kindPlanned:
 		s.schedulePlannedChanges()
 	case kindRecovery:

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"ringtalk/internal/base/wire"
@@ -40,6 +41,9 @@ func (s *scenario) verifyRecordings() error {
 		if err := s.verifyCopies(stored); err != nil {
 			return err
 		}
+	}
+	if s.kind == kindOverload { // The hundreds of concurrent requests below would be another overload.
+		s.LimitServers(math.MaxInt16)
 	}
 	var firstErr error
 	pendingCount, servers := 0, selectElements(s.Servers, (*Server).isPermanent)

@@ -56,6 +56,8 @@ func runScenario(result *Result, options SeedOptions) error {
 	switch kind {
 	case kindLargeRing:
 		enlargeRing(&config, random)
+	case kindOverload:
+		shareCores(&config, random)
 	case kindSiteLink:
 		config.SiteCount = 3
 	case kindDelayStep:

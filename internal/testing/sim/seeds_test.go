@@ -51,6 +51,15 @@ func TestLinkSeedsPassAndCoverTheirFaults(t *testing.T) {
 	}
 }
 
+func TestOverloadSeedsPass(t *testing.T) {
+	const seedCount = 2
+	requirePass := func(result Result) {
+		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
+		assert.Contains(t, result.Coverage, "overload_scenario")
+	}
+	require.NoError(t, RunSeeds(t.Context(), FirstOverloadSeed, seedCount, runtime.GOMAXPROCS(0), SeedOptions{}, requirePass))
+}
+
 // The first three seeds showed seeds-6, the next three seeds-7, the next three seeds-9, and the last seeds-10.
 func TestFormerlyFailingSeedsPass(t *testing.T) {
 	t.Parallel()

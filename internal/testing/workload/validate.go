@@ -51,6 +51,7 @@ func (w *Workload) Validate() error {
 		checkRange("relay_churn.silent_fraction", w.RelayChurn.SilentFraction, 0, 1),
 		checkRange("server_packets_per_s", w.ServerPacketsPerSecond, 0, 1_000_000_000),
 		checkRange("server_link_packets_per_s", w.ServerLinkPacketsPerSecond, 0, 1_000_000_000),
+		checkRange("site_cores", w.SiteCores, 0, min(w.ServerPacketsPerSecond, 1024)),
 		checkRange("server_cores", w.ServerCores, 0, 1024),
 		checkRange("length of talk.surges", len(w.Talk.Surges), 0, maxSurgeCount),
 		w.Groups.validate(w.Handsets),

@@ -66,7 +66,7 @@ func startRegistrarMonitor(r *Registrar) {
 	})
 	r.Endpoint.OnClosed(func(session *transport.Session) { delete(m.sessions, session) })
 	r.Overlay.OnMemberChange(m.handleMemberChange)
-	startFailureReporter(m)
+	m.startFailureRumors()
 }
 
 func (m *registrarMonitor) handleMemberChange(server wire.ID) {

@@ -3,10 +3,13 @@ package adminpool
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/deployment/localcluster"
@@ -46,6 +49,27 @@ func New(cluster *localcluster.Cluster) (*Pool, error) {
 	}
 	pool.currentIndex.Store(rand.Int64N(int64(len(pool.founders))))
 	return pool, nil
+}
+
+// WaitUntilReady waits until each founder has answered its readiness check, with up to maxRequestCount at a time.
+func (p *Pool) WaitUntilReady(ctx context.Context, maxRequestCount int) error {
+	const pollInterval = time.Second
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxRequestCount)
+	for _, founder := range p.cluster.Deployment.Founders {
+		checks.Go(func() error {
+			for {
+				err := localcluster.CheckReadiness(ctx, p.cluster.HTTPClient, founder.GetURL())
+				if err == nil {
+					return nil
+				}
+				if !clock.Sleep(ctx, pollInterval) {
+					return fmt.Errorf("%s is not ready: %w", founder.Name, err)
+				}
+			}
+		})
+	}
+	return checks.Wait()
 }
 
 // Call retries operation on one server after another until it succeeds or ctx ends.

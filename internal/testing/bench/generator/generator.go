@@ -129,6 +129,12 @@ func (g *Generator) Run(ctx context.Context, loadStart clock.Time) Report {
 		s.startLagProbe(client.Time(loadStart))
 		s.startTrafficMeters(client.Time(loadStart))
 	})
+	for _, surge := range g.config.Plan.Workload.Talk.Surges {
+		start := g.convertTime(client.Time(loadStart.Add(surge.At.Duration())))
+		g.config.History.Add(&history.Record{
+			Type: history.TypeOverload, Time: start, EndTime: start + history.ConvertDuration(surge.Duration.Duration()),
+		})
+	}
 	stopIdleProbes := startIdleProbes(ctx)
 	var faultGroup sync.WaitGroup
 	for _, fault := range g.faults {
