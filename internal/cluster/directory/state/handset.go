@@ -45,6 +45,7 @@ func (t *Transaction) changeHandset(change *wire.HandsetChange) *apierror.Error 
 	case isDefined && change.Mode == wire.HandsetChange_MODE_CREATE:
 		return apierror.New(apierror.CodeConflict, "handset %q already exists", change.Name)
 	case t.isCertified(change.Name):
+	case t.RestoreState.GetAwaitsRestore(): // The backup may define the handset.
 	case !isDefined && (change.Mode == wire.HandsetChange_MODE_UPDATE || change.Mode == wire.HandsetChange_MODE_DELETE):
 		return apierror.New(apierror.CodeNotFound, "handset %q does not exist", change.Name)
 	}

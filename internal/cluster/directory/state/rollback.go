@@ -74,7 +74,9 @@ func isSelectedByTag(assignment *wire.Assignment) bool {
 
 // IsGroupLost reports whether a group may exist in a backup only, because its range restarted empty.
 func (s *State) IsGroupLost(name string) bool {
-	return s.Rollback.GetHasLostGroups() && len(s.ListIncarnations(wire.GroupID(name))) == 0
+	// A range of a replacement overlay has no Rollback until its restore.
+	hasLostGroups := s.Rollback.GetHasLostGroups() || s.RestoreState.GetAwaitsRestore()
+	return hasLostGroups && len(s.ListIncarnations(wire.GroupID(name))) == 0
 }
 
 // resendAssignments queues for each of handsets its present assignment to a group, or a tombstone.

@@ -193,8 +193,8 @@ func findLatestGroupVersion(record *wire.HandsetRecord) (version uint64) {
 
 // sendLapsesOfChange is sendLapses for a change that its own range made at sourceVersion.
 func (t *Transaction) sendLapsesOfChange(record *wire.HandsetRecord, haveChanged bool, sourceVersion uint64) {
-	// A tag selects only a defined handset, so an undefined record has lost its tags in a rollback.
-	areTagsUnknown := t.Rollback != nil && !record.IsDefined
+	// A tag selects only a defined handset, so an undefined record has lost its tags in a rollback or with its overlay.
+	areTagsUnknown := (t.Rollback != nil || t.RestoreState.GetAwaitsRestore()) && !record.IsDefined
 	isLost := func(tag string) bool { return !areTagsUnknown && !slices.Contains(record.Tags, tag) }
 	isOutdated := func(source *wire.MemberSelection_Group) bool {
 		return directory.FindAssignment(record, source.Name).GetVersion() > source.Version
