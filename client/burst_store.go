@@ -35,3 +35,6 @@ func (h *Handset) HasUnconfirmedBursts() (hasBursts bool) {
 	h.runOnLoop(func() { hasBursts = h.inline.core.Recordings().HasUnconfirmedBursts() })
 	return hasBursts
 }
+
+// FlushBursts returns after an attempt to write the earlier changes of bursts to Config.BurstStore.
+func (h *Handset) FlushBursts() { h.inline.burstSaver.flush() }

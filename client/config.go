@@ -66,6 +66,9 @@ type Config struct {
 	// BurstStore keeps the speech that no server has confirmed, which the next run uploads. Nil selects a file
 	// beside that of the alarms, or none if AlarmStore is not an AlarmFile.
 	BurstStore BurstStore
+	// BeforeBurstSave, unless it is nil, precedes each write to BurstStore, so that a gateway can first save the
+	// backlog that it took back. An error postpones the write. It may block, and must not use the handset.
+	BeforeBurstSave func() error
 	// ReceiptStore lets the next run tell dispatchers which bursts this one did not play, also after a crash. It is
 	// written about twice for each burst. Nil selects a file like that of BurstStore. Logger gets its errors.
 	ReceiptStore ReceiptStore

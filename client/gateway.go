@@ -73,6 +73,14 @@ func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte
 	return nil
 }
 
+// GetHoldEnd returns the latest EventFloorEnded of group, or the zero event. It does not wait for Config.OnEvent to
+// receive that, and also works after Close.
+func (h *Handset) GetHoldEnd(group string) Event {
+	stored, _ := h.holdEnds.Load(group)
+	holdEnd, _ := stored.(Event)
+	return holdEnd
+}
+
 // ForwardFrame sends a frame, captured frame.Delay ago, of a hold that the user has through another gateway. The
 // user enforces the lease, and frame.Delay must not be less than the time since the user's release.
 func (h *InlineHandset) ForwardFrame(frame Frame) {

@@ -22,6 +22,9 @@ type Handset struct {
 	hasOverflowed bool
 	cancelRenewal context.CancelFunc
 
+	// holdEnds has each group's latest EventFloorEnded.
+	holdEnds sync.Map
+
 	closeOnce  sync.Once
 	closeCause error
 }
@@ -204,6 +207,9 @@ func (h *Handset) closeWithCause(cause error) {
 }
 
 func (h *Handset) queueEvent(event Event) {
+	if event.Type == EventFloorEnded {
+		h.holdEnds.Store(event.Group, event)
+	}
 	if h.frameOutput != nil && h.frameOutput.writeEvent(h.inline.Now(), event) {
 		return
 	}

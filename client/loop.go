@@ -117,6 +117,7 @@ func (l *Loop) addHandset(
 	}
 	savers := load(config)
 	savers.alarmSaver.start(l, EventAlarmStoreFailed, config, port.Post)
+	savers.burstSaver.beforeSave = config.BeforeBurstSave
 	savers.burstSaver.start(l, EventBurstStoreFailed, config, port.Post)
 	savers.receiptSaver.start(l, "", config, port.Post)
 	coreConfig.SaveAlarms = savers.alarmSaver.scheduleSave

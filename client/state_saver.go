@@ -26,6 +26,8 @@ type stateSaver struct {
 	// restoredSlots belongs to the loop's goroutine.
 	restoredSlots slotSet
 
+	// beforeSave may be nil.
+	beforeSave  func() error
 	reportError func(error)
 	// When lifetime ends, a failed write is repeated for the last time.
 	lifetime context.Context
@@ -175,12 +177,21 @@ func (s *stateSaver) flush() (failed *handsetState) {
 	if s.unsaved == nil {
 		return nil
 	}
-	if err := s.slots.saveState(s.unsaved); err == nil {
+	if err := s.saveState(s.unsaved); err == nil {
 		s.unsaved = nil
 	} else if scheduled != nil {
 		s.reportError(fmt.Errorf("save the %s: %w", s.content, err))
 	}
 	return s.unsaved
+}
+
+func (s *stateSaver) saveState(state *handsetState) error {
+	if s.beforeSave != nil {
+		if err := s.beforeSave(); err != nil {
+			return err
+		}
+	}
+	return s.slots.saveState(state)
 }
 
 func (s *stateSaver) close() {

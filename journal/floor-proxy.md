@@ -7,9 +7,14 @@ Session 1.
 - `BuffersUntilGrant` has only the model test as its user. It is meant for the headless radio and the Mumble gateway. They also need the
   account's handset and the speech file (`sip/shared_handset.go`, `saved_speech.go`, `speech_file.go`), which are still in `sip` and use no SIP type
   but `statusError`.
-- If a call is replaced between the end of a hold and the delivery of that event, the hold's backlog is both recorded and sent again.
-- A crash loses up to 1 s of queued speech. The rest of an interrupted burst moves from the handset's file to the speech file, which is written at once,
-  but not atomically with the other: a crash during that write can lose it.
+- A crash loses the speech that was queued since the latest periodic save, up to 1 s. A backlog of at most 0.5 s is in neither file after its grant.
+- A crash between the two writes of a transfer repeats that speech. Only one file for both would prevent it.
+- The order of the writes is not kept while the speech file is unreadable, or after a write of the burst file has failed. From reading the code:
+  between the failure of a handset and the end of its calls, `listQueuedSpeech` omits their speech, so a save just then drops it until the next.
+- A moved alarm shows two presses. A redial of `*9GROUP` while it is open leaves a second alarm in the receive-only group, and never a third.
+  Both need a move operation in `alarmclient.Sender`.
+- `TestReinviteWithoutOfferEndsHold` once missed the last two live frames at a host load of 220. The cause is unknown. `requireLiveFrames` tolerates a
+  host stall only if a later frame arrives.
 
 ## Problem
 
@@ -34,6 +39,14 @@ overtaking, interrupting, retrying and resuming are no longer separate paths. Th
 
 sip-20 had the same cause as several silent losses: the uplink knew one payload type, and ignored what it could not decode. Each packet now selects
 its codec, and undecodable audio, a full buffer and an unsent backlog in a group without recording all cause a tone and a log record.
+
+## Transfers between files, calls and groups
+
+| Bug | Fix | Rejected, and why |
+|---|---|---|
+| sip-26: the burst file dropped the rest of an interrupted hold before the speech file had it | The file that gains speech is written first. `Config.BeforeBurstSave` adds the returned backlog to the speech file, and `FlushBursts` precedes each save of the queue, which had the same race at a grant | Keeping a hold's backlog in both files: every crash during a backlog would repeat it. Listing the queue in the hook: the handset is closed under the account's mutex, so that deadlocks. A wrapper as `BurstStore`: it loses the spare files |
+| sip-27: `Close` returned a backlog that the handset had recorded | `Close` reads the undelivered event with `GetHoldEnd`. The model had hidden the bug by delivering all events before each `Close` | Waiting for the event: it delays a redial, and needs a timeout |
+| sip-30: `*9GROUP` to a receive-only group raised two alarms | The first alarm is still raised at once. `ResumeAlarm` with the next sequence changes its group, and `RaiseAlarm` in the same turn of the loop uses that sequence | `ResumeAlarm` alone: the next press would reuse its sequence, and stay withdrawn after a withdrawal. Leaving the alarm: dispatchers would listen to the wrong group |
 
 ## Tests
 

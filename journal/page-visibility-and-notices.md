@@ -47,8 +47,7 @@ everything, and cannot express a whole day. A text field with one parser has non
 
 Open: a page that opens a link of dcdc0b6's enrollment while offline still shows the sign-in form until the attempt
 fails, because that account has no stored code. On a screen with room for one notice, an undismissed "Talk now goes
-to" hides "Alarm acknowledged" behind **+1**; its tone plays. `*9GROUP` to a receive-only group raises two alarms,
-because the first precedes the profile.
+to" hides "Alarm acknowledged" behind **+1**; its tone plays.
 
 - An alarm's state is current only while a usable gateway has reported it. "Online" was not enough after a reload.
 - A burst's time follows from its first frame's expiry, which is on the gateway's clock. A frozen page reads its messages late.

@@ -64,6 +64,7 @@ type model struct {
 	press     *modelPress
 	pressID   client.RequestID
 	events    []client.Event
+	holdEnd   client.Event
 	alarms    []client.Alarm
 	isFailing bool
 }
@@ -139,6 +140,8 @@ func (m *model) Press(_ string, priority client.Priority) (client.RequestID, err
 
 func (m *model) Release(string) { m.endPress(client.ReasonReleased) }
 
+func (m *model) GetHoldEnd(string) client.Event { return m.holdEnd }
+
 func (m *model) SetBacklog(_ string, firstSequence uint32, frames [][]byte) error {
 	if m.press != nil {
 		m.press.backlogStart, m.press.backlog = int(firstSequence), frames
@@ -181,6 +184,7 @@ func (m *model) endPress(reason client.Reason) {
 			m.deliverFrame(frame)
 		}
 		event.Type, event.FrameCount = client.EventFloorEnded, ended.sentCount
+		m.holdEnd = event
 	}
 	m.press, m.events = nil, append(m.events, event, client.Event{Type: client.EventBurstStored, Token: event.Token})
 }
@@ -243,9 +247,8 @@ func (m *model) tick() {
 	}
 }
 
-// replaceProxy passes the speech through its stored form, as a restart does.
+// replaceProxy passes the speech through its stored form, as a restart does. Pending events are never delivered.
 func (m *model) replaceProxy() {
-	m.deliverEvents(len(m.events))
 	m.releaseKey()
 	content, err := json.Marshal(m.proxy.Close())
 	require.NoError(m.t, err)

@@ -89,10 +89,20 @@ func (p *Proxy) startPress(next *queuedBurst) {
 // releasePress leaves the unsent frames in their burst, for a further hold.
 func (p *Proxy) releasePress() {
 	if p.press.state == stateHolding && len(p.press.burst.Frames) > 0 {
+		rest := p.press.burst.Burst
+		if rest.Frames = p.listHoldFrames(); len(rest.Frames) > 0 && p.OnBacklogReturned != nil {
+			p.OnBacklogReturned(rest)
+		}
 		p.declareBacklog(nil)
 	}
 	p.press.state, p.press.queuePosition = stateReleasing, 0
 	p.Handset.Release(p.Group)
+}
+
+// findHoldEnd returns the EventFloorEnded of the press before its delivery to HandleEvent.
+func (p *Proxy) findHoldEnd() (holdEnd client.Event, hasEnded bool) {
+	holdEnd = p.Handset.GetHoldEnd(p.Group)
+	return holdEnd, p.press.state != stateIdle && holdEnd.Request == p.press.id
 }
 
 func (p *Proxy) interruptHold(reason client.Reason) {

@@ -34,6 +34,7 @@ type Handset interface {
 	Press(group string, priority client.Priority) (client.RequestID, error)
 	PressForAlarm(group string) (client.RequestID, error)
 	Release(group string)
+	GetHoldEnd(group string) client.Event
 	Profile() client.Profile
 	RaiseAlarm(group string) (client.Alarm, error)
 	WithdrawAlarms() error
@@ -78,6 +79,8 @@ type Proxy struct {
 	// FlushInput, unless it is nil, runs before a burst stops taking frames. It passes the audio that the owner still
 	// has, such as that behind a missing packet, to HandleFrame.
 	FlushInput func()
+	// OnBacklogReturned, unless it is nil, receives the rest of an interrupted hold before the handset drops its copy.
+	OnBacklogReturned func(rest Burst)
 
 	endpoint Endpoint
 	// now is the sum of all ticks.
@@ -215,10 +218,12 @@ func (p *Proxy) PrepareEnd() (needsTick bool) {
 }
 
 // Close ends the press, and returns the speech that is neither sent nor recorded. No other method may follow it.
-// If the hold has just ended and its event is still to come, the result repeats the backlog that was recorded.
 func (p *Proxy) Close() []Burst {
 	p.request = nil
 	p.setInput(nil)
+	if holdEnd, hasEnded := p.findHoldEnd(); hasEnded && holdEnd.IsBurstOpen && p.press.state == stateHolding {
+		p.startRecording(holdEnd)
+	}
 	switch p.press.state {
 	case stateHolding:
 		if !p.press.burst.hasBacklog() {
@@ -229,6 +234,10 @@ func (p *Proxy) Close() []Burst {
 		p.releasePress()
 	case stateRecording:
 		p.finishRecording()
+	}
+	// The hold may have ended before the release, in which case the handset has recorded its backlog.
+	if holdEnd, hasEnded := p.findHoldEnd(); hasEnded {
+		p.finishHold(holdEnd)
 	}
 	return p.ListBursts()
 }

@@ -104,9 +104,7 @@ func (s *sharedHandset) rememberAlarms(handset *client.Handset) {
 // withdrawAlarms withdraws the open alarms of group, or else its latest acknowledged one.
 func (s *sharedHandset) withdrawAlarms(group string) error {
 	return s.useHandset(func(handset *client.Handset) (err error) {
-		alarms := slices.DeleteFunc(handset.OwnAlarms(), func(own client.Alarm) bool {
-			return own.Group != group || own.State == client.AlarmAcknowledged
-		})
+		alarms := listOpenAlarms(handset.OwnAlarms(), group)
 		if s.rememberAlarms(handset); len(alarms) == 0 {
 			latest, isFound := s.acknowledgedAlarms[group]
 			if !isFound {
@@ -126,7 +124,7 @@ func (s *sharedHandset) withdrawAlarms(group string) error {
 type callHandset struct {
 	*client.Handset
 	account *sharedHandset
-	// alarmGroups has the group of the call, and the one that its alarm named before the call was moved.
+	// alarmGroups has the group of the call, and its group before a move if an open alarm remains there.
 	alarmGroups []string
 }
 

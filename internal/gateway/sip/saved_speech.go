@@ -1,7 +1,6 @@
 package sip
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"net/url"
@@ -14,14 +13,6 @@ import (
 
 // speechSaveInterval bounds the queued speech that a crash loses.
 const speechSaveInterval = time.Second
-
-// speechFile keeps an account's speech that waits for a hold. Only maintainQueuedSpeech uses it, and then stop.
-type speechFile struct {
-	// loadedPath is empty until a read has succeeded. The file is not overwritten before that.
-	loadedPath client.AlarmFile
-	content    []byte
-	hasFailed  bool
-}
 
 // maintainQueuedSpeech saves the queued speech and sends that of an earlier run, until the shutdown starts.
 func (g *Gateway) maintainQueuedSpeech(account *sharedHandset) {
@@ -136,7 +127,8 @@ func (s *sharedHandset) listQueuedSpeech() map[string][]floorproxy.Burst {
 	return groups
 }
 
-// syncSpeechFile holds no mutex while it waits for the disk. It logs the first of consecutive errors.
+// syncSpeechFile holds no mutex that a call needs while it waits for the disk. It logs the first of consecutive
+// errors. Only maintainQueuedSpeech calls it, and then stop.
 func (s *sharedHandset) syncSpeechFile() {
 	err := s.loadSpeech()
 	if err == nil {
@@ -167,7 +159,7 @@ func (s *sharedHandset) loadSpeech() error {
 		err = s.useHandset(func(handset *client.Handset) error { return s.restoreSpeech(handset, saved) })
 	}
 	if err == nil {
-		s.speechFile.loadedPath, s.speechFile.content = path, content
+		s.speechFile.setLoaded(path, content)
 	}
 	return err
 }
@@ -190,23 +182,17 @@ func (s *sharedHandset) restoreSpeech(handset *client.Handset, saved map[string]
 	return nil
 }
 
+// saveSpeech first lets the handset write its file, which takes the speech that has been granted a hold.
 func (s *sharedHandset) saveSpeech() error {
-	var content []byte
-	if groups := s.listQueuedSpeech(); len(groups) > 0 {
-		var alarms []client.Alarm
-		s.mutex.Lock()
-		if s.connection != nil {
-			alarms = s.connection.handset.OwnAlarms()
-		}
-		s.mutex.Unlock()
-		content = encodeSpeech(groups, alarms)
+	listedBacklogCount := len(s.speechFile.listBacklogs())
+	groups := s.listQueuedSpeech()
+	s.mutex.Lock()
+	connection := s.connection
+	s.mutex.Unlock()
+	var alarms []client.Alarm
+	if connection != nil {
+		connection.handset.FlushBursts()
+		alarms = connection.handset.OwnAlarms()
 	}
-	if bytes.Equal(content, s.speechFile.content) {
-		return nil
-	}
-	if err := s.speechFile.loadedPath.Save(content); err != nil {
-		return err
-	}
-	s.speechFile.content = content
-	return nil
+	return s.speechFile.replaceSpeech(groups, alarms, listedBacklogCount)
 }

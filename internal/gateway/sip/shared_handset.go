@@ -207,6 +207,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 
 		AlarmStore:        s.alarmStore,
 		DefersAlarmWrites: true,
+		BeforeBurstSave:   s.speechFile.saveBacklogs,
 	}
 	config.OnEvent = func(event client.Event) {
 		s.handleEvent(connection, event)

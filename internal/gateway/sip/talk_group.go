@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"cmp"
 	"slices"
 
 	"ringtalk/client"
@@ -44,9 +45,30 @@ func (b *bridge) leaveReceiveOnlyGroup() {
 	b.reportHearing()
 	b.handset.alarmGroups = []string{group}
 	if hasAlarm { // A dispatcher listens to the group that an alarm names.
-		b.handset.alarmGroups = append(b.handset.alarmGroups, previous)
-		_, _ = b.handset.RaiseAlarm(group) // It logs its error.
+		b.handset.Post(func(inline *client.InlineHandset) { moveAlarm(inline, previous, group) })
+		if len(listOpenAlarms(b.handset.OwnAlarms(), previous)) > 0 {
+			b.handset.alarmGroups = append(b.handset.alarmGroups, previous)
+		}
 	}
+}
+
+func listOpenAlarms(alarms []client.Alarm, group string) []client.Alarm {
+	return slices.DeleteFunc(alarms, func(own client.Alarm) bool {
+		return own.Group != group || own.State == client.AlarmAcknowledged
+	})
+}
+
+// moveAlarm makes a further press in group, which joins the latest open alarm of previous. If group has an open alarm,
+// the press joins that instead, so that redials do not accumulate alarms.
+func moveAlarm(handset *client.InlineHandset, previous, group string) {
+	candidates := listOpenAlarms(handset.OwnAlarms(), previous)
+	if len(candidates) > 0 && len(listOpenAlarms(handset.OwnAlarms(), group)) == 0 {
+		moved := slices.MaxFunc(candidates, func(a, b client.Alarm) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		// Only a higher sequence changes the group. ResumeAlarm does not reserve it, so RaiseAlarm must follow at once.
+		moved.Group, moved.Sequence, moved.IsWithdrawn = group, moved.Sequence+1, false
+		_ = handset.ResumeAlarm(moved) // After an error, RaiseAlarm creates a second alarm.
+	}
+	_, _ = handset.RaiseAlarm(group) // A closed handset has saved the alarm of previous.
 }
 
 // moveListener moves listener to the first of groups that has no other, and returns that or the empty string.

@@ -46,7 +46,41 @@ func TestEmergencyCallToAReceiveOnlyGroupTalksInAnother(t *testing.T) {
 	network.waitForAlarm(t, testGroup, false)
 	console.acquireFloor()
 	network.requireUplink(t, console)
+	network.requireAlarm(t, testGroup, 2)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=0").StatusCode)
+	network.waitForAlarm(t, testGroup, true)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=9").StatusCode)
+	network.waitForAlarm(t, testGroup, false)
+	alarms, err := network.cluster.Servers()[0].Admin.ListAlarms(t.Context(), true)
+	require.NoError(t, err)
+	require.Len(t, alarms, 1)
+}
+
+func TestRedialToAReceiveOnlyGroupAccumulatesNoAlarms(t *testing.T) {
+	network := startNetworkWithAllCall(t)
+	var console *caller
+	for dialCount := 1; dialCount <= 3; dialCount++ {
+		if console != nil {
+			require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+			waitUntilDetached(t, network.gateway.handsets[testUser])
+		}
+		console = connectCaller(t, network.gateway, "*9allcall")
+		require.Eventually(t, func() bool {
+			return int(network.waitForAlarm(t, testGroup, false).Sequence) == 2*dialCount
+		}, testTimeout, client.FrameDuration)
+	}
 	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=0").StatusCode)
 	network.waitForAlarm(t, testGroup, true)
 	network.waitForAlarm(t, "allcall", true)
+	alarms, err := network.cluster.Servers()[0].Admin.ListAlarms(t.Context(), true)
+	require.NoError(t, err)
+	require.Len(t, alarms, 2)
+}
+
+func waitUntilDetached(t *testing.T, account *sharedHandset) {
+	require.Eventually(t, func() bool {
+		account.mutex.Lock()
+		defer account.mutex.Unlock()
+		return len(account.connection.listeners) == 0
+	}, testTimeout, client.FrameDuration)
 }

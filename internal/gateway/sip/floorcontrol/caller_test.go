@@ -80,6 +80,8 @@ func (f *fixture) OwnAlarms() []client.Alarm { return f.alarms }
 
 func (f *fixture) Release(string) { f.releaseCount++ }
 
+func (*fixture) GetHoldEnd(string) client.Event { return client.Event{} }
+
 func (f *fixture) SendFrame(_ string, frame []byte) error {
 	if bytes.Equal(frame, floorproxy.SilenceFrame) {
 		f.silenceCount++
