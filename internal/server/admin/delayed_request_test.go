@@ -127,6 +127,9 @@ func TestRequestThatAProxyForwardsAfterItsClientHasLeftUndoesNothing(t *testing.
 	truck, expiresAt := []string{"truck"}, time.Now().Add(time.Hour)
 	addTruck := directory.GroupChange{Name: "lines", Members: directory.NewMembers("truck")}
 	removeTruck := changeGroup(directory.GroupChange{Name: "lines", RemovedMembers: truck})
+	addTruckTo := func(group string) step {
+		return changeGroup(directory.GroupChange{Name: group, Members: addTruck.Members})
+	}
 	deleteTruck := func(c *admin.Client) error { return c.DeleteHandset(ctx, "truck") }
 	for name, test := range map[string]struct {
 		earlier, later []step
@@ -154,7 +157,11 @@ func TestRequestThatAProxyForwardsAfterItsClientHasLeftUndoesNothing(t *testing.
 		"deletion before a change of the handset": {
 			delayed: deleteTruck, later: []step{changeHandset(directory.HandsetChange{Name: "truck", Tags: []string{"yard"}})},
 		},
-		"deletion before a membership": {earlier: []step{removeTruck}, delayed: deleteTruck, later: []step{changeGroup(addTruck)}},
+		"deletion before a membership": {
+			// Some of these groups are in other ranges than the one that refuses the deletion.
+			earlier: []step{removeTruck, addTruckTo("depot"), addTruckTo("yard"), addTruckTo("trees")},
+			delayed: deleteTruck, later: []step{changeGroup(addTruck)},
+		},
 		"end of a mutual aid": {
 			delayed: func(c *admin.Client) error {
 				_, err := c.EndMutualAid(ctx, "acme")

@@ -180,6 +180,22 @@ func (s *Service) checkDeletions(handsets []string, done func(isOutdated bool)) 
 	s.checkOnBase(commands, (*wire.DirectoryAnswer).GetIsSuperseded, done)
 }
 
+// checkRemovals reports whether a range would refuse one of removals as outdated. The other ranges would otherwise
+// apply theirs, although the deletion fails.
+func (s *Service) checkRemovals(removals []directory.GroupChange, done func(isOutdated bool)) {
+	if s.origin.Base == nil {
+		done(false)
+		return
+	}
+	commands := map[wire.RangeID]*wire.DirectoryCommand{}
+	for _, removal := range removals {
+		rangeID := s.FindRange(wire.GroupID(removal.Name))
+		commands[rangeID] = cmp.Or(commands[rangeID], &wire.DirectoryCommand{})
+		commands[rangeID].Changes = append(commands[rangeID].Changes, removal.Encode())
+	}
+	s.checkOnBase(commands, (*wire.DirectoryAnswer).GetIsSuperseded, done)
+}
+
 // verifyCodes refuses the outcomes of part whose codes an earlier attempt has stored, and a later change has replaced.
 func (s *Service) verifyCodes(part *batchPart, done func()) {
 	var names []string

@@ -130,11 +130,17 @@ func (s *Service) removeFromAllGroups(
 			removals = append(removals, removal)
 		}
 	}, func(searchErrs shard.RangeErrors) {
-		s.ChangeGroups(actor, removals, func(outcomes []directory.Outcome) {
-			outcomes = slices.DeleteFunc(outcomes, func(outcome directory.Outcome) bool {
-				return apierror.HasCode(outcome.Err, apierror.CodeNotFound)
+		s.checkRemovals(removals, func(isOutdated bool) {
+			if isOutdated {
+				done(nil, directory.ErrOutdatedBase)
+				return
+			}
+			s.ChangeGroups(actor, removals, func(outcomes []directory.Outcome) {
+				outcomes = slices.DeleteFunc(outcomes, func(outcome directory.Outcome) bool {
+					return apierror.HasCode(outcome.Err, apierror.CodeNotFound)
+				})
+				done(wasMember, cmp.Or(searchErrs.GetFirst(), directory.FindError(outcomes)))
 			})
-			done(wasMember, cmp.Or(searchErrs.GetFirst(), directory.FindError(outcomes)))
 		})
 	})
 }
