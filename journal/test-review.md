@@ -230,3 +230,76 @@ The following changes, up to ee504332, were read and not run.
 
 A reviewer (a model) who wrote none of them read the changes to existing tests up to `302420c0`, and found none looser.
 `TestNewEmergencyOvertakesThePressOfWithdrawnSpeech` required the bug fix-230 and is stricter now. Undoing `9ae6403b` restored the earlier test of fix-183.
+
+## Session 1: changes from `dcdc0b6` to `07d6530b`
+
+The reviewer wrote none of these changes. Go tests were compared function by function, across packages and without
+package qualifiers, since most of them moved.
+
+### Not reviewed, and still open
+
+- New tests were read only where a row below names them. The others were only searched for a missing assertion, and those found assert through their helpers.
+- Declarations outside functions and constants, the benchmark's code, and the new rule P9 of the checker were not read.
+- No fix was undone for restore-2, fix-231, fix-240, fix-242, heard-1 to heard-3, fix-201, fix-203, fix-124, substitute-1,
+  fix-183, operator-66, fix-71, talker-1, the location of audit-1, or the first selection of page-2.
+- `web/e2e/emulation.timing.ts` still overwrites the payload of each received frame with Opus silence, because the benchmark's
+  payloads are no Opus. It keeps the length and the header, its assertions read only the kernel's counters, and CI does not run it.
+  The remedy is a payload that starts with the byte `0xf8`, in `history.FillPayload`, which the simulator shares.
+- A forced recovery can end a press with `restored`, but the simulator records no restriction for it, so the checker would report that. A restore
+  still excuses `lease_expired` in the checker; only `TestRestoreEndsAHoldAndAQueuedPressWithItsOwnReason` rejects it.
+- By reading: `errRewrittenExport` covers only export version 2, so the `restore` command of `dcdc0b6` may discard the members' inputs of a version 3 export without an error.
+
+### Changed and deleted tests
+
+| Test | Finding | Result |
+|---|---|---|
+| `TestRestoreChangesNothingIfAServerLacksTheBackupsProtocolVersion` | Deleted with version 2, together with its check. Version 4 then added exports that a partly upgraded overlay refuses, so **a restore stopped halfway** | The check and the test are back, for version 4 |
+| `TestRequestThatAProxyForwardsAfterItsClientHasLeftUndoesNothing` | It failed in 2 of 10 runs, by the order of its map. **A late deletion that one range refused removed the handset from the groups of other ranges** | The deletion asks all those ranges first. With three more groups the test failed 3 of 3 runs before, and passed 8 of 8 after. A write between the check and the removals can still leave a deletion partial |
+| The checker's reason `restored` | Any mute, removal or revoked hold permitted it | Only a restore does, with two new cases |
+| `FuzzUnauthenticatedDatagram` | Its replacement in `signaling` never reaches the authentication, and only detects panics | `FuzzRequestWithoutThePassword` and `TestUnauthenticatedRequestIsNotRetained`. Each fails on a mutation |
+| `TestEmergencyBacklogIsSentLiveAfterARedial`, and the case "replacement" | Their replacement is stricter on the priority and the recording, but did not assert that a listener plays the rest | It asserts that again |
+| K4 | The new tests have the promised warning. The old one acknowledged a whole group, and nothing tested that answer | `TestGroupAcknowledgementThroughAnIsolatedServerIsUnconfirmed` |
+| `TestSenderFollowsAlarmFromNotSentToAcknowledged` | It lost the order of the audit entries | Restored |
+| K26 | `TestPresenceFollowsEachMember` requires the age of the last contact each second, and `offline` from 15 s | Accepted: that is the promised behavior |
+| SIP alarm counts, each higher by one | The proxy now calls `RaiseAlarm` and `PressForAlarm` instead of one `Press` that did both | As strict. Tests fail if it calls `Press` |
+| `TestUplinkQueueIsBounded` | The bound moved to the floor proxy | `TestCallerIsToldWhenItsSpeechOverflowsTheQueue` fails without it |
+| `TestFormerSourceAddressesAreForgotten` | The library's pool is gone | Accepted |
+| `TestRestoresKeepThePrivilegesOfAReusedName`, `TestHandsetWhoseRecordWasLostStaysListed` | They expect the fix of fix-124, and the wait for a restore | Accepted. The steps of substitute-1 remain an expected failure, as substitute-2 |
+| `transport/version_test.go` | A lowered version replaces a removed field, which is now rejected earlier | As strict |
+| The `heard` tests | Expected failures became assertions of the same values, and `unknown` became `frames_lost` | Stricter |
+| `TestStopOfAServerOnBusyLimitedLinksCausesNoLongGap` | It searches 30 seeds instead of seed 7 | Accepted: an expected failure, which now ends only if all 30 pass |
+| Browser tests that replaced `JSON.parse`, `JSON.stringify` or a message | They use a real outage, an import, or lost messages | Stricter |
+| "only a sole tab reports a burst as not joined" | Deleted with that report; the receipts of joins replace it | Accepted |
+
+### Fixes that were undone
+
+Each of these tests failed when the essence of its fix was removed.
+
+| Bug | Removed | Test |
+|---|---|---|
+| page-1 | The page's `sound_off`, in presence and in reports; the gateway's and the page's `suspended` | `presence.test.ts`, `heard.test.ts`, `TestSilentPageIsSuspendedOnlyIfItsBrowserAnswers`, `playout_reports.test.ts` |
+| page-2 | The difference between a registration and a subscription; the move to the first group that permits talk | `TestPresenceFollowsEachMember`, `handset.test.ts` |
+| page-3, page-4 | Each of the three statements; the order of the notices | Four tests of `statements.test.ts` |
+| alarm-1 | The change of group in Go, SIP and the page | `TestEmergencyLeavesAReceiveOnlyGroup`, both tests of `talk_group_test.go`, `statements.test.ts` |
+| console-1 | The warning | `console_search.test.ts` |
+| The late drain | The base version | `TestDrainThatAProxyForwardsLateDoesNotUndoItsCancellation` |
+| operator-62, request-1 | `isSuperseded` | `TestRequestThatAProxyForwardsAfterItsClientHasLeftUndoesNothing`, `TestChangeOfAServerWhoseClocksStoppedDoesNotUndoLaterChange` |
+| fix-127 | The merge of drain requests | Four tests of `overlay/drain_test.go`, but not the former expected failure |
+| fix-141 | The removal of revoked members | `TestUndrainedServerStaysRemovedAfterItReachesAnUninformedPeer`, but not the one with an old disk |
+| fix-143 | The commands of version 4 | `TestAdditionByNameKeepsTheRestrictionOfAReturnThatAnOutageDelays` |
+| restore-1 | The sender's deadline of an import | `TestImportWaitsBehindBulkCommandsForLongerThanAnOrdinaryRequest` |
+| sip-20, sip-21 | The other codecs; status 503 | `TestCallerMaySendAnyCodecOfItsAnswer`, `TestOptionsReportWhetherAServerAnswers` |
+| audit-1 | The removal of repeated events | `TestAuditLogHasEachEventOfAnAlarmOnceWhicheverServersAcceptedIt` |
+| K4, K26 | The mark; the age | `TestAcknowledgementIsUnconfirmedUntilItWouldSurviveTheLossOfItsSite`, `TestPresenceFollowsEachMember` |
+| operator-93; `heard` of a member that never enrolled | The reason; the lookup | `TestRestoreEndsAHoldAndAQueuedPressWithItsOwnReason`, `TestMemberThatNeverEnrolledWasOffline` |
+
+`go test -overlay` does not reach the servers that a test builds and starts. Set it in `GOFLAGS`, or a mutation seems to survive.
+
+### Whether K31 and K16 have no fix
+
+- **K31: confirmed.** The far side receives the same messages with and without the revocation, and without one it must keep its calls.
+  A lease on the revocation list would end all of those calls. The command reports the failure, so no answer is wrong. It may become a limit.
+- **K16, clocks that are corrected while the servers are down: confirmed.** After a loss of power no monotonic clock spans the outage, and a handset
+  without an earlier contact has no evidence, so the journal's two executions are indistinguishable. This part may become a limit.
+- **K16, `heard` and a new device's access: not confirmed.** The journal says "not tried", and gives no argument. Both compare two dates
+  where only an order is needed, and tokens or a range's versions give an order without clocks. This part stays a known issue, and has no test.

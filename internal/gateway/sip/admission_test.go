@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"net/netip"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,43 @@ func TestRequestsOutsideCalls(t *testing.T) {
 	require.Equal(t, sip.StatusForbidden, phone.sendAuthenticated(sip.INVITE, phone.buildOffer()).StatusCode)
 	phone.toTag = ";tag=unknown"
 	require.Equal(t, sip.StatusCallTransactionDoesNotExists, phone.sendRequest(sip.INVITE, phone.buildOffer()).StatusCode)
+}
+
+// A retained request would get its first response again, and each new challenge has a new nonce.
+func TestUnauthenticatedRequestIsNotRetained(t *testing.T) {
+	phone := newCaller(t, startIsolatedGateway(t), testGroup)
+	for _, method := range []sip.RequestMethod{sip.INVITE, sip.REGISTER} {
+		phone.sequence, phone.branch = phone.sequence+1, rand.Text()
+		fetchChallenge := func() string {
+			phone.writeRequest(method, "")
+			return string(phone.signalling.waitForPrefix(t, "SIP/2.0 401"))
+		}
+		require.NotEqual(t, fetchChallenge(), fetchChallenge(), method)
+	}
+}
+
+// FuzzRequestWithoutThePassword replaces the text NONCE with a valid nonce, which any caller can get.
+func FuzzRequestWithoutThePassword(f *testing.F) {
+	verifier, source := newAuthenticator(map[string]string{testUser: rand.Text()}), netip.MustParseAddr("127.0.0.1")
+	for _, parameters := range []string{
+		`nonce="1.00", response="00", nc=00000001`, `nonce="NONCE", response=""`,
+		`nonce="NONCE", response="00", qop=auth, nc=00000001, cnonce="1"`,
+		`nonce="NONCE", response="", algorithm=unknown`, `nonce="NONCE", response="", qop=unknown`,
+	} {
+		for _, username := range []string{testUser, testUser + "@127.0.0.1", "unknown"} {
+			f.Add("INVITE sip:north@127.0.0.1 SIP/2.0\r\nAuthorization: Digest username=\"" + username +
+				`", realm="ringtalk", ` + parameters + "\r\nContent-Length: 0\r\n\r\n")
+		}
+	}
+	f.Fuzz(func(t *testing.T, content string) {
+		challenge, err := digest.ParseChallenge(verifier.buildChallenge(source, false).Value())
+		require.NoError(t, err)
+		message, _ := sip.ParseMessage([]byte(strings.ReplaceAll(content, "NONCE", challenge.Nonce)))
+		if request, isRequest := message.(*sip.Request); isRequest {
+			_, _, err := verifier.verifyRequest(request, source)
+			require.Error(t, err)
+		}
+	})
 }
 
 func TestAuthorizationIsValidForOneInvite(t *testing.T) {

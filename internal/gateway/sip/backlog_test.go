@@ -163,6 +163,10 @@ func TestBacklogIsSentLiveWithItsPriorityAfterARedial(t *testing.T) {
 			connectCaller(t, network.gateway, testGroup)
 			second := network.native.waitForEvent(t, client.EventBurstStarted)
 			require.Equal(t, priority, second.Priority)
+			lastFrames := frames[len(frames)/2:]
+			receiveMatch(t, network.native.frames, func(frame []byte) bool {
+				return slices.ContainsFunc(lastFrames, func(expected []byte) bool { return bytes.Equal(frame, expected) })
+			})
 			stored := fetchCompleteRecording(t, network, first.Token)
 			require.Equal(t, frames, append(stored, fetchCompleteRecording(t, network, second.Token)...))
 		})

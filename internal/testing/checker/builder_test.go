@@ -100,9 +100,10 @@ func (b *historyBuilder) addQuorumLoss(start, end history.Time, group string) {
 	loss.Groups, loss.EndTime = []string{group}, end*millisecond
 }
 
-func (b *historyBuilder) addRestriction(start, end history.Time, action, name string) {
+func (b *historyBuilder) addRestriction(start, end history.Time, action, name string) *history.Record {
 	restriction := b.addRecord(history.TypeRestriction, start, name)
 	restriction.Action, restriction.EndTime = action, end*millisecond
+	return restriction
 }
 
 // addAlarm raises an alarm of handset a. Each dispatcher sees it at its time, unless that is zero.

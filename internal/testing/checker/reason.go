@@ -46,8 +46,10 @@ func (a *analysis) isHoldEndPermitted(hold *request) bool {
 		return true
 	case handset.ReasonPreempted:
 		return a.mayBePreempted(hold, hold.endTime)
-	case handset.ReasonRevoked, handset.ReasonRestored:
+	case handset.ReasonRevoked:
 		return a.mayBeRestricted(hold, history.ActionRevokeHold)
+	case handset.ReasonRestored:
+		return a.mayBeRestored(hold)
 	case handset.ReasonMaxBurst: // The controller counts from its decision, which a disconnection may have withheld.
 		return hold.endTime-hold.captureTime >= hold.group.maxBurst-second ||
 			(hold.endTime-hold.pressTime >= hold.group.maxBurst && a.mayBeDisconnected(hold, hold.getLifetime()))
@@ -113,8 +115,10 @@ func (a *analysis) isRefusalPermitted(refused *request) bool {
 		// The group or the membership may not be stored yet when a user asks to join.
 		mayBeNew := !isAcknowledged && !refused.isByMemberDuring(wait.extend(recoveryAllowance, 0))
 		return mayBeNew || a.mayBeRestricted(refused)
-	case handset.ReasonRevoked, handset.ReasonRestored:
+	case handset.ReasonRevoked:
 		return a.mayBeRestricted(refused, history.ActionRevokeHold)
+	case handset.ReasonRestored:
+		return a.mayBeRestored(refused)
 	case handset.ReasonPreempted:
 		return a.mayBePreempted(refused, refused.refusalTime)
 	case handset.ReasonOverloaded:

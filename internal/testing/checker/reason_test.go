@@ -72,6 +72,15 @@ var reasonCases = []ruleCase{
 		b.addFault(3000, 9000, "kill")
 		b.addRestriction(-500, selectValue[history.Time](violates, -200, 200), history.ActionRevokeHold, "")
 	}},
+	{"no restore ended the hold", ruleCallEnded, func(b *historyBuilder, violates bool) {
+		b.addPressedHold(0, 4000, "a", 1).Reason = "restored"
+		b.addRestriction(3000, 5000, history.ActionRevokeHold, selectValue(violates, "a", "")).Group = ""
+	}},
+	{"no restore ended the request", ruleRefusalReason, func(b *historyBuilder, violates bool) {
+		b.addQueuedPress(0, "a", 1)
+		b.addRefusal(500, "restored")
+		b.addRestriction(100, 900, selectValue(violates, history.ActionMute, history.ActionRevokeHold), "").Group = ""
+	}},
 	{"no emergency pre-empted the hold", ruleCallEnded, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 4000, "a", 1).Reason = "preempted"
 		b.addQueuedPress(3800, "b", selectValue(violates, 1, 3))

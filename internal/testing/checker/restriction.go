@@ -36,6 +36,13 @@ func (a *analysis) mayBeRestricted(request *request, otherActions ...string) boo
 	return slices.ContainsFunc(a.listRestrictions(request.handset, request.group, actions...), period.overlaps)
 }
 
+// mayBeRestored reports whether a restore overlaps the lifetime of request. The history has a restore as an
+// ActionRevokeHold that names no handset and no group.
+func (a *analysis) mayBeRestored(request *request) bool {
+	restores := a.listRestrictions(&handsetHistory{}, &groupHistory{}, history.ActionRevokeHold)
+	return slices.ContainsFunc(restores, request.getLifetime().overlaps)
+}
+
 // checkExclusions checks that a removed member neither listens nor talks.
 func (a *analysis) checkExclusions(group *groupHistory, removed *member) {
 	for _, exclusion := range a.listRestrictions(removed.handset, group, history.ActionExclude) {

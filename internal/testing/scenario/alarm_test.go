@@ -103,9 +103,10 @@ func TestSenderFollowsAlarmFromNotSentToAcknowledged(t *testing.T) {
 			actions = append(actions, entry.Actor+" "+entry.Action)
 		}
 	}
-	require.ElementsMatch(t, []string{
-		"handset-0 alarm.raise", "handset-0 alarm.locate", "handset-0 alarm.withdraw", "console alarm.acknowledge",
-	}, actions)
+	require.Len(t, actions, 4)
+	// The log is newest first. The press and its location arrive in one message.
+	require.Equal(t, []string{"console alarm.acknowledge", "handset-0 alarm.withdraw"}, actions[:2])
+	require.ElementsMatch(t, []string{"handset-0 alarm.raise", "handset-0 alarm.locate"}, actions[2:])
 }
 
 func TestAlarmNeedsNoPermission(t *testing.T) {
