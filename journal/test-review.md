@@ -231,7 +231,7 @@ The following changes, up to ee504332, were read and not run.
 A reviewer (a model) who wrote none of them read the changes to existing tests up to `302420c0`, and found none looser.
 `TestNewEmergencyOvertakesThePressOfWithdrawnSpeech` required the bug fix-230 and is stricter now. Undoing `9ae6403b` restored the earlier test of fix-183.
 
-## Session 1: changes from `dcdc0b6` to `07d6530b`
+## Session 1: changes from `dcdc0b6` to `cd7381ae`
 
 The reviewer wrote none of these changes. Go tests were compared function by function, across packages and without
 package qualifiers, since most of them moved.
@@ -240,7 +240,7 @@ package qualifiers, since most of them moved.
 
 - New tests were read only where a row below names them. The others were only searched for a missing assertion, and those found assert through their helpers.
 - Declarations outside functions and constants, the benchmark's code, and the new rule P9 of the checker were not read.
-- No fix was undone for restore-2, fix-231, fix-240, fix-242, heard-1 to heard-3, fix-201, fix-203, fix-124, substitute-1,
+- No fix was undone for fix-240, fix-242, fix-124, substitute-1,
   fix-183, operator-66, fix-71, talker-1, the location of audit-1, or the first selection of page-2.
 - `web/e2e/emulation.timing.ts` still overwrites the payload of each received frame with Opus silence, because the benchmark's
   payloads are no Opus. It keeps the length and the header, its assertions read only the kernel's counters, and CI does not run it.
@@ -288,6 +288,9 @@ Each of these tests failed when the essence of its fix was removed.
 | fix-141 | The removal of revoked members | `TestUndrainedServerStaysRemovedAfterItReachesAnUninformedPeer`, but not the one with an old disk |
 | fix-143 | The commands of version 4 | `TestAdditionByNameKeepsTheRestrictionOfAReturnThatAnOutageDelays` |
 | restore-1 | The sender's deadline of an import | `TestImportWaitsBehindBulkCommandsForLongerThanAnOrdinaryRequest` |
+| restore-2 | The list of replaced states | `TestAbandonedMajorityKeepsItsStateUntilItIsDiscarded` |
+| heard-1 to heard-3, fix-201, fix-203 | `explainAbsence`; its check of the joins; `isExact` | Four tests of `join_interval_test.go`, `TestMemberThatIsRemovedDuringABurstReportsWhatItPlayed`, and `TestHeardAgreesWithAModelOfTheListener` |
+| fix-231 | The priority of resumed speech | `TestOvertakenSpeechKeepsNormalPriorityInTheNextCall` |
 | sip-20, sip-21 | The other codecs; status 503 | `TestCallerMaySendAnyCodecOfItsAnswer`, `TestOptionsReportWhetherAServerAnswers` |
 | audit-1 | The removal of repeated events | `TestAuditLogHasEachEventOfAnAlarmOnceWhicheverServersAcceptedIt` |
 | K4, K26 | The mark; the age | `TestAcknowledgementIsUnconfirmedUntilItWouldSurviveTheLossOfItsSite`, `TestPresenceFollowsEachMember` |
