@@ -3,21 +3,19 @@
 package media
 
 import (
-	"errors"
 	"time"
 
 	"github.com/pion/opus"
 	"github.com/zaf/g711"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/gateway/audio"
 )
 
 const (
 	// FrameDuration is the duration of one Ringtalk frame and of one outgoing RTP packet.
 	FrameDuration   = 20 * time.Millisecond
 	framesPerSecond = int(time.Second / FrameDuration)
-	// maxFrameSize is the largest payload that a handset accepts, in bytes.
-	maxFrameSize = 400
-	// maxPacketFrames is the longest Opus packet, in frames.
-	maxPacketFrames = 6
 
 	narrowbandRate         = 8000
 	narrowbandFrameSamples = narrowbandRate / framesPerSecond
@@ -53,33 +51,16 @@ func findCodec(encoding string) *Codec {
 }
 
 // transcoder holds the Opus state of one direction of a call.
-type transcoder struct {
-	encoder   *opus.Encoder
-	decoder   opus.Decoder
-	bandwidth opus.Bandwidth
-}
+type transcoder struct{ *audio.Codec }
 
-// newTranscoder panics if the Opus library rejects bandwidth, which is a constant of this package.
 func newTranscoder(bandwidth opus.Bandwidth) *transcoder {
-	encoder, encoderErr := opus.NewEncoder()
-	decoder, decoderErr := opus.NewDecoderWithOutput(bandwidth.SampleRate(), 1)
-	if err := errors.Join(encoderErr, decoderErr); err != nil {
-		panic(err)
-	}
-	return &transcoder{encoder: encoder, decoder: decoder, bandwidth: bandwidth}
+	return &transcoder{audio.NewCodec(bandwidth)}
 }
-
-func (t *transcoder) countFrameSamples() int { return t.bandwidth.SampleRate() / framesPerSecond }
 
 // decodePayload returns mono samples at the transcoder's rate, or nil for an invalid payload.
 func (t *transcoder) decodePayload(codec *Codec, payload []byte) []int16 {
 	if codec == Opus {
-		samples := make([]int16, maxPacketFrames*t.countFrameSamples())
-		sampleCount, err := t.decoder.DecodeToInt16(payload, samples)
-		if err != nil {
-			return nil
-		}
-		return samples[:sampleCount]
+		return t.DecodePacket(payload)
 	}
 	samples := make([]int16, len(payload))
 	for index, compressed := range payload {
@@ -90,27 +71,23 @@ func (t *transcoder) decodePayload(codec *Codec, payload []byte) []int16 {
 
 // encodeFrame encodes one frame. It returns nil if samples has any other length.
 func (t *transcoder) encodeFrame(codec *Codec, samples []int16) []byte {
-	if len(samples) != t.countFrameSamples() {
+	if len(samples) != t.CountFrameSamples() {
 		return nil
 	}
-	payload := make([]byte, maxFrameSize)
 	if codec == Opus {
-		size, err := t.encoder.EncodeSILK(samples, t.bandwidth, payload)
-		if err != nil {
-			return nil
-		}
-		return payload[:size]
+		return t.EncodeFrame(samples)
 	}
+	payload := make([]byte, len(samples))
 	for index, sample := range samples {
 		payload[index] = codec.compressSample(sample)
 	}
-	return payload[:len(samples)]
+	return payload
 }
 
 // isNativeFrame reports whether an Opus packet holds one 20 ms frame that a handset accepts
 // unchanged. Its first byte gives the configuration and the frame count (RFC 6716, section 3.1).
 func isNativeFrame(packet []byte) bool {
-	if len(packet) == 0 || len(packet) > maxFrameSize || packet[0]&3 != 0 {
+	if len(packet) == 0 || len(packet) > wire.MaxFramePayloadSize || packet[0]&3 != 0 {
 		return false
 	}
 	switch packet[0] >> 3 {

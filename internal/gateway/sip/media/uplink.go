@@ -130,7 +130,7 @@ func (u *Uplink) convertAudio(packet queuedPacket) {
 	if u.transcoder == nil {
 		u.transcoder = newTranscoder(u.codec.bandwidth)
 	}
-	decoded, frameSamples := u.transcoder.decodePayload(u.codec, packet.payload), u.transcoder.countFrameSamples()
+	decoded, frameSamples := u.transcoder.decodePayload(u.codec, packet.payload), u.transcoder.CountFrameSamples()
 	if len(decoded) == 0 {
 		u.sink.HandleInvalidAudio(1)
 		return
@@ -145,7 +145,7 @@ func (u *Uplink) convertAudio(packet queuedPacket) {
 // encodePartialFrame completes the remaining samples with silence.
 func (u *Uplink) encodePartialFrame() {
 	if len(u.samples) > 0 {
-		samples := make([]int16, u.transcoder.countFrameSamples())
+		samples := make([]int16, u.transcoder.CountFrameSamples())
 		copy(samples, u.samples)
 		u.samples = nil
 		u.sink.HandleFrame(u.transcoder.encodeFrame(Opus, samples))

@@ -1,0 +1,280 @@
+package radio
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pion/opus"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/gateway/audio"
+	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/testing/clustertest"
+)
+
+const (
+	testTimeout = 30 * time.Second
+	pipeConfig  = "pipe: true\ncommand_fifo: commands\n"
+)
+
+// syncBuffer is safe for concurrent use.
+type syncBuffer struct {
+	mutex   sync.Mutex
+	content []byte
+}
+
+func (b *syncBuffer) Write(content []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.content = append(b.content, content...)
+	return len(content), nil
+}
+
+func (b *syncBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return string(b.content)
+}
+
+// fixture has real servers, the radio's process and a Go handset. Both are members of north and south.
+type fixture struct {
+	*testing.T
+	cluster   *localcluster.Cluster
+	directory string
+	// speech is a synthesized sentence, in frames.
+	speech [][]int16
+	// voicedLevelDBFS is the level above which a frame counts as speech.
+	voicedLevelDBFS float64
+
+	crew   *client.Handset
+	events chan client.Event
+	// heard has the PCM that crew has received live, and played that of the radio's standard output.
+	heard, played, log *syncBuffer
+	process            *exec.Cmd
+	microphone         io.WriteCloser
+}
+
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{T: t, directory: t.TempDir(), heard: &syncBuffer{}, events: make(chan client.Event, 1000)}
+	f.speech, f.voicedLevelDBFS = synthesizeSpeech(t), -35
+	f.cluster = clustertest.Start(t, localcluster.Config{})
+	for _, group := range []string{"north", "south"} {
+		require.NoError(t, f.cluster.PutGroup(t.Context(), group, "truck", "crew"))
+	}
+	credentials, err := f.cluster.IssueHandset("truck", identity.RoleCrew)
+	require.NoError(t, err)
+	require.NoError(t, credentials.Save(f.getPath("radio.credentials")))
+	credentials, err = f.cluster.IssueHandset("crew", identity.RoleCrew)
+	require.NoError(t, err)
+	codec := audio.NewCodec(opus.BandwidthWideband)
+	f.crew, err = client.Connect(client.Config{
+		Credentials: credentials, Servers: f.cluster.ListAddressStrings(), AlarmStore: &client.MemoryAlarmStore{},
+		Selection: client.Selection{Selected: "north", Scanned: []string{"south"}},
+		OnEvent:   func(event client.Event) { f.events <- event },
+		OnFrame: func(frame client.Frame) {
+			_ = binary.Write(f.heard, binary.LittleEndian, codec.DecodePacket(frame.Payload))
+		},
+	})
+	require.NoError(t, err)
+	go func() { _ = f.crew.Run(t.Context()) }()
+	t.Cleanup(f.crew.Close)
+	f.waitForEvent(client.EventJoined)
+	f.waitForEvent(client.EventJoined)
+	return f
+}
+
+func requireProgram(t *testing.T, program, debianPackage string) {
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skipf("%s is not installed (Debian package %s)", program, debianPackage)
+	}
+}
+
+func splitFrames(encoded []byte) [][]int16 {
+	samples := make([]int16, len(encoded)/2/frameSampleCount*frameSampleCount)
+	_, _ = binary.Decode(encoded, binary.LittleEndian, samples)
+	return slices.Collect(slices.Chunk(samples, frameSampleCount))
+}
+
+// synthesizeSpeech takes espeak-ng's 22,050 Hz as 16,000 Hz, which only lowers and slows the voice.
+func synthesizeSpeech(t *testing.T) [][]int16 {
+	const wavHeaderSize = 44
+	requireProgram(t, "espeak-ng", "espeak-ng")
+	wav, err := exec.Command("espeak-ng", "--stdout", "-s", "230", "-z", "Open the breaker on line nine").Output()
+	require.NoError(t, err)
+	return splitFrames(wav[wavHeaderSize:])
+}
+
+func (f *fixture) countVoicedFrames(frames [][]int16) (count int) {
+	for _, frame := range frames {
+		if audio.MeasureLevel(frame) > f.voicedLevelDBFS {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f *fixture) createCommand(program string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(f.Context(), program, arguments...)
+	command.Dir = f.directory
+	command.Env = append(os.Environ(), "STATE_DIRECTORY="+f.directory, "HOME="+f.directory,
+		"XDG_RUNTIME_DIR="+f.directory, "PULSE_SERVER=unix:"+f.getPath("pulse.socket"))
+	return command
+}
+
+// startProcess returns the standard error of command, which a failed test prints.
+func (f *fixture) startProcess(command *exec.Cmd) *syncBuffer {
+	log := &syncBuffer{}
+	if command.Stderr, command.WaitDelay = log, time.Second; command.Stdout == nil {
+		command.Stdout = log
+	}
+	require.NoError(f, command.Start())
+	f.Cleanup(func() {
+		if _ = command.Wait(); f.Failed() {
+			f.Logf("%s:\n%s", command.Path, log)
+		}
+	})
+	return log
+}
+
+func (f *fixture) launchRadio(config string) {
+	config += fmt.Sprintf("credentials_file: radio.credentials\ngroups: [north, south]\nservers: [%s]\n",
+		strings.Join(f.cluster.ListAddressStrings(), ", "))
+	require.NoError(f, os.WriteFile(f.getPath("radio.yaml"), []byte(config), 0o600))
+	f.process, f.played = f.createCommand(clustertest.BuildBinary(f), "radio"), &syncBuffer{}
+	f.process.Stdout = f.played
+	f.microphone, _ = f.process.StdinPipe()
+	f.log = f.startProcess(f.process)
+}
+
+func (f *fixture) startRadio(config string) {
+	f.launchRadio(config)
+	f.waitForText(f.log, `"joined","group":"north"`)
+	f.waitForText(f.log, `"joined","group":"south"`)
+}
+
+func (f *fixture) waitForText(buffer *syncBuffer, text string) {
+	f.Helper()
+	require.Eventually(f, func() bool { return strings.Contains(buffer.String(), text) },
+		testTimeout, 10*time.Millisecond, "no %q", text)
+}
+
+func (f *fixture) waitForEvent(expected client.EventType) client.Event {
+	f.Helper()
+	for deadline := time.After(testTimeout); ; {
+		select {
+		case event := <-f.events:
+			if event.Type == expected {
+				return event
+			}
+		case <-deadline:
+			f.Fatalf("no event %s within %s", expected, testTimeout)
+		}
+	}
+}
+
+// createFIFO returns the stand-in for a device.
+func (f *fixture) createFIFO(name string) *os.File {
+	require.NoError(f, syscall.Mkfifo(f.getPath(name), 0o600))
+	fifo, err := openDevice(f.getPath(name))
+	require.NoError(f, err)
+	f.Cleanup(func() { fifo.Close() })
+	return fifo
+}
+
+func (f *fixture) writeLine(name, line string) {
+	require.NoError(f, os.WriteFile(f.getPath(name), []byte(line+"\n"), 0o600))
+}
+
+func playInRealTime(frames [][]int16, play func([]int16)) {
+	start := time.Now()
+	for index, frame := range frames {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * client.FrameDuration)))
+		play(frame)
+	}
+}
+
+func (f *fixture) speakIntoRadio(frames [][]int16) {
+	playInRealTime(frames, func(frame []int16) {
+		require.NoError(f, binary.Write(f.microphone, binary.LittleEndian, frame))
+	})
+}
+
+// speakAsCrew leaves the floor held.
+func (f *fixture) speakAsCrew(group string) {
+	clustertest.AcquireFloor(f, f.crew, group, f.events)
+	codec := audio.NewCodec(opus.BandwidthWideband)
+	playInRealTime(f.speech, func(frame []int16) {
+		_ = f.crew.SendFrame(group, codec.EncodeFrame(frame)) // A refused frame is missing in the comparison.
+	})
+}
+
+// fetchSpeech returns the complete recordings of the radio's bursts in group.
+func (f *fixture) fetchSpeech(group string) (frames [][]int16) {
+	page, _ := f.crew.ListRecordings(f.Context(), group, 0)
+	for _, info := range slices.Backward(page.Recordings) {
+		if info.Talker == "truck" && info.IsComplete {
+			recording, _ := f.crew.FetchRecording(f.Context(), group, info.Token)
+			codec := audio.NewCodec(opus.BandwidthWideband)
+			for _, packet := range recording.Frames {
+				frames = append(frames, codec.DecodePacket(packet))
+			}
+		}
+	}
+	return frames
+}
+
+// waitForVoicedFrames tolerates the frames that a codec moves across the threshold, which are fewer than a syllable.
+func (f *fixture) waitForVoicedFrames(sentenceCount, toneFrameCount int, getFrames func() [][]int16) {
+	f.Helper()
+	expected, deadline := sentenceCount*f.countVoicedFrames(f.speech)+toneFrameCount, time.Now().Add(testTimeout)
+	for f.countVoicedFrames(getFrames()) < expected-4*sentenceCount && time.Now().Before(deadline) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	actual := f.countVoicedFrames(getFrames())
+	f.Logf("%d of %d voiced frames", actual, expected)
+	require.GreaterOrEqual(f, actual, expected-4*sentenceCount,
+		"sentence: %s\nreceived: %s", formatEnvelope(f.speech), formatEnvelope(getFrames()))
+}
+
+func (f *fixture) waitForRecordedSpeech(group string, sentenceCount int) {
+	f.Helper()
+	f.waitForVoicedFrames(sentenceCount, 0, func() [][]int16 { return f.fetchSpeech(group) })
+}
+
+func (f *fixture) waitForPlayedSpeech(sentenceCount int, tones ...floorproxy.Tone) {
+	f.Helper()
+	toneSamples := slices.Concat(tones...).SynthesizeSamples(sampleRate)
+	toneFrameCount := f.countVoicedFrames(slices.Collect(slices.Chunk(toneSamples, frameSampleCount)))
+	f.waitForVoicedFrames(sentenceCount, toneFrameCount, func() [][]int16 { return splitFrames([]byte(f.played.String())) })
+}
+
+// formatEnvelope has one digit for each frame, which rises by one for every 6 dB above -60 dBFS.
+func formatEnvelope(frames [][]int16) (digits []byte) {
+	for _, frame := range frames {
+		digits = append(digits, '0'+byte(max(audio.MeasureLevel(frame)+60, 0)/6))
+	}
+	return digits
+}
+
+func encodeKeyEvent(code uint16, value int32) []byte {
+	var encoded bytes.Buffer
+	_ = binary.Write(&encoded, binary.NativeEndian, []evdevEvent{{Type: evdevKeyType, Code: code, Value: value}, {}})
+	return encoded.Bytes()
+}

@@ -1,0 +1,247 @@
+// Package radio is a headless handset for a vehicle's computer, a donor radio or another program. It connects audio
+// devices and keys to one floorproxy.Proxy for each group in which it talks. See docs/radio.md.
+//
+// One goroutine owns all state. Devices and the handset's callbacks post operations to it, and it never waits for them.
+package radio
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/opus"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/audio"
+	"ringtalk/internal/gateway/floorproxy"
+)
+
+const (
+	sampleRate       = 16000
+	frameSampleCount = sampleRate / int(time.Second/client.FrameDuration)
+	// maintenanceInterval bounds the queued speech that a crash loses.
+	maintenanceInterval = time.Second
+	// shutdownTimeout is how long queued speech is still sent. The rest is saved for the next run.
+	shutdownTimeout = 5 * time.Second
+)
+
+type radio struct {
+	config  Config
+	logger  *slog.Logger
+	handset *client.Handset
+	codec   *audio.Codec
+	// ctx ends after the last operation has run.
+	ctx        context.Context
+	operations chan func()
+
+	selectedGroup string
+	proxies       map[string]*floorproxy.Proxy
+	talk          talkState
+	output        output
+	replay        replayState
+
+	// isEnding means that the radio exits once its speech is stored, or at shutdownDeadline unless that is zero.
+	isEnding         bool
+	shutdownDeadline time.Time
+	failure          error
+
+	// The remaining fields are shared with the goroutines of the devices.
+	devices                     sync.WaitGroup
+	playbackFrames              chan []int16
+	isKeyed, isTransmitterReady atomic.Bool
+	keyingChanged               chan struct{}
+}
+
+// Run operates the radio of config, which LoadConfig has returned, until ctx ends. Only a pipe uses input and output,
+// and it also ends with input.
+func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, logger *slog.Logger) error {
+	credentials, err := client.LoadCredentials(config.CredentialsFile)
+	if err != nil {
+		return fmt.Errorf("credentials_file: %w", err)
+	}
+	radioContext, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	r := &radio{
+		config: config, logger: logger, codec: audio.NewCodec(opus.BandwidthWideband), ctx: radioContext,
+		operations: make(chan func(), 256), selectedGroup: config.Groups[0], proxies: map[string]*floorproxy.Proxy{},
+		talk:           talkState{keys: map[string]*heldKey{}},
+		playbackFrames: make(chan []int16, playbackBufferFrames), keyingChanged: make(chan struct{}, 1),
+	}
+	r.talk.detector.ThresholdDBFS = config.VoiceThresholdDBFS
+	if r.handset, err = client.Connect(r.buildHandsetConfig(credentials)); err != nil {
+		return err
+	}
+	defer r.handset.Close()
+	speech, err := r.restoreSpeech(client.GetStateFile(credentials, "-radio.speech"))
+	if err != nil {
+		return err
+	}
+	go func() {
+		err := r.handset.Run(context.Background())
+		r.post(func() { r.beginShutdown(err) })
+	}()
+	context.AfterFunc(ctx, func() { r.post(func() { r.beginShutdown(nil) }) })
+	r.startDevices(radioContext, input, output)
+	logger.Info("radio started", "handset", credentials.Name, "is_half_duplex", config.isHalfDuplex())
+	r.runOperations(speech)
+	cancel()
+	speech.close(r.listSpeech((*floorproxy.Proxy).Close))
+	r.devices.Wait()
+	return r.failure
+}
+
+func (r *radio) buildHandsetConfig(credentials *client.Credentials) client.Config {
+	return client.Config{
+		Credentials: credentials, Servers: r.config.Servers, Site: r.config.Site, Logger: r.logger,
+		Selection:         client.Selection{Selected: r.selectedGroup, Scanned: r.config.Groups},
+		Relay:             client.RelayConfig{UplinkBitsPerSecond: r.config.RelayBitsPerSecond},
+		DefersAlarmWrites: true,
+		OnEvent:           func(event client.Event) { r.post(func() { r.handleEvent(event) }) },
+		OnFrame: func(frame client.Frame) {
+			frame.Payload = slices.Clone(frame.Payload)
+			r.post(func() { r.handleLiveFrame(frame) })
+		},
+		OnReplayFrame: func(frame client.ReplayFrame) { r.post(func() { r.handleReplayFrame(frame) }) },
+	}
+}
+
+// post runs operation on the radio's goroutine, unless that has ended.
+func (r *radio) post(operation func()) {
+	select {
+	case r.operations <- operation:
+	case <-r.ctx.Done():
+	}
+}
+
+func (r *radio) runOperations(speech *speechSaver) {
+	for ticks, maintenance := time.Tick(client.FrameDuration), time.Tick(maintenanceInterval); ; r.updateTalk() {
+		select {
+		case operation := <-r.operations:
+			operation()
+		case <-ticks:
+			r.detectMissingInput()
+			for _, proxy := range r.proxies {
+				proxy.Tick()
+			}
+			r.updateReplay()
+			r.playDueFrames()
+			if r.isEnding && r.canExit() {
+				return
+			}
+		case <-maintenance:
+			speech.requestSave(r.listSpeech((*floorproxy.Proxy).ListBursts))
+			r.updateScannedGroups()
+		}
+	}
+}
+
+// beginShutdown keeps the first failure, which is nil for a signal.
+func (r *radio) beginShutdown(failure error) {
+	r.isEnding, r.failure = true, cmp.Or(r.failure, failure)
+	r.shutdownDeadline = cmp.Or(r.shutdownDeadline, time.Now().Add(shutdownTimeout))
+}
+
+func (r *radio) canExit() bool {
+	isBusy := r.talk.proxy != nil || r.handset.HasUnconfirmedBursts() ||
+		slices.ContainsFunc(r.handset.OwnAlarms(), func(own client.Alarm) bool { return own.State == client.AlarmNotSent })
+	for _, proxy := range r.proxies {
+		isBusy = isBusy || proxy.PrepareEnd()
+	}
+	return !isBusy || !r.shutdownDeadline.IsZero() && time.Now().After(r.shutdownDeadline)
+}
+
+// getProxy creates the proxy of group at its first use. Speech thus stays in the group for which it was spoken.
+func (r *radio) getProxy(group string) *floorproxy.Proxy {
+	if r.proxies[group] == nil {
+		proxy := &floorproxy.Proxy{
+			Handset: r.handset, Group: group, AlarmGroup: group, BuffersUntilGrant: true, PlayTone: r.output.queueTone,
+			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
+				r.logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
+			},
+		}
+		proxy.SetEndpoint(floorproxy.Endpoint{CanSend: true, CanHear: true, Notifier: floorNotifier{r, proxy}})
+		r.proxies[group] = proxy
+	}
+	return r.proxies[group]
+}
+
+func (r *radio) handleEvent(event client.Event) {
+	r.logEvent(event)
+	switch event.Type {
+	case client.EventSelectionChanged:
+		r.updateSelectedGroup()
+	case client.EventAlarmChanged:
+		r.getProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
+	case client.EventBurstMissed, client.EventReplayEnded:
+		r.replay.handleEvent(event)
+	}
+	for group, proxy := range r.proxies {
+		if event.Group == "" || event.Group == group || event.Type == client.EventAlarmChanged {
+			proxy.HandleEvent(event)
+		}
+	}
+}
+
+func (r *radio) logEvent(event client.Event) {
+	if event.Type == client.EventLeaseRenewed {
+		return
+	}
+	attributes := slices.DeleteFunc([]slog.Attr{
+		slog.String("group", event.Group), slog.String("talker", event.Talker), slog.String("reason", string(event.Reason)),
+	}, func(attribute slog.Attr) bool { return attribute.Value.String() == "" })
+	if event.Alarm != nil {
+		attributes = append(attributes, slog.Any("state", event.Alarm.State), slog.Bool("is_withdrawn", event.Alarm.IsWithdrawn))
+	}
+	if event.Err != nil {
+		attributes = append(attributes, slog.Any("error", event.Err))
+	}
+	r.logger.LogAttrs(r.ctx, slog.LevelInfo, string(event.Type), attributes...)
+}
+
+func (r *radio) updateSelectedGroup() {
+	if group := cmp.Or(r.handset.Selection().Selected, r.config.Groups[0]); group != r.selectedGroup {
+		r.selectedGroup = group
+		r.output.queueTone(toneGroupChanged)
+	}
+}
+
+func (r *radio) selectGroup(group string) {
+	if err := r.handset.SelectGroup(group); err != nil {
+		r.logger.Error("cannot select the group", "group", group, "error", err)
+	}
+	r.updateSelectedGroup()
+}
+
+// listSelectableGroups returns the configured groups and the open incidents.
+func (r *radio) listSelectableGroups() []string {
+	groups := slices.Clone(r.config.Groups)
+	for _, incident := range r.handset.Selection().Incidents {
+		if !slices.Contains(groups, incident.Group) {
+			groups = append(groups, incident.Group)
+		}
+	}
+	return groups
+}
+
+// updateScannedGroups also keeps each group joined that has queued speech, until that is sent or refused.
+func (r *radio) updateScannedGroups() {
+	scanned := slices.Clone(r.config.Groups)
+	for group, proxy := range r.proxies {
+		if !proxy.IsIdle() && !slices.Contains(scanned, group) {
+			scanned = append(scanned, group)
+		}
+	}
+	slices.Sort(scanned[len(r.config.Groups):])
+	if selection := r.handset.Selection(); !slices.Equal(selection.Scanned, scanned) {
+		selection.Scanned = scanned
+		if err := r.handset.SetSelection(selection); err != nil {
+			r.logger.Error("cannot scan the groups", "error", err)
+		}
+	}
+}

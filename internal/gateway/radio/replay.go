@@ -1,0 +1,102 @@
+package radio
+
+import (
+	"slices"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
+)
+
+// maxMissedBursts is how many missed bursts the replay key remembers.
+const maxMissedBursts = 100
+
+type burstID struct {
+	group string
+	token uint64
+}
+
+type replayState struct {
+	// latest is the last burst that was received live.
+	latest burstID
+	// missed bursts wait for the replay key, and requested ones are replayed in turn.
+	missed, requested []burstID
+	// recording is the first of requested, once it has been fetched.
+	recording             *client.Recording
+	isFetching, isPlaying bool
+}
+
+// handleEvent requests a burst that the radio itself has suppressed, because a donor radio's users have no replay key.
+func (s *replayState) handleEvent(event client.Event) {
+	switch burst := (burstID{event.Group, event.Token}); {
+	case event.Type == client.EventReplayEnded:
+		if s.recording != nil && s.requested[0] == burst {
+			s.requested, s.recording, s.isPlaying = s.requested[1:], nil, false
+		}
+	case event.Reason == client.ReasonSoundOff:
+		s.requested = appendOnce(s.requested, burst)
+	default:
+		s.missed = appendOnce(s.missed, burst)
+		s.missed = s.missed[max(len(s.missed)-maxMissedBursts, 0):]
+	}
+}
+
+func appendOnce(bursts []burstID, added burstID) []burstID {
+	if slices.Contains(bursts, added) {
+		return bursts
+	}
+	return append(bursts, added)
+}
+
+// requestReplay selects the oldest missed burst, or else the latest one.
+func (r *radio) requestReplay() {
+	switch s := &r.replay; {
+	case len(s.missed) > 0:
+		s.requested, s.missed = appendOnce(s.requested, s.missed[0]), s.missed[1:]
+	case s.latest != burstID{}:
+		s.requested = appendOnce(s.requested, s.latest)
+	default:
+		r.output.queueTone(floorproxy.ToneRefused)
+	}
+}
+
+func (r *radio) updateReplay() {
+	switch s := &r.replay; {
+	case len(s.requested) == 0 || s.isFetching:
+	case s.recording == nil:
+		s.isFetching = true
+		go r.fetchRecording(s.requested[0])
+	case r.isOutputBlocked():
+		r.interruptReplay()
+	case !s.isPlaying && r.talk.proxy == nil && !r.output.isActive() && !r.output.hasAudio():
+		s.isPlaying = r.handset.Replay(*s.recording) == nil
+		r.output.speech = toneReplay.SynthesizeSamples(sampleRate)
+	}
+}
+
+func (r *radio) fetchRecording(burst burstID) {
+	recording, err := r.handset.FetchRecording(r.ctx, burst.group, burst.token)
+	r.post(func() {
+		s := &r.replay
+		if s.isFetching = false; err == nil {
+			s.recording = &recording
+			return
+		}
+		s.requested = s.requested[1:]
+		r.logger.Warn("cannot replay the burst", "group", burst.group, "token", burst.token, "error", err)
+		r.output.queueTone(floorproxy.ToneRefused)
+	})
+}
+
+// interruptReplay makes the recording start again later.
+func (r *radio) interruptReplay() {
+	if r.replay.isPlaying {
+		r.handset.StopReplay()
+		r.replay.isPlaying = false
+	}
+}
+
+func (r *radio) handleReplayFrame(frame client.ReplayFrame) {
+	if r.replay.isPlaying && frame.Payload != nil {
+		r.output.speech = append(r.output.speech, r.codec.DecodePacket(frame.Payload)...)
+	}
+}

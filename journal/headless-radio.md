@@ -1,0 +1,42 @@
+# Headless handset: one goroutine, and one floor proxy per group
+
+Session 1.
+
+## Still open
+
+- No hardware was used. The serial driver has run only against `/dev/null`, and the CM108's report layout is unverified. A kernel under QEMU can
+  test serial lines, uinput and uhid in 8 s.
+- Relaying is one setting that is passed to the client, and has no test here. The systemd unit and arm64 have not been run.
+- SIP has no keying by voice yet. `audio.VoiceDetector` works at any sample rate; the pre-roll in `radio/talk.go` would move beside it.
+- The radio does not use `OnBacklogReturned`, so a crash just after an emergency has interrupted its own hold can lose that hold's rest.
+- An evdev key that is down at the start, or an event that the kernel drops, is not noticed until the key's next event.
+- The selected group and the list of bursts to replay are not saved. The radio reports no location, and its presence does not show a failed
+  playback device.
+
+## Problem
+
+The only client that kept every promise was a Go library. A donor radio's user cannot wait for a grant, hear a tone while talking, or press a replay key.
+
+## Design
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| ALSA | `arecord` and `aplay` | cgo ends the static binary. Raw ioctls lose ALSA's resampling and plugins |
+| A burst that arrives during a carrier | Reported as unheard, then replayed from its recording | A local buffer: late audio would pass as live, and dispatchers would see it as heard |
+| A group change with queued speech | One proxy per group, which stays scanned while it has speech | `SetGroup`, which must wait for an idle proxy, so that new speech would reach the old group |
+| A hold that ends under a carrier | A further burst, except after a dispatcher's revocation | A tone, which the talker cannot hear |
+| A device that fails | Fatal in the first 2 s, and reopened later | Always fatal: an unplugged speaker would disable the emergency key |
+| Tones | Mixed with speech | Replacing it, as SIP does, which loses words |
+
+## Measurements
+
+The tests count the frames of one `espeak-ng` sentence that exceed a level. These are single runs on loopback, on a host with a load above 200.
+
+| Case | Voiced frames |
+|---|---|
+| Key 240 ms late, behind another talker | 78 of 78 recorded |
+| Restart with queued speech | 78 of 78 recorded |
+| The group's controller is killed during the burst | 234 of 234 recorded, and 234 heard live |
+
+A wrong guess: SvxLink returned 46 of 78 frames above -35 dBFS, which looked like a loss. The envelope showed the whole sentence at a lower level,
+so that test counts frames above -54 dBFS.
