@@ -198,6 +198,11 @@ func (f *fixture) createFIFO(name string) *os.File {
 	return fifo
 }
 
+func (f *fixture) writeDevice(device *os.File, content []byte) {
+	_, err := device.Write(content)
+	require.NoError(f, err)
+}
+
 func (f *fixture) writeLine(name, line string) {
 	require.NoError(f, os.WriteFile(f.getPath(name), []byte(line+"\n"), 0o600))
 }
@@ -262,7 +267,9 @@ func (f *fixture) waitForPlayedSpeech(sentenceCount int, tones ...floorproxy.Ton
 	f.Helper()
 	toneSamples := slices.Concat(tones...).SynthesizeSamples(sampleRate)
 	toneFrameCount := f.countVoicedFrames(slices.Collect(slices.Chunk(toneSamples, frameSampleCount)))
-	f.waitForVoicedFrames(sentenceCount, toneFrameCount, func() [][]int16 { return splitFrames([]byte(f.played.String())) })
+	f.waitForVoicedFrames(sentenceCount, toneFrameCount, func() [][]int16 {
+		return splitFrames([]byte(f.played.String()))
+	})
 }
 
 // formatEnvelope has one digit for each frame, which rises by one for every 6 dB above -60 dBFS.

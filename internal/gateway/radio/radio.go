@@ -196,7 +196,8 @@ func (r *radio) logEvent(event client.Event) {
 		slog.String("group", event.Group), slog.String("talker", event.Talker), slog.String("reason", string(event.Reason)),
 	}, func(attribute slog.Attr) bool { return attribute.Value.String() == "" })
 	if event.Alarm != nil {
-		attributes = append(attributes, slog.Any("state", event.Alarm.State), slog.Bool("is_withdrawn", event.Alarm.IsWithdrawn))
+		attributes = append(attributes,
+			slog.Any("state", event.Alarm.State), slog.Bool("is_withdrawn", event.Alarm.IsWithdrawn))
 	}
 	if event.Err != nil {
 		attributes = append(attributes, slog.Any("error", event.Err))

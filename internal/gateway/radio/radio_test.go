@@ -42,11 +42,11 @@ func TestLateKeyBehindAnotherTalkerLosesNoSyllable(t *testing.T) {
 	f.startRadio(pipeConfig + "keys: [{action: talk, driver: evdev, device: keyboard, signal: 183}]\n")
 	clustertest.AcquireFloor(t, f.crew, "north", f.events)
 	f.speakIntoRadio(f.speech[:12])
-	keyboard.Write(encodeKeyEvent(183, 1))
+	f.writeDevice(keyboard, encodeKeyEvent(183, 1))
 	f.waitForText(f.log, `"queued"`)
-	keyboard.Write(encodeKeyEvent(30, 0))
+	f.writeDevice(keyboard, encodeKeyEvent(30, 0))
 	f.speakIntoRadio(f.speech[12:])
-	keyboard.Write(encodeKeyEvent(183, 0))
+	f.writeDevice(keyboard, encodeKeyEvent(183, 0))
 	f.crew.Release("north")
 	f.waitForRecordedSpeech("north", 1)
 }
@@ -112,7 +112,7 @@ func TestHalfDuplexReplaysBurstAfterStuckCarrier(t *testing.T) {
 	carrier, transmitter, keying := f.createFIFO("carrier"), f.createFIFO("transmitter"), &syncBuffer{}
 	go func() { _, _ = io.Copy(keying, transmitter) }()
 	f.startRadio(pipeConfig + carrierConfig + "talk_timeout: 8s\ntransmitter: {driver: svxlink, device: transmitter}\n")
-	carrier.WriteString("T")
+	f.writeDevice(carrier, []byte("T"))
 	f.waitForText(f.log, `"granted"`)
 	f.speakAsCrew("south")
 	f.crew.Release("south")
@@ -131,13 +131,13 @@ func TestPreemptedCarrierContinuesInFurtherBurst(t *testing.T) {
 	f := startFixture(t)
 	carrier := f.createFIFO("carrier")
 	f.startRadio(pipeConfig + carrierConfig)
-	carrier.WriteString("T")
+	f.writeDevice(carrier, []byte("T"))
 	f.waitForText(f.log, `"granted"`)
 	_, err := f.crew.Press("north", client.PriorityEmergency)
 	require.NoError(t, err)
 	f.waitForEvent(client.EventGranted)
 	f.speakIntoRadio(f.speech)
-	carrier.WriteString("R")
+	f.writeDevice(carrier, []byte("R"))
 	f.crew.Release("north")
 	f.waitForRecordedSpeech("north", 1)
 }
@@ -160,19 +160,21 @@ func TestErrorsNameTheDeviceOrSetting(t *testing.T) {
 }
 
 func TestCM108Reports(t *testing.T) {
-	device := (&fixture{T: t, directory: t.TempDir()}).createFIFO("hidraw")
+	f := &fixture{T: t, directory: t.TempDir()}
+	device := f.createFIFO("hidraw")
 	writeState, err := newLineWriter(Line{Driver: "cm108", Signal: "gpio3"})
 	require.NoError(t, err)
 	require.NoError(t, writeState(device, true))
 	require.NoError(t, writeState(device, false))
 	reports := make([]byte, 10)
-	device.Read(reports)
+	_, err = device.Read(reports)
+	require.NoError(t, err)
 	assert.Equal(t, []byte{0, 0, 4, 4, 0, 0, 0, 0, 4, 0}, reports)
 
 	readState, err := newLineReader(Line{Driver: "cm108", Signal: "volume_down"})
 	require.NoError(t, err)
 	for buttons, expected := range []bool{false, false, true, true} {
-		device.Write([]byte{byte(buttons), 0, 0, 0})
+		f.writeDevice(device, []byte{byte(buttons), 0, 0, 0})
 		isActive, err := readState(device)
 		require.NoError(t, err)
 		assert.Equal(t, expected, isActive)

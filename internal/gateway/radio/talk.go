@@ -128,7 +128,8 @@ func (r *radio) updateTalk() {
 	for source, key := range t.keys {
 		if !key.isStuck && now.Sub(key.pressedAt) > r.config.TalkTimeout {
 			key.isStuck = true
-			r.logger.Warn("a key is stuck, and is ignored until its release", "key", source, "talk_timeout", r.config.TalkTimeout)
+			r.logger.Warn("a key is stuck, and is ignored until its release",
+				"key", source, "talk_timeout", r.config.TalkTimeout)
 			r.output.queueTone(floorproxy.ToneRevoked)
 		}
 		if key.isStuck || r.isEnding || key.action == actionCarrier && r.isInputBlocked() {
