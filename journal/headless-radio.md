@@ -8,10 +8,8 @@ Session 1.
   test serial lines, uinput and uhid in 8 s.
 - Relaying is one setting that is passed to the client, and has no test here. The systemd unit and arm64 have not been run.
 - SIP has no keying by voice yet. `audio.VoiceDetector` works at any sample rate; the pre-roll in `radio/talk.go` would move beside it.
-- The radio does not use `OnBacklogReturned`, so a crash just after an emergency has interrupted its own hold can lose that hold's rest.
 - An evdev key that is down at the start, or an event that the kernel drops, is not noticed until the key's next event.
 - A voice detector that is stuck on noise counts as released after 0.8 s of output, and then keys again until `talk_timeout`.
-- `sip/speech_file.go` has only aliases for `gateway/speechfile`. Use that package directly, and delete the file.
 - The selected group and the list of bursts to replay are not saved. The radio reports no location, and its presence does not show a failed
   playback device.
 

@@ -20,6 +20,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/speechfile"
 )
 
 const (
@@ -53,6 +54,7 @@ type radio struct {
 
 	// The remaining fields are shared with the goroutines of the devices.
 	devices                     sync.WaitGroup
+	speechFile                  speechfile.Writer
 	playbackFrames              chan []int16
 	isKeyed, isTransmitterReady atomic.Bool
 	keyingChanged               chan struct{}
@@ -78,8 +80,7 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 		return err
 	}
 	defer r.handset.Close()
-	speech, err := r.restoreSpeech(client.GetStateFile(credentials, "-radio.speech"))
-	if err != nil {
+	if err := r.restoreSpeech(client.GetStateFile(credentials, "-radio.speech")); err != nil {
 		return err
 	}
 	go func() {
@@ -89,10 +90,12 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	context.AfterFunc(ctx, func() { r.post(func() { r.beginShutdown(nil) }) })
 	r.startDevices(radioContext, input, output)
 	logger.Info("radio started", "handset", credentials.Name, "is_half_duplex", config.isHalfDuplex())
-	r.runOperations(speech)
+	r.devices.Go(r.saveSpeechPeriodically)
+	r.runOperations()
 	cancel()
-	speech.close(r.listSpeech((*floorproxy.Proxy).Close))
+	unsent := r.listSpeech((*floorproxy.Proxy).Close)
 	r.devices.Wait()
+	r.saveSpeech(unsent, r.speechFile.CountBacklogs())
 	return r.failure
 }
 
@@ -102,6 +105,7 @@ func (r *radio) buildHandsetConfig(credentials *client.Credentials) client.Confi
 		Selection:         client.Selection{Selected: r.selectedGroup, Scanned: r.config.Groups},
 		Relay:             client.RelayConfig{UplinkBitsPerSecond: r.config.RelayBitsPerSecond},
 		DefersAlarmWrites: true,
+		BeforeBurstSave:   r.speechFile.SaveBacklogs,
 		OnEvent:           func(event client.Event) { r.post(func() { r.handleEvent(event) }) },
 		OnFrame: func(frame client.Frame) {
 			frame.Payload = slices.Clone(frame.Payload)
@@ -119,7 +123,7 @@ func (r *radio) post(operation func()) {
 	}
 }
 
-func (r *radio) runOperations(speech *speechSaver) {
+func (r *radio) runOperations() {
 	for ticks, maintenance := time.Tick(client.FrameDuration), time.Tick(maintenanceInterval); ; r.updateTalk() {
 		select {
 		case operation := <-r.operations:
@@ -135,7 +139,6 @@ func (r *radio) runOperations(speech *speechSaver) {
 				return
 			}
 		case <-maintenance:
-			speech.requestSave(r.listSpeech((*floorproxy.Proxy).ListBursts))
 			r.updateScannedGroups()
 		}
 	}
@@ -161,6 +164,7 @@ func (r *radio) getProxy(group string) *floorproxy.Proxy {
 	if r.proxies[group] == nil {
 		proxy := &floorproxy.Proxy{
 			Handset: r.handset, Group: group, AlarmGroup: group, BuffersUntilGrant: true, PlayTone: r.output.queueTone,
+			OnBacklogReturned: func(rest floorproxy.Burst) { r.speechFile.AddBacklog(group, rest) },
 			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
 				r.logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
 			},

@@ -136,7 +136,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	defer b.mutex.Unlock()
 	b.handset, b.listener = &callHandset{handset, b.account, []string{b.proxy.AlarmGroup}}, listener
 	b.proxy.Handset, b.isRunning = b.handset, true
-	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.addBacklog(b.proxy.Group, rest) }
+	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
 	b.reportHearing()
 }
 

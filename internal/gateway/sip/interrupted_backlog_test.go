@@ -12,11 +12,12 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/gateway/speechfile"
 )
 
 func loadSavedAudio(account *sharedHandset) (audio []byte) {
 	content, _ := account.getSpeechPath().Load()
-	saved, _ := decodeSpeech(content)
+	saved, _ := speechfile.DecodeSpeech(content)
 	for _, burst := range saved[testGroup] {
 		audio = append(audio, bytes.Join(burst.Frames, nil)...)
 	}
@@ -52,10 +53,10 @@ func TestSaveOfAnOlderListingKeepsAnInterruptedBacklog(t *testing.T) {
 	account := gateway.handsets[testUser]
 	require.NoError(t, account.loadSpeech())
 	frames := createFrames("console", 5)
-	account.speechFile.addBacklog(testGroup, floorproxy.Burst{Frames: frames, Priority: client.PriorityNormal})
-	require.NoError(t, account.speechFile.saveBacklogs())
-	require.NoError(t, account.speechFile.replaceSpeech(map[string][]floorproxy.Burst{}, nil, 0))
-	require.NoError(t, account.speechFile.saveBacklogs())
+	account.speechFile.AddBacklog(testGroup, floorproxy.Burst{Frames: frames, Priority: client.PriorityNormal})
+	require.NoError(t, account.speechFile.SaveBacklogs())
+	require.NoError(t, account.speechFile.ReplaceSpeech(map[string][]floorproxy.Burst{}, nil, 0))
+	require.NoError(t, account.speechFile.SaveBacklogs())
 	require.Equal(t, bytes.Join(frames, nil), loadSavedAudio(account))
 	require.NoError(t, account.saveSpeech())
 	require.Empty(t, loadSavedAudio(account), "a newer listing does not have the backlog")
@@ -86,7 +87,7 @@ func TestSpeechFileKeepsGrantedSpeechUntilTheBurstFileHasIt(t *testing.T) {
 	account, store := network.gateway.handsets[testUser], make(stalledStore)
 	require.NoError(t, account.loadSpeech())
 	queued := map[string][]floorproxy.Burst{testGroup: {{Frames: frames, Priority: client.PriorityNormal}}}
-	require.NoError(t, account.speechFile.replaceSpeech(queued, nil, 0))
+	require.NoError(t, account.speechFile.ReplaceSpeech(queued, nil, 0))
 	handset, err := client.Connect(client.Config{
 		Credentials: account.credentials, Servers: network.cluster.ListAddressStrings(), BurstStore: store,
 	})

@@ -22,6 +22,7 @@ import (
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/gateway/speechfile"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/clustertest"
 )
@@ -68,7 +69,7 @@ func TestQueuedSpeechOutlastsARestartOfTheGatewayInAnOutage(t *testing.T) {
 	file := network.gateway.handsets[testUser].getSpeechPath()
 	readSavedAudio := func() (audio []byte) {
 		saved, _ := file.Load()
-		speech, _ := decodeSpeech(saved)
+		speech, _ := speechfile.DecodeSpeech(saved)
 		for _, burst := range speech[testGroup] {
 			audio = append(audio, bytes.Join(burst.Frames, nil)...)
 		}
@@ -305,7 +306,7 @@ func TestRestoredBurstsKeepTheirOwnPriorities(t *testing.T) {
 	withdrawn := floorproxy.Burst{Frames: createFrames("withdrawn", 20), Priority: client.PriorityNormal}
 	emergency := floorproxy.Burst{Frames: createFrames("emergency", 20), Priority: client.PriorityEmergency,
 		AlarmID: "lost"}
-	content := encodeSpeech(map[string][]floorproxy.Burst{testGroup: {withdrawn, emergency}}, nil)
+	content := speechfile.EncodeSpeech(map[string][]floorproxy.Burst{testGroup: {withdrawn, emergency}}, nil)
 	require.NoError(t, network.gateway.handsets[testUser].getSpeechPath().Save(content))
 	runGateway(t, network.gateway)
 	for _, expected := range []floorproxy.Burst{emergency, withdrawn} {
@@ -335,7 +336,7 @@ func TestRestOfAnInterruptedBurstIsSavedWithoutTheSaveInterval(t *testing.T) {
 	console.requestEmergency()
 	require.Eventually(t, func() bool {
 		content, _ := account.getSpeechPath().Load()
-		saved, _ := decodeSpeech(content)
+		saved, _ := speechfile.DecodeSpeech(content)
 		return len(saved[testGroup]) > 0 && bytes.HasSuffix(bytes.Join(saved[testGroup][0].Frames, nil), frames[399])
 	}, testTimeout, client.FrameDuration)
 }

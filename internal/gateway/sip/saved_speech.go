@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/speechfile"
 )
 
 // speechSaveInterval bounds the queued speech that a crash loses.
@@ -134,23 +135,23 @@ func (s *sharedHandset) syncSpeechFile() {
 	if err == nil {
 		err = s.saveSpeech()
 	}
-	if err != nil && !s.speechFile.hasFailed {
+	if err != nil && !s.hasSpeechFileFailed {
 		s.logger.Error("cannot keep queued speech across a restart", "error", err)
 	}
-	s.speechFile.hasFailed = err != nil
+	s.hasSpeechFileFailed = err != nil
 }
 
 // loadSpeech queues the file's speech, once for each identity of the account.
 func (s *sharedHandset) loadSpeech() error {
 	path := s.getSpeechPath()
-	if path == s.speechFile.loadedPath {
+	if path == s.speechFile.GetPath() {
 		return nil
 	}
 	content, err := path.Load()
 	if err != nil {
 		return err
 	}
-	saved, decodeErr := decodeSpeech(content)
+	saved, decodeErr := speechfile.DecodeSpeech(content)
 	if decodeErr != nil {
 		s.logger.Error("the file of queued speech is invalid", "path", path, "error", decodeErr)
 		content = nil
@@ -159,17 +160,17 @@ func (s *sharedHandset) loadSpeech() error {
 		err = s.useHandset(func(handset *client.Handset) error { return s.restoreSpeech(handset, saved) })
 	}
 	if err == nil {
-		s.speechFile.setLoaded(path, content)
+		s.speechFile.SetLoaded(path, content)
 	}
 	return err
 }
 
 // restoreSpeech queues all of saved, or nothing after an error. It requires s.mutex.
-func (s *sharedHandset) restoreSpeech(handset *client.Handset, saved map[string][]savedBurst) error {
+func (s *sharedHandset) restoreSpeech(handset *client.Handset, saved map[string][]speechfile.SavedBurst) error {
 	restored := map[string][]floorproxy.Burst{}
 	for group, bursts := range saved {
 		for _, stored := range bursts {
-			burst, err := restoreBurst(handset, group, stored)
+			burst, err := speechfile.RestoreBurst(handset, group, stored)
 			if err != nil {
 				return err
 			}
@@ -184,7 +185,7 @@ func (s *sharedHandset) restoreSpeech(handset *client.Handset, saved map[string]
 
 // saveSpeech first lets the handset write its file, which takes the speech that has been granted a hold.
 func (s *sharedHandset) saveSpeech() error {
-	listedBacklogCount := len(s.speechFile.listBacklogs())
+	listedBacklogCount := s.speechFile.CountBacklogs()
 	groups := s.listQueuedSpeech()
 	s.mutex.Lock()
 	connection := s.connection
@@ -194,5 +195,5 @@ func (s *sharedHandset) saveSpeech() error {
 		connection.handset.FlushBursts()
 		alarms = connection.handset.OwnAlarms()
 	}
-	return s.speechFile.replaceSpeech(groups, alarms, listedBacklogCount)
+	return s.speechFile.ReplaceSpeech(groups, alarms, listedBacklogCount)
 }

@@ -11,6 +11,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/speechfile"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -58,7 +59,9 @@ type sharedHandset struct {
 	renewal         *client.RenewalConfig
 	// alarmStore is set only by tests.
 	alarmStore client.AlarmStore
-	speechFile speechFile
+	speechFile speechfile.Writer
+	// hasSpeechFileFailed belongs to syncSpeechFile.
+	hasSpeechFileFailed bool
 	// speechChanged has room for one request to save speechFile before speechSaveInterval has passed.
 	speechChanged chan struct{}
 	// transferMutex keeps speech from moving between queuedSpeech and a bridge while both are listed. It precedes the
@@ -207,7 +210,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 
 		AlarmStore:        s.alarmStore,
 		DefersAlarmWrites: true,
-		BeforeBurstSave:   s.speechFile.saveBacklogs,
+		BeforeBurstSave:   s.speechFile.SaveBacklogs,
 	}
 	config.OnEvent = func(event client.Event) {
 		s.handleEvent(connection, event)

@@ -1,7 +1,0 @@
-package sip
-
-import "ringtalk/internal/gateway/speechfile"
-
-type savedBurst = speechfile.SavedBurst
-
-var decodeSpeech, encodeSpeech, restoreBurst = speechfile.DecodeSpeech, speechfile.EncodeSpeech, speechfile.RestoreBurst
