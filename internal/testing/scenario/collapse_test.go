@@ -29,7 +29,7 @@ func TestRingOnSharedCoresRecoversFromAConnectionSurge(t *testing.T) {
 			})
 			groups, err := f.StoreCrews(handsetCount)
 			require.NoError(t, err)
-			f.LimitServers(400)
+			f.LimitServers(350)
 			require.Less(t, f.MeasureCPULoad(3*time.Second), 0.5)
 			getElectionCount := func(server *sim.Server) uint64 { return server.Node.Host.Stats().Elections }
 			electionCount := sumServerCounts(f.Cluster, getElectionCount)

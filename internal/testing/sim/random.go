@@ -105,7 +105,7 @@ func (s *scenario) createGroups() error {
 	}
 	if s.kind == kindOverload {
 		var err error
-		s.groups, err = s.StoreCrews(len(s.Servers) * (10 + s.random.IntN(16)))
+		s.groups, err = s.StoreCrews(len(s.Servers) * (20 + s.random.IntN(6)))
 		return err
 	}
 	crew := s.AddHandsets(3+s.random.IntN(3), handset.RelayConfig{})

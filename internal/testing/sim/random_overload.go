@@ -13,8 +13,8 @@ const FirstOverloadSeed = 2_000_000_000
 const kindOverload scenarioKind = "overload"
 
 func shareCores(config *Config, random *rand.Rand) {
-	config.ServerCount, config.SiteCount, config.SiteCoreCount = 24+random.IntN(37), 3, 1
-	config.RangeCount = config.ServerCount * sampleElement(random, 1, 4)
+	config.ServerCount, config.SiteCount, config.SiteCoreCount = 45+random.IntN(16), 3, 1
+	config.RangeCount = 4 * config.ServerCount
 	config.FramesPerDatagram, config.StubsCryptography = 0, true
 	config.CatchUp = false
 }
@@ -22,7 +22,7 @@ func shareCores(config *Config, random *rand.Rand) {
 // runOverloadPhase ends when service must be normal again. It leaves a few groups for verifyProgress.
 func (s *scenario) runOverloadPhase() {
 	duration, crews := sampleDuration(s.random, 2*time.Second, faultPhaseDuration), s.groups
-	s.LimitServers(sampleElement(s.random, 400, 600))
+	s.LimitServers(sampleElement(s.random, 350, 450))
 	s.StarveCPUs(sampleElement(s.random, 0, 10, 100), duration, crews)
 	s.StartCrews(crews, sampleDuration(s.random, 0, duration))
 	s.RunFor(duration)

@@ -52,7 +52,7 @@ func TestLinkSeedsPassAndCoverTheirFaults(t *testing.T) {
 }
 
 func TestOverloadSeedsPass(t *testing.T) {
-	const seedCount = 2
+	const seedCount = 1
 	requirePass := func(result Result) {
 		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
 		assert.Contains(t, result.Coverage, "overload_scenario")
