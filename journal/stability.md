@@ -1,0 +1,100 @@
+# Stability: a ring must recover from an overload
+
+Session 1.
+
+## Still open
+
+- **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated), which the earlier design survived, the 99th percentile of
+  `reconnect_ms` rose from 14.1 to 28.7 s, and 29 of 6,000 handsets needed up to 32.2 s, which violates P9. An entry server that serves gives audio after
+  one handshake; a redirected handset needs one more per group. Without redirects the percentile is 16.6 s, but the slowest handset needs 40.6 s.
+  Try this next: admit a handset's first replica per group before its other two.
+- **The lower handshake rate of a starved server has shown no gain.** Without it that workload has 24.2 s instead of 27.5 s (with `--parallel-sites`) and no
+  violation, and `TestRingOnSharedCoresRecoversFromAConnectionSurge` passes. It is meant to protect calls in progress. Measure that, or delete it.
+- **Handsets that stay** are not connected within 30 s on a busy machine; see the results.
+- **Overload seeds:** 2 of the first 10 fail. In 2000000001 a frame plays 416 ms after its capture, probably through a clock estimate from a handshake
+  that waited (handshake-1). 2000000006 loses 13 frames after the 30 s. Together they have 7 late reconnections. Neither was traced.
+- **K14, K55 and audio during a mass connection** are unchanged; nothing was tried. **K24** fell from 20 refusals in six seeds to 2.
+- Handsets of dcdc0b6 are never redirected and ignore the reported lateness, so only the servers' changes protect against their surge. That was not measured.
+- Run-queue load does not lower the capacity; see the wrong turns. The checker does not test the second half of P9.
+- Two things still grow with the ring, by reading: an alarm hub has a subscriber for each server of its site, and range 0 announces a revocation to every server.
+- 1,000 servers on separate machines were not run again.
+
+## Problem
+
+1,000 servers stayed saturated after 400,000 handsets had connected and gone. 200 processes on four cores did the same with 12,000 handsets. Late answers
+caused probes, false verdicts, false disk stalls, floods and retries, and those made the answers late.
+
+The simulator could not show it, since each host had its own processor. `simnet.CPU` now runs the hosts of a site in round-robin slices of 3 ms, and charges
+wake-ups, handshakes and the thread switches of a disk write. With it, 100 simulated servers stayed saturated for 50 s after their handsets had stopped.
+
+## Design
+
+| Change | Replaces |
+|---|---|
+| One estimate of recurring lateness, from the server's ticks and its peers' answers, is added to the timeouts of probes, Raft and calls | A count of answers that came after their verdicts, which stretched only the probes, to at most 400 ms |
+| A disk stall is ten runs of a 50 ms timer | One timeout of 500 ms |
+| Health goes to watched peers, at most twice per second | A ping to every link |
+| An entry server has a budget of one new watched peer per second, and none while it is late. Beyond that it names the replicas | Always subscribing |
+| A starved server states its lateness, and handsets add it to background retries. A queued handshake is no reason to try another server | Retries every second |
+| A starved server reports its load less often, postpones its trains, and admits fewer handshakes | |
+| Servers' initiations, and all responses and confirmations, use the protected queue | The sheddable queue |
+| A registrar's failure travels in heartbeats | A flood |
+| A mass failure pauses the replacement of replicas and copies. Only the first has a test | |
+
+Retries follow the reported lateness; there is no token budget for them.
+
+## What each change gains
+
+One simulated run each, with one change removed: 60 servers on three cores of 7,000 datagrams/s, 50 busy loops per core for 15 s, and 1,800 handsets that start within 5 s.
+
+| Without | Connected 25 s after the busy loops | Elections | Peak of the mean watched peers |
+|---|---|---|---|
+| Nothing | 1,723 | 0 | 30 |
+| The lateness estimate, and so all that depends on it | 949, and still saturated at 50 s | 36 | 46 |
+| Slower retries | 1,326 | 4 | 30 |
+| Rarer load reports | 1,408 | 0 | 30 |
+| Redirects | 1,667 | 0 | 54 |
+| Waiting for a queued handshake | 1,717 | 0 | 30 |
+| The protected handshakes | 1,720 | 0 | 30 |
+| The counted disk timeout | 1,723 | 0 | 30 |
+| The lower handshake rate | 1,795 | 0 | 30 |
+
+The rumors, the health announcements and the postponed trains were not measured alone.
+
+## Results
+
+200 real processes on four cores, 12,000 handsets within 20 s, on a machine that other work shared. Samples are 10 s apart.
+
+| Run | dcdc0b6 | Now |
+|---|---|---|
+| Handsets stop | Not recovered after 55 s | 10, 10 and 9 s |
+| The same, with eight busy loops per core | | 9, 6 and 9 s |
+| Handsets stay, until all are connected | | 10, 10, 28 and 68 s; a fifth run was stopped at 20 s with 58% connected. The last three had a load average above 200 |
+| Control: connected over 150 s | Collapsed | Healthy on 2.3 cores, with the first four changes; not repeated beside the other runs |
+
+Before the trains were postponed, runs in which the handsets stayed needed 20 s, 48 s (with busy loops) and over 60 s. No run lost more than 0.2 majorities per server.
+
+`BenchmarkBackgroundLoad`, with 20 handsets per server:
+
+| Servers | 30 | 100 | 300 | 1,000 |
+|---|---|---|---|---|
+| Most watched peers of any server during the connection | 29 | 47 | 62 | 65 |
+| Idle datagrams/s, mean and busiest | 64, 84 | 80, 139 | 86, 184 | 88, 179 |
+
+Of the first ten overload seeds, the earlier design fails 7, with 432 late reconnections.
+
+`delay_spikes` and `lte_trace` had the same executions before and after the first commit, and `storm_cellular` missed 0.19% and 0.16% of the bursts. `busy_stalls` missed 12.5 to 14.6% before and
+10.8 to 15.5% after. None had a new violation. Of 3,000 new seeds, 13 failed before and 16 after, beside other changes; 12 of the 16 have the refusal `restored` and 3 a wrong answer of
+`heard`. The last, 3700344, loses a lease under two cuts, also with the estimate off. Those workloads were not repeated after the second commit, except `busy_stalls`.
+The detection of one crash still takes under 250 ms, also after a long pause.
+
+## Wrong turns
+
+- **Lateness as utilization.** A replica that stalls for 60% of the time then had no capacity, and refused every press of its groups.
+- **Telling handsets of every lateness.** A queue on a limited link also raises the estimate, and slower retries then doubled the audio that a rolling restart lost
+  (0.68% against 0.25%, 32 seeds). Only a server whose own timers are late reports it.
+- **Servers' changes alone.** The real ring kept every majority, but the handsets' retries kept it saturated for over 60 s.
+- **Load reports** became the largest message kind once a handshake backlog made every server count as warming up: 75 per second and server.
+- **Repeating the cookie for every backlog** flipped `TestEveryServerKeepsItsLinkLimitDuringARollingRestart`. That test fails about one seed in ten with or without
+  these changes (fix-131), so the result says little. Only a starved server repeats it.
+- **Gentler overload seeds** (10 to 25 handsets per server, 400 to 600 datagrams/s) let the earlier design recover too.
