@@ -23,10 +23,7 @@ const (
 	eagerTrainCount  = 6
 	minTrainInterval = 2 * time.Second
 	maxTrainInterval = 10 * time.Minute
-	// retestInterval follows a congestion, and applies while the limit makes the server shed its listeners. If it has
-	// to keep them, each train delays their frames, and busyRetestInterval applies.
-	retestInterval     = 2 * time.Second
-	busyRetestInterval = 5 * time.Second
+	retestInterval   = 5 * time.Second
 	// Jitter makes trains late too. While a limit is doubtful, a train is repeated only after
 	// minPromptEchoCount consecutive echoes without a train were on time.
 	minPromptEchoCount = 6
@@ -70,9 +67,9 @@ func newLinkProbe(env machine.Environment, endpoint *transport.Endpoint, limit *
 }
 
 // endBackoff brings the next attempt forward while the limit restricts calls, so that a false one ends soon.
-func (p *linkProbe) endBackoff(interval time.Duration) {
-	if now := p.env.Scheduler.Now(); p.nextAttemptAt.Sub(now) > 2*interval {
-		p.nextAttemptAt = now.Add(p.env.AddJitter(interval))
+func (p *linkProbe) endBackoff() {
+	if now := p.env.Scheduler.Now(); p.nextAttemptAt.Sub(now) > 2*retestInterval {
+		p.nextAttemptAt = now.Add(p.env.AddJitter(retestInterval))
 	}
 }
 
@@ -131,7 +128,7 @@ func (p *linkProbe) scheduleNextAttempt() {
 }
 
 func (p *linkProbe) addResult(lateness time.Duration) {
-	isGain, wasConclusive := false, p.limit.isConclusive()
+	var isGain bool
 	if p.plannedDuration == longTrainDuration {
 		isGain = p.limit.addLongTrain(p.trainLength, lateness)
 	} else {
@@ -139,8 +136,5 @@ func (p *linkProbe) addResult(lateness time.Duration) {
 	}
 	if isGain {
 		p.trainCount, p.nextAttemptAt = 0, 0
-	}
-	if isGain && wasConclusive {
-		p.limit.raisedAt = p.env.Scheduler.Now()
 	}
 }

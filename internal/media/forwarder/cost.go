@@ -31,7 +31,7 @@ func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.C
 		listenerCounts := t.countListenersByServer()
 		for _, server := range fanoutServers {
 			rate := datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCounts[server.ID])
-			costs = append(costs, admission.Cost{Server: server.ID, DatagramRate: rate, IsMovable: true})
+			costs = append(costs, admission.Cost{Server: server.ID, DatagramRate: rate})
 		}
 		return costs
 	}
