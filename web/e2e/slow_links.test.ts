@@ -15,6 +15,18 @@ async function talkLongBurst(talker: User): Promise<void> {
   for (let count = 0; count < FRAME_COUNT; count += 250) await talker.keepTalking(250);
 }
 
+/** Replay skips a user's own bursts, so another member of `group` talks. Returns the listener. */
+async function signInAndHearLongBurst(group: string, listenerName: string): Promise<User> {
+  const talkerName = `${group} talker`;
+  await fixture.cluster.runCommand("group", "create", group, talkerName, listenerName);
+  const [talker, listener] = await Promise.all([fixture.signIn(talkerName), fixture.signIn(listenerName)]);
+  await talkLongBurst(talker);
+  await talker.releaseTalkKey();
+  await talker.waitForText(".display", "is stored");
+  await listener.waitForSilence();
+  return listener;
+}
+
 async function limitBandwidth(user: User): Promise<void> {
   await user.page.evaluate((rate) => window.setBandwidth(rate), BITS_PER_SECOND);
 }
@@ -35,11 +47,7 @@ test("a long burst is uploaded over a slow link", async () => {
 });
 
 test("a long burst is replayed over a slow link", async () => {
-  await fixture.cluster.runCommand("group", "create", "South", "Truck 2");
-  const user = await fixture.signIn("Truck 2");
-  await talkLongBurst(user);
-  await user.releaseTalkKey();
-  await user.waitForText(".display", "is stored");
+  const user = await signInAndHearLongBurst("South", "Truck 2");
   await limitBandwidth(user);
   await user.clickButton("Replay");
   const countReplayedFrames = () => user.page.evaluate(() => window.probe.replayLevels.length / 2);
@@ -64,11 +72,7 @@ test("a console receives many alarms over a slow link", async () => {
 });
 
 test("fragments do not shrink after a rise of the round trip", async () => {
-  await fixture.cluster.runCommand("group", "create", "West", "Truck 3");
-  const user = await fixture.signIn("Truck 3");
-  await talkLongBurst(user);
-  await user.releaseTalkKey();
-  await user.waitForText(".display", "is stored");
+  const user = await signInAndHearLongBurst("West", "Truck 3");
   const fragmentSizes = await user.page.evaluateHandle(() => {
     const [sizes, parse] = [[] as number[], JSON.parse];
     JSON.parse = (text): unknown => {
