@@ -31,6 +31,9 @@ const (
 	maxPacketsPerDatagram = 10
 	// maxRunQueueDelay is the wait for a processor that frames can afford at each server.
 	maxRunQueueDelay = 40 * time.Millisecond
+	// A burst's request, its grant and the acknowledgements of its first frames cost about twice what its frames do in
+	// one sample. Part of that falls into the next sample, and a surge from idle saturates a server that ignores it.
+	freshStartupShare, laterStartupShare = 1.33, 0.67
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
@@ -191,7 +194,7 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 	return loadEstimate{
 		load:     g.getCommittedRate() / capacity,
 		capacity: capacity,
-		startup:  g.freshRate / capacity,
+		startup:  (freshStartupShare*g.freshRate + laterStartupShare*g.startingRate) / capacity,
 		headroom: g.headroomRate / capacity,
 	}
 }
