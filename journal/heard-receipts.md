@@ -62,3 +62,11 @@ So a member that was never added as a handset stays `unknown`.
 
 `EventLiveLost` means that no confirmation arrived in time. A controller can crash after it has forwarded the frames, and a dead downlink hides a working uplink,
 so a talker can never prove the loss. The page now says "may not all have gone out live", and `heard` has the fact.
+
+## Random seeds after the change
+
+Of 7,063 seeds from 4,100,000, six gave a wrong count, where 34,000 seeds had had one failure of P7 before this design.
+In four, a second run had played the rest of a burst, but its join was dated after the burst, so the first run's bound counted as exact.
+A count from another run now prevents that. Two remain (heard-4): in 4106968 the burst is dated an hour late and the first run's count is missing; 4106132 is not traced.
+
+Another 22 failed only because the simulator recorded no restriction for a forced recovery, which now ends presses with `restored`.

@@ -78,7 +78,12 @@ func (h joinHistory) isExact(bound *wire.Receipt, receipts []*wire.Receipt) bool
 		})
 	}
 	isOwn := func(join *wire.JoinInterval) bool { return coversJoin(bound, join) }
-	return h.isComplete && slices.ContainsFunc(h.playing, isOwn) && !slices.ContainsFunc(h.playing, isUncounted)
+	// The start of a late join can be dated after the burst, so that only its count shows it.
+	isOtherCount := func(count *wire.Receipt) bool {
+		return count.PlayedFrameCount > 0 && count.Join != nil && !isOwn(count.Join)
+	}
+	return h.isComplete && slices.ContainsFunc(h.playing, isOwn) && !slices.ContainsFunc(h.playing, isUncounted) &&
+		!slices.ContainsFunc(receipts, isOtherCount)
 }
 
 func coversJoin(count *wire.Receipt, join *wire.JoinInterval) bool {

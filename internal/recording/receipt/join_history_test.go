@@ -62,6 +62,8 @@ func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
 			OutcomeUnknown},
 		"the earlier run counted no frame": {receipts{joined, newStart(500, 2, 6), newBound(1, 0), newBound(2, 20)},
 			OutcomeFramesLost},
+		"another run, whose start is missing, has played": {receipts{joined, newBound(1, 20), newBound(2, 9)},
+			OutcomeUnknown},
 		"the page's reason outranks another's": {receipts{lost, soundOff}, OutcomeSoundOff},
 	} {
 		e := evidence{

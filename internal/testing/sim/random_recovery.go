@@ -61,6 +61,8 @@ func (s *scenario) destroyMajority(group *Group) {
 	s.coverage["forced_recovery"]++
 	s.isRecovering = true
 	loss := s.InjectServerFault(workload.ActionWipe, sampleElements(s.random, replicas, 2)...)
+	// A recovery, like a restore, ends the holds and queued presses that the survivor lacks.
+	restriction := s.BeginRestriction(history.ActionRevokeHold, "", "")
 	pendingCount := s.config.RangeCount
 	for rangeID := range wire.RangeID(s.config.RangeCount) {
 		s.runOperation(func(server *Server, done func(error)) {
@@ -72,6 +74,7 @@ func (s *scenario) destroyMajority(group *Group) {
 			})
 		}, func() {
 			if pendingCount--; pendingCount == 0 {
+				restriction.End()
 				loss.EndAfter(s.sampleFaultDuration())
 				s.isRecovering = false
 			}
