@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/network/netem"
-	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -37,7 +36,9 @@ func TestLongStallsCostLittleMoreAudioThanTheLinkForces(t *testing.T) {
 }
 
 // The calls would fit two servers. The subscriptions after a restart count as load, although they could wait.
-func expectRestartsToCauseOverloadRefusals(t *testing.T, report *checker.Report) {
+// A change of the execution can select other seeds.
+func TestRollingRestartOfBusyServersRefusesNoPress(t *testing.T) {
+	report := runRollingRestart(t, 8, `"server_link_packets_per_s": 12000`)
 	knownissue.ExpectFailure(t, "K24", func(t knownissue.T) { assert.Zero(t, report.Refusals["overloaded"]) })
 }
 

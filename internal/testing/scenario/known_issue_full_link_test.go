@@ -21,7 +21,7 @@ func TestFallingLinkLimitDuringASurgeBreaksNoPromise(t *testing.T) {
 
 // About 1 seed in 70 fails, and a change of the execution can select others.
 func TestServerFailureDuringASurgeGivesNoPressNoQuorum(t *testing.T) {
-	report := runFaultDuringSurge(t, 94, killSecondServer)
+	report := runFaultDuringSurge(t, 90, killSecondServer)
 	knownissue.ExpectFailure(t, "surge-1", func(t knownissue.T) { assert.Zero(t, report.Violations["P2"]) })
 }
 

@@ -30,7 +30,7 @@ func TestServerFailureDuringASurgeOnLimitedLinksBreaksNoPromise(t *testing.T) {
 }
 
 func TestRollingRestartOnNearlyFullLinksBreaksNoPromise(t *testing.T) {
-	report := runRollingRestart(t, `"server_link_packets_per_s": 6000`)
+	report := runRollingRestart(t, 1, `"server_link_packets_per_s": 6000`)
 	require.Zero(t, report.CountViolations(), report.FormatSummary())
 }
 

@@ -34,11 +34,11 @@ func restartInTurn(cluster *sim.Cluster, servers []*sim.Server, done func()) {
 }
 
 // runRollingRestart restarts three servers with 2,400 handsets during calls. serverLimit is a field of the workload.
-func runRollingRestart(t *testing.T, serverLimit string) *checker.Report {
-	definition := parseWorkload(t, `{"name": "rolling_restart", "seed": 1, "idle_s": 5, "duration_s": 75, "finish_s": 5,
+func runRollingRestart(t *testing.T, seed uint64, serverLimit string) *checker.Report {
+	definition := parseWorkload(t, `{"name": "rolling_restart", "seed": %d, "idle_s": 5, "duration_s": 75, "finish_s": 5,
 		"servers": 3, "sites": 3, "handsets": 2400, %s, "network": {"handset_delay_ms": 30, "site_delay_ms": 15},
 		"groups": {"count": 600, "size_zipf": 0.6, "min_size": 3, "max_size": 300, "per_handset": 2},
-		"talk": {"requests_per_s": 6, "burst_ms_median": 3000, "burst_ms_p99": 8000, "cancel_after_ms": 10000}}`, serverLimit)
+		"talk": {"requests_per_s": 6, "burst_ms_median": 3000, "burst_ms_p99": 8000, "cancel_after_ms": 10000}}`, seed, serverLimit)
 	isComplete := false
 	return runWorkload(t, definition, func(cluster *sim.Cluster, phase sim.Phase) {
 		if phase == sim.PhaseLoad {
@@ -56,11 +56,8 @@ func TestRollingRestartOfBusyServersBreaksNoPromise(t *testing.T) {
 		"processor": `"server_packets_per_s": 30000`, "link": `"server_link_packets_per_s": 12000`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			report := runRollingRestart(t, serverLimit)
+			report := runRollingRestart(t, 1, serverLimit)
 			require.Zero(t, report.CountViolations(), report.FormatSummary())
-			if name == "link" {
-				expectRestartsToCauseOverloadRefusals(t, report)
-			}
 		})
 	}
 }
