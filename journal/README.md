@@ -15,6 +15,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [raft-messages](raft-messages.md) | Omitting redundant messages cut a grant from 73 Raft messages to 43 | |
 | [control-plane-scale](control-plane-scale.md) | At 1,000 simulated servers, a large incident's controller and the sessions between servers grow worst | |
 | [stability](stability.md) | An overload must not feed itself: servers allow for their own lateness, and watch a bounded set of peers | |
+| [capacity-weights](capacity-weights.md) | Moving streams away from slow servers, and lateness taken for loss; measured, but not in the tree | |
 | [drain-requests](drain-requests.md) | A drain request has its own version, and revoked servers are removed again | |
 
 ## Floor, alarms and overload
@@ -24,6 +25,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [floor-control](floor-control.md) | A Raft leader grants leases, and one idempotent message requests, polls, renews and releases | |
 | [alarms](alarms.md) | An alarm has a random ID, is stored on every server and merges without consensus | |
 | [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | [admission-budget](admission-budget.md), in part |
+| [surge-onset](surge-onset.md) | The cost of starting a burst is counted for two samples | |
 | [admission-budget](admission-budget.md) | Listener streams spend one budget, which also reflects packet limits, CPU quotas and busy neighbors | |
 | [full-links](full-links.md) | A server says that its link is full, and handsets then repeat their requests less often | |
 | [overload](overload.md) | Repairs lengthened the queues that caused them, so they are limited under congestion | [media-paths](media-paths.md), in part |
@@ -96,6 +98,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [sip-gateway](sip-gateway.md) | A separate process runs one handset per SIP account | |
 | [sip-negotiation](sip-negotiation.md) | The RTP source port follows the SSRC, and each SDP stream is parsed alone | |
 | [floor-proxy](floor-proxy.md) | One queue of bursts serves every endpoint that knows no floor | |
+| [headless-radio](headless-radio.md) | The headless handset: half duplex by replay, one proxy per group, device failures | |
 | [sip-signaling](sip-signaling.md) | SIP transports, transactions and dialogs are our own, on sipgo's parser | |
 | [search](search.md) | Ranked search on the servers and the page; the console's API types are generated | |
 
