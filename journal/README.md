@@ -128,6 +128,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [audit-recordings](audit-recordings.md) | The audit judges recordings and overload only by what users receive | |
 | [release-audit](release-audit.md) | The audit now keeps its deadlines during failures; what it and fresh seeds found before the second release | |
 | [fault-tests](fault-tests.md) | Each fault of e83e423, its test, and whether that failed there | |
+| [independent-testing](independent-testing.md) | Attempts to break the fixes on real processes, by someone who did not write them | |
 | [test-review](test-review.md) | An independent review of changed test limits, with the values behind each | |
 | [test-harness](test-harness.md) | One port reservation and one simulated user; the audit also tests upgrades; three excuses of the checker are gone | |
 

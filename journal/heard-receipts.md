@@ -70,3 +70,5 @@ In four, a second run had played the rest of a burst, but its join was dated aft
 A count from another run now prevents that. Two remain (heard-4): in 4106968 the burst is dated an hour late and the first run's count is missing; 4106132 is not traced.
 
 Another 22 failed only because the simulator recorded no restriction for a forced recovery, which now ends presses with `restored`.
+
+A `NOT_JOINED` and the next `JOINED` with the same millisecond tie in `explainAbsence`, and the leave wins. `>=` would get the opposite order wrong; it needs the receipts' order.
