@@ -236,3 +236,18 @@ busy_stalls, seeds 1 to 3, missed 5.3% of its admitted bursts. Seeds 21 to 23 of
 | Press to grant p99, ms | 171, 171, 171 | 202, 190, 228 |
 
 The median miss rate is four times the first release's, and the worst run is better than its worst. The cause was not traced.
+
+## Session 1: `storm_small` against dcdc0b6
+
+Real processes on 32 vCPUs, alternating, with new seeds. Each cell is dcdc0b6, then the candidate.
+
+| Candidate | Seed | vCPU wait, s | Valid | Violations | Missed pairs | CPU per listener-frame, µs | Relay share |
+|---|---|---|---|---|---|---|---|
+| 69abf1b3 | 4101 | 3,013; 1,346 | No; no | 9,463; 16,986 | 99.7; 74.5% | 2,160; 68 | 0; 0.10 |
+| | 4102 | 1,476; 306 | No; no | 12,417; 9,817 | 98.1; 16.7% | 322; 15.1 | 0; 0.13 |
+| | 4103 | 136; 120 | Yes | 0; 0 | 0.019; 0.096% | 12.7; 12.3 | 0.43; 0.23 |
+| 69872636 | 4201 | 28; 1.9 | Yes | 0; 0 | 1.05; 0% | 11.9; 10.6 | 0.38; 0.45 |
+| | 4202 | 0.9; 0.6 | Yes | 0; 0 | 0.001; 0.001% | 9.3; 10.1 | 0.48; 0.48 |
+| | 4203 | 0.5; 0.7 | Yes | 0; 0 | 0; 0% | 9.7; 9.8 | 0.47; 0.47 |
+
+No run violated P1. The first four had starved generators and unequal waits, so they compare nothing. The CPU times of the last six overlap.
