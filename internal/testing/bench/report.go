@@ -103,8 +103,8 @@ func (r *Report) addHost(host *hostResult) {
 	for _, histogram := range host.Generator.ScheduleLags {
 		lag, worst := histogram.ComputeDistribution(), r.ScheduleLag
 		r.ScheduleLag = checker.Distribution{
-			P50: max(worst.P50, lag.P50), P99: max(worst.P99, lag.P99), P999: max(worst.P999, lag.P999),
-			Max: max(worst.Max, lag.Max), Count: worst.Count + lag.Count,
+			P50: max(worst.P50, lag.P50), P95: max(worst.P95, lag.P95), P99: max(worst.P99, lag.P99),
+			P999: max(worst.P999, lag.P999), Max: max(worst.Max, lag.Max), Count: worst.Count + lag.Count,
 		}
 	}
 	for _, incident := range host.Incidents {

@@ -11,6 +11,7 @@ import (
 // Distribution summarizes durations in milliseconds. It is all zero if there is no sample.
 type Distribution struct {
 	P50   float64 `json:"p50"`
+	P95   float64 `json:"p95"`
 	P99   float64 `json:"p99"`
 	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
@@ -18,7 +19,8 @@ type Distribution struct {
 }
 
 func (d Distribution) String() string {
-	return fmt.Sprintf("p50 %.1f  p99 %.1f  p99.9 %.1f  max %.1f ms  (%d samples)", d.P50, d.P99, d.P999, d.Max, d.Count)
+	return fmt.Sprintf("p50 %.1f  p95 %.1f  p99 %.1f  p99.9 %.1f  max %.1f ms  (%d samples)",
+		d.P50, d.P95, d.P99, d.P999, d.Max, d.Count)
 }
 
 // histogramResolution is the width of a bucket. Samples are rounded up to it.
@@ -58,7 +60,9 @@ func ComputeDistribution(bucketCount int, getBucket func(index int) (millisecond
 		}
 		return milliseconds
 	}
-	return Distribution{findQuantile(500), findQuantile(990), findQuantile(999), findQuantile(1000), totalCount}
+	return Distribution{
+		findQuantile(500), findQuantile(950), findQuantile(990), findQuantile(999), findQuantile(1000), totalCount,
+	}
 }
 
 func convertToMilliseconds(duration history.Time) float64 {

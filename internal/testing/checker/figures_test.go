@@ -69,12 +69,27 @@ func TestLatenciesAreClassified(t *testing.T) {
 	builder.addQueuedPress(5900, "c", 3)
 	builder.addHold(6500, 7000, "c", 3)
 	report := builder.requireReport(t)
-	assert.Equal(t, Distribution{100, 100, 100, 100, 1}, report.PressToGrant)
-	assert.Equal(t, Distribution{250, 250, 250, 250, 2}, report.PressToEar)
+	assert.Equal(t, Distribution{100, 100, 100, 100, 100, 1}, report.PressToGrant)
+	assert.Equal(t, Distribution{250, 250, 250, 250, 250, 2}, report.PressToEar)
 	assert.Equal(t, 450.0, report.ReleaseToGrant.Max)
 	assert.Equal(t, 600.0, report.EmergencyToGrant.Max)
 	assert.Equal(t, 250.0, report.JoinToAudio.Max)
 	assert.Equal(t, 150.0, report.FrameDelay.P50)
+}
+
+func TestPlayoutDelaysAndPausesAreMeasured(t *testing.T) {
+	builder := newHistory()
+	builder.addPressedHold(0, 4000, "a", 1).FrameCount = 200
+	whole := builder.addRun("b", 0, 199)
+	whole.Delays, whole.PauseCount = history.DelayCounts{{120, 100}, {150, 100}}, 1
+	builder.addRun("c", 0, 49).Delays = history.DelayCounts{{120, 50}}
+	builder.addRun("c", 53, 99).Delays = history.DelayCounts{{120, 47}}   // An interval of 80 ms.
+	builder.addRun("c", 105, 199).Delays = history.DelayCounts{{150, 95}} // An interval of 120 ms.
+	report := builder.requireReport(t)
+	assert.Equal(t, Distribution{120, 150, 150, 150, 150, 392}, report.PlayoutDelay)
+	const listeningMinutes = 392 * 0.02 / 60
+	assert.InDelta(t, 3/listeningMinutes, report.PausesPerMinute.Over45, 1e-6)
+	assert.InDelta(t, 1/listeningMinutes, report.PausesPerMinute.Over100, 1e-6)
 }
 
 func TestExcusedFramesAreCountedByReason(t *testing.T) {
@@ -111,7 +126,7 @@ func TestAlarmFigures(t *testing.T) {
 	builder.addAlarm(1000, 3, 1100, 0)
 	report := builder.requireReport(t)
 	assert.Equal(t, 1, report.LostAlarmCount)
-	assert.Equal(t, Distribution{200, 500, 500, 500, 5}, report.Alarm)
+	assert.Equal(t, Distribution{200, 500, 500, 500, 500, 5}, report.Alarm)
 }
 
 func TestMissedBurstIsUnrecoveredUntilItIsObtained(t *testing.T) {
@@ -139,7 +154,7 @@ func TestPercentilesUseNearestRank(t *testing.T) {
 	for value := range history.Time(1000) {
 		samples.addSample((value+1)*millisecond, 2)
 	}
-	assert.Equal(t, Distribution{500, 990, 999, 1000, 2000}, samples.computeDistribution())
+	assert.Equal(t, Distribution{500, 950, 990, 999, 1000, 2000}, samples.computeDistribution())
 }
 
 func FuzzCheck(f *testing.F) {

@@ -8,6 +8,9 @@ import (
 	"ringtalk/internal/testing/history"
 )
 
+// minLongPause is the interval between two played frames above which it counts in PauseRates.Over100.
+const minLongPause = 100 * millisecond
+
 // measureRequest assigns request to its report sections and counts it.
 func (a *analysis) measureRequest(request *request) {
 	a.presses = interval{min(a.presses.start, request.pressTime), max(a.presses.end, request.pressTime)}
@@ -75,6 +78,9 @@ func (a *analysis) measureGrant(hold, previous *request) {
 	if hold.grantTime <= a.loadEnd {
 		hold.tallies.addCount(counterGrantsUnderLoad, 1)
 	}
+	for _, element := range hold.group.playoutDelays[hold.token] {
+		hold.tallies.addSample(latencyPlayoutDelay, history.Time(element[0])*millisecond, int(element[1]))
+	}
 	idleTime, wasSilent := -never, false
 	if previous != nil {
 		idleTime = previous.endTime + history.MaxFrameDelay
@@ -101,6 +107,13 @@ func (a *analysis) measureRuns(hold *request, listener *member, runs []playRun) 
 		hold.tallies.addCount(counterPlayedFrames, run.countFrames())
 		hold.tallies.addCount(counterRelayedFrames, int(run.relayedFrames))
 		hold.tallies.addSample(latencyFrameDelay, run.maxDelay, run.countFrames())
+		hold.tallies.addCount(counterPauses, int(run.pauseCount))
+		if index > 0 && run.start-runs[index-1].end > history.MinPause {
+			hold.tallies.addCount(counterPauses, 1)
+		}
+		if index > 0 && run.start-runs[index-1].end > minLongPause {
+			hold.tallies.addCount(counterLongPauses, 1)
+		}
 		if run.start <= a.loadEnd {
 			hold.tallies.addCount(counterFramesUnderLoad,
 				min(run.countFrames(), int((a.loadEnd-run.start)/frameDuration)+1))

@@ -72,7 +72,9 @@ type Figures struct {
 	ReleaseToGrant   Distribution         `json:"release_to_grant_ms"`
 	EmergencyToGrant Distribution         `json:"emergency_to_grant_ms"`
 	JoinToAudio      Distribution         `json:"join_to_audio_ms"`
-	FrameDelay       Distribution         `json:"frame_delay_ms"` // A frame counts with its play record's maximum.
+	FrameDelay       Distribution         `json:"frame_delay_ms"`   // A frame counts with its play record's maximum.
+	PlayoutDelay     Distribution         `json:"playout_delay_ms"` // A frame counts with its own delay.
+	PausesPerMinute  PauseRates           `json:"pauses_per_min"`
 	MaxGap           ByFaultKind[float64] `json:"max_gap_ms"`
 
 	// ExpectedFrames and LostFrames cover the expected pairs.
@@ -89,6 +91,12 @@ type Figures struct {
 	Grants          int64          `json:"grants"`
 	GrantsPerSecond float64        `json:"grants_per_s"`
 	Refusals        map[string]int `json:"refusals"`
+}
+
+// PauseRates counts the long intervals between two played frames of a burst, per minute of played audio.
+type PauseRates struct {
+	Over45  float64 `json:"over_45_ms"`
+	Over100 float64 `json:"over_100_ms"`
 }
 
 // ByFaultKind splits a figure by the kind of fault that can explain it.

@@ -52,6 +52,8 @@ func (r *Report) FormatSummary() string {
 	addDistribution("join to audio", r.JoinToAudio)
 	addDistribution("reconnect", r.Reconnect)
 	addDistribution("frame delay", r.FrameDelay)
+	addDistribution("playout delay", r.PlayoutDelay)
+	addLine("pauses per minute", "%.2f over 45 ms, %.2f over 100 ms", r.PausesPerMinute.Over45, r.PausesPerMinute.Over100)
 	addDistribution("catch-up", r.CatchUp)
 	if r.CatchUp.Count > 0 {
 		addLine("  unrecovered", "%d pairs", r.UnrecoveredPairs)

@@ -24,6 +24,8 @@ const (
 	counterBoundLostFrames
 	counterPlayedFrames
 	counterRelayedFrames
+	counterPauses
+	counterLongPauses
 	counterGrantsUnderLoad
 	counterFramesUnderLoad
 	counterCount
@@ -38,6 +40,7 @@ const (
 	latencyEmergencyToGrant
 	latencyJoinToAudio
 	latencyFrameDelay
+	latencyPlayoutDelay
 	latencyCatchUp
 	latencyCount
 )
@@ -95,6 +98,7 @@ func (t *tally) computeFigures(duration time.Duration) Figures {
 		EmergencyToGrant:        t.samples[latencyEmergencyToGrant].computeDistribution(),
 		JoinToAudio:             t.samples[latencyJoinToAudio].computeDistribution(),
 		FrameDelay:              t.samples[latencyFrameDelay].computeDistribution(),
+		PlayoutDelay:            t.samples[latencyPlayoutDelay].computeDistribution(),
 		MaxGap:                  t.maxGap,
 		ExpectedFrames:          t.counts[counterExpectedFrames],
 		LostFrames:              t.counts[counterLostFrames],
@@ -109,6 +113,11 @@ func (t *tally) computeFigures(duration time.Duration) Figures {
 	}
 	figures.MissedBurstRateOutsideLinkStalls = computeRatio(
 		figures.MissedPairs-t.counts[counterMissedHeldPairs], float64(figures.ExpectedPairs-t.counts[counterHeldPairs]))
+	listeningMinutes := float64(figures.ListenerFrames) * frameDuration.Duration().Minutes()
+	figures.PausesPerMinute = PauseRates{
+		Over45:  computeRatio(t.counts[counterPauses], listeningMinutes),
+		Over100: computeRatio(t.counts[counterLongPauses], listeningMinutes),
+	}
 	if figures.Refusals == nil {
 		figures.Refusals = map[string]int{}
 	}

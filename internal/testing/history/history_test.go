@@ -32,6 +32,7 @@ var sampleRecords = recordList{
 	{Type: TypeGranted, Time: 3, Request: "r", Token: 1 << 63, CaptureTime: 2},
 	{Type: TypeFloorEnd, Time: 4, Request: "r", Reason: "released", FrameCount: 9},
 	{Type: TypePlay, Time: 5, EndTime: 6, Handset: "b", Group: "g", Token: 7, LastSequence: 8, MaxDelay: 9, RelayedFrames: 2, Corrupt: true},
+	{Type: TypePlay, Handset: "b", Group: "g", LastSequence: 2, Delays: DelayCounts{{150, 2}, {180, 1}}, PauseCount: 1},
 	{Type: TypeFault, Time: 6, EndTime: 7, Action: "kill", Targets: []string{"s"}, Churn: true, NoQuorumGroups: []string{"g"}},
 	{Type: TypeRecovered, Time: 7, Handset: "b", Group: "g", Token: 7, FrameCount: 9},
 	{Type: TypeAlarmRaised, Time: 8, Handset: "a", Sequence: 2},
@@ -89,6 +90,19 @@ func TestRecorderSplitsRuns(t *testing.T) {
 		runs = append(runs, [2]uint32{record.FirstSequence, record.LastSequence})
 	}
 	assert.Equal(t, [][2]uint32{{0, 1}, {3, 3}, {3, 3}, {4, 4}, {5, 5}}, runs)
+}
+
+func TestRecorderCountsEachDelayAndPause(t *testing.T) {
+	var records recordList
+	recorder := NewRecorder("a", &records)
+	for sequence, now := range []Time{100_000, 120_000, 165_000, 210_001} {
+		delay := (now - Time(sequence)*20_000).Duration()
+		recorder.RecordFrame(now, handset.Frame{Group: "g", Token: 1, Sequence: uint32(sequence)}, delay, true)
+	}
+	recorder.Flush()
+	require.Len(t, records, 1)
+	assert.Equal(t, DelayCounts{{100, 2}, {125, 1}, {151, 1}}, records[0].Delays)
+	assert.EqualValues(t, 1, records[0].PauseCount)
 }
 
 func startHold(records *recordList) *Recorder {

@@ -125,6 +125,10 @@ type Record struct {
 	LastSequence  uint32 `json:"last_seq,omitzero"`
 	// MaxDelay is the longest time from capture to playout among the frames of the run.
 	MaxDelay Time `json:"max_delay_us,omitzero"`
+	// Delays has each frame's own time from capture to playout.
+	Delays DelayCounts `json:"delays_ms,omitzero"`
+	// PauseCount counts the intervals above MinPause between consecutive frames of the run.
+	PauseCount uint32 `json:"pause_count,omitzero"`
 	// RelayedFrames counts the frames of the run that a relay delivered.
 	RelayedFrames uint32 `json:"relayed_frames,omitzero"`
 	// Corrupt means that a payload of the run differed from what the talker sent.

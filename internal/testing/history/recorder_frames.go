@@ -9,6 +9,8 @@ import (
 const (
 	// MaxFrameDelay is the longest time from capture to playout for a frame that counts as played.
 	MaxFrameDelay Time = 400_000
+	// MinPause is the interval between two played frames of a burst above which it counts as a pause.
+	MinPause Time = 45_000
 	// maxFrameInterval is the longest time between two frames of one play record.
 	maxFrameInterval Time = 60_000
 	// DiscoveryDuration is how long a handset may take to learn of a burst of which it received nothing.
@@ -24,6 +26,8 @@ type openRun struct {
 	maxDelay                    Time
 	firstSequence, lastSequence uint32
 	relayedFrames               uint32
+	pauseCount                  uint32
+	delays                      DelayCounts
 	isCorrupt                   bool
 }
 
@@ -39,7 +43,10 @@ func (r *Recorder) RecordFrame(now Time, frame handset.Frame, delay time.Duratio
 			r.writeRun(run)
 		}
 		*run = openRun{group: frame.Group, token: frame.Token, startTime: now, firstSequence: frame.Sequence}
+	} else if now-run.endTime > MinPause {
+		run.pauseCount++
 	}
+	run.delays.Add(uint32((frameDelay+999)/1000), 1)
 	run.endTime, run.lastSequence = now, frame.Sequence
 	run.maxDelay = max(run.maxDelay, frameDelay)
 	run.isCorrupt = run.isCorrupt || !isIntact
@@ -72,6 +79,6 @@ func (r *Recorder) writeRun(run *openRun) {
 		Type: TypePlay, Time: run.startTime, EndTime: run.endTime,
 		Handset: r.handset, Group: run.group, Token: run.token,
 		FirstSequence: run.firstSequence, LastSequence: run.lastSequence, MaxDelay: run.maxDelay,
-		RelayedFrames: run.relayedFrames, Corrupt: run.isCorrupt,
+		RelayedFrames: run.relayedFrames, Corrupt: run.isCorrupt, Delays: run.delays, PauseCount: run.pauseCount,
 	})
 }
