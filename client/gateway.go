@@ -1,12 +1,14 @@
 package client
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/media/feed"
 )
 
 // This file has the methods for a gateway, which runs a handset on behalf of a remote user.
@@ -127,8 +129,6 @@ type FrameSink interface {
 	ExpectBurst(group string)
 	// ConfirmFrames says that a server has acknowledged the user's frames before endSequence.
 	ConfirmFrames(group string, token uint64, endSequence uint32)
-	// GetOutputDelay returns how long a frame takes from the sink to the user. It counts in Frame.Delay.
-	GetOutputDelay() time.Duration
 	// WriteEvent gets EventBurstStarted and EventBurstEnded in place of Config.OnEvent, and EventLeft before it.
 	WriteEvent(now Time, event Event)
 	// WriteFrame gets a frame whose Delay and Lifetime count from now.
@@ -171,6 +171,19 @@ func (o *frameOutput) writeEvent(now Time, event Event) bool {
 func (o *frameOutput) writeFrame(now Time, frame Frame) {
 	o.sink.WriteFrame(now, frame)
 	o.flushTimer.timer.ResetIfEarlier(0)
+}
+
+// AttachFeed makes the loop that of a gateway, before its first handset. Those with a FrameSink then take their audio
+// from the returned output, and have the server at address as their only parent. key is that of the output there.
+func (l *Loop) AttachFeed(key uint64, serverName string, address netip.AddrPort) feed.Output {
+	l.feed = handset.NewFeed(key, wire.ServerID(serverName), address)
+	queue, deliver := &feed.Queue{}, l.feed.Deliver
+	drainQueue := func() { queue.Drain(deliver) }
+	return func(delivery *feed.Delivery) {
+		if queue.Push(delivery) {
+			l.events.PostAsync(drainQueue)
+		}
+	}
 }
 
 // BusyTime returns for how long the loop has been busy, or zero once it has stopped. Any other goroutine may use it.

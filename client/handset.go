@@ -68,8 +68,8 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
 		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
-		if config.FrameSink != nil {
-			share.loop.sharing.AddHandset(h.inline.core, h.inline.port.Activate)
+		if share.loop.feed != nil && config.FrameSink != nil {
+			share.loop.feed.AddHandset(h.inline.core, h.inline.port.Activate)
 		}
 		h.inline.Invoke(func() {
 			h.frameOutput = newFrameOutput(h.inline, config.FrameSink)

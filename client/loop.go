@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -32,8 +30,8 @@ type Link struct {
 // Loop runs any number of handsets on one goroutine.
 type Loop struct {
 	events *eventloop.Loop
-	// sharing has the handsets with a FrameSink.
-	sharing *handset.Sharing
+	// feed is nil unless the loop is a gateway's.
+	feed *handset.Feed
 	// lifetime ends when the loop has stopped.
 	lifetime context.Context
 	runErr   error
@@ -56,10 +54,7 @@ func startLoop(config eventloop.Config) (*Loop, error) {
 		return nil, err
 	}
 	lifetime, markStopped := context.WithCancel(context.Background())
-	var sharingKey [8]byte
-	_, _ = rand.Read(sharingKey[:]) // It never returns an error.
-	sharing := handset.NewSharing(binary.BigEndian.Uint64(sharingKey[:]) | 1)
-	loop := &Loop{events: events, sharing: sharing, lifetime: lifetime}
+	loop := &Loop{events: events, lifetime: lifetime}
 	go func() {
 		defer markStopped()
 		loop.runErr = events.Run(context.Background())

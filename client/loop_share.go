@@ -33,7 +33,9 @@ func (s *loopShare) Close(handset *InlineHandset) error {
 	err := s.loop.Call(func() error {
 		if handset != nil {
 			handset.leaveLoop()
-			s.loop.sharing.RemoveHandset(handset.core)
+			if s.loop.feed != nil {
+				s.loop.feed.RemoveHandset(handset.core)
+			}
 		}
 		s.stop()
 		return nil

@@ -32,6 +32,8 @@ type call struct {
 	player     *playout.Player
 	relayLink  relayLink
 	ageLimiter ageLimiter
+	// cursor replaces buffer and player for a handset of a Feed.
+	cursor feedCursor
 
 	uplink subscription.Uplink
 	// presses has the open press, if any, and those whose release is not yet confirmed.
@@ -69,6 +71,7 @@ func (h *Handset) Join(group string) error {
 	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, timing, c)
 	c.player.SetHistory(h.playoutHistory.get(c.getTime(), c.group))
 	c.leftAt, c.reportedState = 0, subscription.Joining
+	c.cursor.joinedAt, c.cursor.isPlaying = c.getTime(), false
 	c.leaveTimer.Stop()
 	h.recordings.Join(group)
 	c.handleSubscriptionChange()
@@ -99,7 +102,9 @@ func (h *Handset) addCall(name string) *call {
 		Group: c.group, Connector: h.pool, Link: h.link,
 		CompleteRequest: c.completeSubscribe, OnChange: c.handleSubscriptionChange,
 		Discover: func(attempt int) {
-			if session := h.pool.PickEntry(attempt); session != nil {
+			if h.feed.Feed != nil {
+				c.subscription.OfferRoute(h.feed.buildRoute())
+			} else if session := h.pool.PickEntry(attempt); session != nil {
 				c.subscription.AddEntry(session.Peer().ID, session.RemoteAddress())
 			}
 		},
@@ -159,8 +164,8 @@ func (c *call) completeSubscribe(server wire.ID, request *wire.Subscribe) {
 	request.Site, request.UseHomeServer = c.handset.config.Site, c.handset.config.UseHomeServer
 	request.User = c.handset.buildUserReport(c.name)
 	request.RelayCapacity = uint32(c.handset.relay.getCapacity(c))
-	if sharing := c.handset.sharing; sharing.Sharing != nil {
-		request.SharingKey, request.SharingIndex = sharing.key, sharing.index
+	if feed := c.handset.feed; feed.Feed != nil {
+		request.FeedKey, request.FeedIndex = feed.key, feed.index
 	}
 	c.relayLink.completeSubscribe(server, request)
 	c.handset.recordings.SendReceipts(server, c.group)

@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -44,6 +45,9 @@ func (p *press) sendRequest() {
 	isRenewal := p.exchange.AttemptCount() == 0 && p.phase == phaseHolding
 	if p.exchange.AttemptCount() == 0 {
 		_, longestRoundTrip := p.call.uplink.GetRoundTripRange()
+		if p.call.handset.feed.Feed != nil { // The round trip to its only parent includes no link between sites.
+			longestRoundTrip += subscription.ProxyAllowance
+		}
 		p.overdueAt = now.Add(longestRoundTrip + commitAllowance)
 	}
 	if isRenewal {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/network/transport"
 )
 
 // RemoteUser is the user for whom a gateway runs a handset. Its methods must not use the handset.
@@ -13,8 +12,6 @@ type RemoteUser interface {
 	ExpectBurst(group string)
 	// ConfirmFrames says that a server has acknowledged the user's frames before endSequence.
 	ConfirmFrames(group string, token uint64, endSequence uint32)
-	// GetOutputDelay returns how long a frame takes from the handset to the user. It counts in Frame.Delay.
-	GetOutputDelay() time.Duration
 }
 
 // SilenceReporter is a RemoteUser whose link can fail while the gateway runs.
@@ -54,24 +51,6 @@ func (h *Handset) ReleaseRequest(group string, request RequestID) {
 
 // SetRemoteUser makes this the handset of a gateway.
 func (h *Handset) SetRemoteUser(user RemoteUser) { h.remoteUser, h.link.IsReliable = user, true }
-
-// handleWakeUp has nothing to do for most handsets, because the datagram's arrival has woken the radio.
-func (h *Handset) handleWakeUp(_ *transport.Session, group []byte) {
-	if woken := h.findCall(wire.ParseID(group)); woken != nil && h.remoteUser != nil {
-		h.remoteUser.ExpectBurst(woken.name)
-	}
-}
-
-// addOutputDelay moves the deadlines of batch earlier, so that repaired frames still reach a remote user in time.
-func (h *Handset) addOutputDelay(batch *wire.FrameBatch) {
-	if h.remoteUser == nil {
-		return
-	}
-	delay := h.remoteUser.GetOutputDelay()
-	for index := range batch.Frames {
-		batch.Frames[index].Capture = batch.Frames[index].Capture.Add(-delay)
-	}
-}
 
 // ForwardFrame transmits a frame of a hold that the user has through another gateway, and so needs neither a grant
 // nor a controller. The replicas check the token, and the user enforces the lease. age must not be less than the

@@ -14,7 +14,8 @@ func (h *Handset) registerHandlers() {
 	h.endpoint.OnEstablished(h.handleEstablished)
 	h.handleFrames = h.codec.NewFramesHandler(h.env.Scheduler, h.endpoint, h.receiveParentBatch)
 	h.endpoint.Handle(wire.KindFrames, transport.FromServers, h.handleFrames)
-	h.endpoint.Handle(wire.KindWakeUp, transport.FromServers, h.handleWakeUp)
+	// The arrival of a wake-up has already had its effect on the radio.
+	h.endpoint.Handle(wire.KindWakeUp, transport.FromServers, func(*transport.Session, []byte) {})
 	h.endpoint.Handle(wire.KindRelayBundle, transport.FromServers, h.handleRelayBundle)
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
 	transport.HandleProto(h.endpoint, wire.KindRelayIntroduction, transport.FromServers, h.handleRelayIntroduction)
@@ -102,6 +103,9 @@ func (h *Handset) handleEstablished(session *transport.Session) {
 }
 
 func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
+	if h.feed.Feed != nil {
+		return // It has no other parent than its own server.
+	}
 	for _, c := range h.calls {
 		c.subscription.OfferEntry(server, address)
 	}
@@ -110,7 +114,6 @@ func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
 func (h *Handset) receiveParentBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	c := h.findCall(batch.Group)
 	if c != nil {
-		h.addOutputDelay(batch)
 		c.ageLimiter.limitAge(c.getTime(), batch, session.GetAssumedReceiveBias())
 		c.receiveBatch(session, batch, subscription.FromParent)
 	}

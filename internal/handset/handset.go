@@ -64,7 +64,7 @@ type Handset struct {
 	usesTunnel   bool
 	remoteUser   RemoteUser
 	user         userState
-	sharing      sharingMembership
+	feed         feedMembership
 	isPassive    bool
 	isClosed     bool
 	closedAt     clock.Time

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/gateway/browser"
+	"ringtalk/internal/media/feed"
 	"ringtalk/internal/server/node"
 )
 
@@ -72,6 +73,12 @@ func (n gatewayNode) ReachesMajority(group string) bool {
 	voters := n.Overlay.LocateRange(wire.GroupID(group).Range(n.Overlay.RangeCount())).ListVoters()
 	return 2*len(slices.DeleteFunc(slices.Clone(voters), n.Overlay.IsAlive)) < len(voters)
 }
+
+func (n gatewayNode) AddLocalOutput(key uint64, deliver feed.Output) {
+	n.Forwarder.AddLocalOutput(key, deliver)
+}
+
+func (n gatewayNode) RemoveLocalOutput(key uint64) { n.Forwarder.RemoveLocalOutput(key) }
 
 func (n gatewayNode) GetLoad() float64 { return n.Admission.Stats().Load }
 

@@ -27,5 +27,5 @@ const (
 	KindWakeUp                                    // The group's ID, toward the listeners, shortly before a burst
 	KindStampedFrames                             // generation[8] version[8] and a FrameBatch, between servers
 	KindLinkProbe                                 // LinkProbe
-	KindSharedFrames                              // SharedBatch, from a server to one of its recipients
+	_                                             // Protocol version 3 sent one batch to several handsets of a gateway
 )

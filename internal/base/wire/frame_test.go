@@ -50,7 +50,6 @@ func FuzzMediaMessages(f *testing.F) {
 	encodedRange := FrameRange{Token: 7, First: 1, End: 9, CopyCount: 2}.Encode()
 	f.Add(encodedRange[:])
 	f.Add(buildSampleBatch().Append(nil))
-	f.Add((&SharedBatch{Recipients: []uint32{1, 2}, Batch: []byte("batch")}).Append(nil))
 	f.Add((&RelayBundle{Tags: make([]ChildTag, 2), Batch: []byte("batch")}).Append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var batch FrameBatch
@@ -60,10 +59,6 @@ func FuzzMediaMessages(f *testing.F) {
 		var bundle RelayBundle
 		if bundle.Parse(message) == nil {
 			require.Equal(t, message, bundle.Append(nil))
-		}
-		var shared SharedBatch
-		if shared.Parse(message) == nil {
-			require.Equal(t, message, shared.Append(nil))
 		}
 		if frames, err := ParseFrameRange(message); err == nil {
 			encoded := frames.Encode()

@@ -96,10 +96,10 @@ type Subscribe struct {
 	// The sender is a server that takes frames and membership checks from a fan-out server, or a handset that has not
 	// been assigned to the receiver, which may then only name the replicas.
 	IsEntry bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
-	// A secret of the handsets on one event loop of a gateway, which pass each other the batches of a SharedBatch.
-	SharingKey uint64 `protobuf:"fixed64,40,opt,name=sharing_key,json=sharingKey,proto3" json:"sharing_key,omitempty"`
-	// Identifies the handset among those.
-	SharingIndex uint32 `protobuf:"varint,41,opt,name=sharing_index,json=sharingIndex,proto3" json:"sharing_index,omitempty"`
+	// The secret of one event loop of a gateway. Its own server delivers to that loop's handsets without datagrams.
+	FeedKey uint64 `protobuf:"fixed64,40,opt,name=feed_key,json=feedKey,proto3" json:"feed_key,omitempty"`
+	// Identifies the handset within that loop.
+	FeedIndex uint32 `protobuf:"varint,41,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	// The sender's link stalls much and loses little, so repetitions would mostly lengthen its queue.
 	IsLinkQueueing bool `protobuf:"varint,10,opt,name=is_link_queueing,json=isLinkQueueing,proto3" json:"is_link_queueing,omitempty"`
 	// The servers of the sender's delegated route that do not answer it.
@@ -204,16 +204,16 @@ func (x *Subscribe) GetIsEntry() bool {
 	return false
 }
 
-func (x *Subscribe) GetSharingKey() uint64 {
+func (x *Subscribe) GetFeedKey() uint64 {
 	if x != nil {
-		return x.SharingKey
+		return x.FeedKey
 	}
 	return 0
 }
 
-func (x *Subscribe) GetSharingIndex() uint32 {
+func (x *Subscribe) GetFeedIndex() uint32 {
 	if x != nil {
-		return x.SharingIndex
+		return x.FeedIndex
 	}
 	return 0
 }
@@ -1104,7 +1104,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\x1a\x0epresence.proto\"\xab\x04\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\x1a\x0epresence.proto\"\x9f\x04\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1114,10 +1114,10 @@ const file_subscription_proto_rawDesc = "" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12%\n" +
 	"\x0erejected_relay\x18\a \x01(\fR\rrejectedRelay\x12&\n" +
 	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x19\n" +
-	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12\x1f\n" +
-	"\vsharing_key\x18( \x01(\x06R\n" +
-	"sharingKey\x12#\n" +
-	"\rsharing_index\x18) \x01(\rR\fsharingIndex\x12(\n" +
+	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12\x19\n" +
+	"\bfeed_key\x18( \x01(\x06R\afeedKey\x12\x1d\n" +
+	"\n" +
+	"feed_index\x18) \x01(\rR\tfeedIndex\x12(\n" +
 	"\x10is_link_queueing\x18\n" +
 	" \x01(\bR\x0eisLinkQueueing\x12%\n" +
 	"\x0esilent_parents\x18\v \x03(\fR\rsilentParents\x12*\n" +

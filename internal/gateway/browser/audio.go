@@ -50,9 +50,8 @@ type audioOutput struct {
 	hasQueuedData bool
 	flushedAt     client.Time
 	// encoded is the loop's buffer for one frame.
-	encoded        *[]byte
-	bursts         []activeBurst
-	withheldFrames []withheldFrame
+	encoded *[]byte
+	bursts  []activeBurst
 }
 
 // activeBurst is a burst in progress.
@@ -65,12 +64,6 @@ type activeBurst struct {
 	writtenAt client.Time
 }
 
-type withheldFrame struct {
-	group   string
-	expiry  client.Time
-	encoded []byte
-}
-
 // ExpectBurst implements client.FrameSink.
 func (a *audioOutput) ExpectBurst(group string) { a.page.gateway.floors.signalChange(group, false) }
 
@@ -79,27 +72,17 @@ func (a *audioOutput) ConfirmFrames(group string, token uint64, endSequence uint
 	a.page.sendEvent(EventFields{Type: EventFramesConfirmed, Group: group, Token: token, FrameCount: int(endSequence)})
 }
 
-// GetOutputDelay implements client.FrameSink.
-func (a *audioOutput) GetOutputDelay() time.Duration { return a.page.getLinkDelay() + estimateMargin }
-
 // WriteFrame implements client.FrameSink.
 func (a *audioOutput) WriteFrame(now client.Time, frame client.Frame) {
-	// The page plays a frame only if it can end before expiry. frame.Delay includes the delay of its downlink, and
-	// its conversion errs early by that of its uplink.
-	maxAge := subscription.PlayoutDeadline + client.FrameDuration + 2*a.page.getLinkDelay()
-	expiry := now.Add(min(frame.Lifetime, maxAge-frame.Delay))
-	sent := Frame{frame.Group, frame.Token, frame.Sequence, convertToMillis(expiry), frame.Payload}
-	*a.encoded = sent.Append((*a.encoded)[:0])
-	if a.isStandby {
-		a.discardExpiredFrames(now)
-		a.withheldFrames = append(a.withheldFrames, withheldFrame{frame.Group, expiry, slices.Clone(*a.encoded)})
-	} else {
-		a.queueFrame(now, frame.Group, *a.encoded)
+	// The page plays a frame only if it can end before expiry. Its conversion errs early by the delay of its uplink.
+	maxAge := subscription.PlayoutDeadline + client.FrameDuration + a.page.getLinkDelay() - estimateMargin
+	lifetime := min(frame.Lifetime, maxAge-frame.Delay)
+	if lifetime < client.FrameDuration {
+		return
 	}
-}
-
-func (a *audioOutput) discardExpiredFrames(now client.Time) {
-	a.withheldFrames = slices.DeleteFunc(a.withheldFrames, func(old withheldFrame) bool { return old.expiry <= now })
+	sent := Frame{frame.Group, frame.Token, frame.Sequence, convertToMillis(now.Add(lifetime)), frame.Payload}
+	*a.encoded = sent.Append((*a.encoded)[:0])
+	a.queueFrame(now, frame.Group, *a.encoded)
 }
 
 func (a *audioOutput) findBurst(group string) *activeBurst {
@@ -175,18 +158,11 @@ func (a *audioOutput) computeKeepaliveTime(now client.Time) client.Time {
 	return max(writtenAt.Add(overdueDelay), a.flushedAt.Add(keepaliveInterval))
 }
 
-// setStandby starts to withhold frames, or sends those that can still play.
-func (a *audioOutput) setStandby(now client.Time, isStandby bool) {
+// setStandby says whether the page has selected ModeStandby. The forwarder stops and starts the frames.
+func (a *audioOutput) setStandby(isStandby bool) {
 	if a.isStandby = isStandby; isStandby {
 		for index := range a.bursts {
 			a.bursts[index].isReported = false
 		}
-		return
 	}
-	a.discardExpiredFrames(now)
-	for _, frame := range a.withheldFrames {
-		a.queueFrame(now, frame.group, frame.encoded)
-	}
-	a.withheldFrames = nil
-	a.Flush(now)
 }

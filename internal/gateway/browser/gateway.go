@@ -1,5 +1,6 @@
-// Package browser serves the browser handset and dispatcher console, and runs one client.Handset
-// for each WebSocket that a page opens.
+// Package browser serves the browser handset and dispatcher console. It makes its server a fan-out server for the
+// groups of its pages: the forwarder takes each stream once, and hands each batch to the event loops that write to the
+// WebSockets. A client.Handset per WebSocket has the page's subscriptions, press and receipts.
 //
 // A gateway stores nothing. The page holds its key, selection and alarms, has a second gateway as
 // a standby, and enforces the lease, the token fence and frame expiry on its own clock.
@@ -21,6 +22,7 @@ import (
 	"ringtalk/internal/alarm/distributor"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/feed"
 	"ringtalk/internal/network/wsconn"
 	"ringtalk/web"
 )
@@ -42,6 +44,9 @@ type Node interface {
 	FetchFloor(group string, done func(*wire.FloorDescription, error))
 	// ReachesMajority reports whether this server regards a majority of the group's voters as alive.
 	ReachesMajority(group string) bool
+	// AddLocalOutput and RemoveLocalOutput are those of the server's forwarder.
+	AddLocalOutput(key uint64, deliver feed.Output)
+	RemoveLocalOutput(key uint64)
 	// GetLoad returns the share of the server's capacity that admission regards as used.
 	GetLoad() float64
 	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
@@ -96,7 +101,7 @@ func New(config Config) *Gateway {
 		config: &g.config, wakeUps: make(chan struct{}, 1),
 		consoles: map[*session]*console{}, actions: map[alarmAction]actionOrigin{},
 	}
-	g.host.procDirectory = "/proc"
+	g.loops.config, g.host.procDirectory = &g.config, "/proc"
 	g.servers.Store(new([]Server))
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.routes.HandleFunc("GET /{$}", serveBundle)

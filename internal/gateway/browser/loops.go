@@ -1,6 +1,8 @@
 package browser
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"runtime"
 	"slices"
@@ -19,6 +21,7 @@ var coreCount = runtime.GOMAXPROCS(0)
 
 // loopPool spreads the pages' handsets over up to one event loop per core. It is safe for concurrent use.
 type loopPool struct {
+	config    *Config
 	mutex     sync.Mutex
 	loops     []*pageLoop
 	sampledAt client.Time
@@ -26,6 +29,8 @@ type loopPool struct {
 
 type pageLoop struct {
 	*client.Loop
+	feedKey         uint64
+	serverAddress   string
 	encodedFrame    []byte
 	pageCount       int
 	sampledBusyTime time.Duration
@@ -36,19 +41,39 @@ func (p *loopPool) acquireLoop() (*pageLoop, error) {
 	defer p.mutex.Unlock()
 	hasCapacity := func(loop *pageLoop) bool { return loop.pageCount < minPagesPerLoop }
 	if len(p.loops) < coreCount && !slices.ContainsFunc(p.loops, hasCapacity) {
-		started, err := client.StartLoop(client.LoopConfig{
-			CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true,
-		})
+		started, err := p.startLoop()
 		if err != nil {
 			return nil, err
 		}
-		p.loops = append(p.loops, &pageLoop{Loop: started})
+		p.loops = append(p.loops, started)
 		// The server's own loop keeps its processor while it waits, and the runtime lets a goroutine wait 10 ms for
 		// a busy one. With a processor for each loop, the kernel shares the cores, and prefers what has slept.
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), coreCount+len(p.loops)))
 	}
 	loop := slices.MinFunc(p.loops, func(a, b *pageLoop) int { return a.pageCount - b.pageCount })
 	loop.pageCount++
+	return loop, nil
+}
+
+// startLoop starts a loop, and makes it an output of the server's forwarder.
+func (p *loopPool) startLoop() (*pageLoop, error) {
+	started, err := client.StartLoop(client.LoopConfig{
+		CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	var key [8]byte
+	_, _ = rand.Read(key[:]) // It never returns an error.
+	loop := &pageLoop{Loop: started, feedKey: binary.BigEndian.Uint64(key[:]) | 1}
+	err = p.config.CallNode(func() {
+		self := p.config.Node.ListServers()[0]
+		loop.serverAddress = self.Address.String()
+		p.config.Node.AddLocalOutput(loop.feedKey, loop.AttachFeed(loop.feedKey, self.Name, self.Address))
+	})
+	if err != nil {
+		return nil, errors.Join(err, started.Close())
+	}
 	return loop, nil
 }
 
@@ -79,6 +104,7 @@ func (p *loopPool) sampleUtilization() float64 {
 
 func (p *loopPool) close() (err error) {
 	for _, loop := range p.listLoops() {
+		_ = p.config.CallNode(func() { p.config.Node.RemoveLocalOutput(loop.feedKey) }) // The node may have stopped.
 		err = errors.Join(err, loop.Close())
 	}
 	return err

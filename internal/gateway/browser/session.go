@@ -73,24 +73,19 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		reception:   client.ReceptionStandby,
 	}
 	s.admin.credentials.Store(credentials)
-	var addresses []string
-	for _, server := range gateway.sampleServers() {
-		addresses = append(addresses, server.Address.String())
-	}
 	s.handset, err = loop.Connect(client.Config{
-		Credentials:      credentials,
-		Servers:          addresses,
-		DisableFallback:  true,
-		Site:             gateway.config.Site,
-		Instance:         hello.Instance,
-		ImmediatePlayout: true,
-		ReportsPlayout:   true,
-		Selection:        hello.Selection,
-		Reception:        s.reception,
-		AlarmStore:       &client.MemoryAlarmStore{},
-		OnEvent:          s.reportEvent,
-		FrameSink:        &s.audio,
-		Logger:           gateway.config.Logger,
+		Credentials:     credentials,
+		Servers:         []string{loop.serverAddress},
+		DisableFallback: true,
+		Site:            gateway.config.Site,
+		Instance:        hello.Instance,
+		ReportsPlayout:  true,
+		Selection:       hello.Selection,
+		Reception:       s.reception,
+		AlarmStore:      &client.MemoryAlarmStore{},
+		OnEvent:         s.reportEvent,
+		FrameSink:       &s.audio,
+		Logger:          gateway.config.Logger,
 	})
 	if err != nil {
 		gateway.loops.releaseLoop(loop)
@@ -206,7 +201,7 @@ func (s *session) setMode(mode string, lastTokens [][2]string, openRanges [][3]s
 	s.countStandby(-1)
 	s.reception = reception
 	s.countStandby(1)
-	s.handset.Post(func(inline *client.InlineHandset) { s.audio.setStandby(inline.Now(), mode == ModeStandby) })
+	s.handset.Post(func(*client.InlineHandset) { s.audio.setStandby(mode == ModeStandby) })
 	s.handset.SetReception(reception)
 	s.changeUser(func(m *userMonitor) { m.isStandby = mode == ModeStandby })
 	if mode != ModePrimary {

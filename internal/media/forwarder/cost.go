@@ -13,9 +13,7 @@ import (
 // The estimate matters only until the server has measured the burst.
 const (
 	datagramsPerListener = 18
-	// The handsets of a gateway share batches, and lose none.
-	datagramsPerPage = 9
-	// A large group has shorter batches.
+	// A large group has shorter batches. A page costs as much, since a write to it counts as two datagrams.
 	datagramsPerDelegatedListener = 25
 	// datagramsPerSource covers the incoming frames, their acknowledgements and the lease renewals.
 	datagramsPerSource = 40
@@ -27,12 +25,13 @@ const minReportedGrowth = 12
 // EstimateBurstCosts implements admission.Topology.
 func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.Cost) {
 	t := s.getOrCreateStream(group)
-	if fanoutServers := t.layout.fanoutServers; len(fanoutServers) > 0 {
-		listenerCounts := t.countListenersByServer()
-		for _, server := range fanoutServers {
-			rate := datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCounts[server.ID])
-			costs = append(costs, admission.Cost{Server: server.ID, DatagramRate: rate})
-		}
+	// Any server can have listeners of any group on its pages.
+	listenerCounts := t.countListenersByServer()
+	for _, server := range wire.SortedIDs(listenerCounts) {
+		rate := datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCounts[server])
+		costs = append(costs, admission.Cost{Server: server, DatagramRate: rate})
+	}
+	if len(t.layout.fanoutServers) > 0 {
 		return costs
 	}
 	// Every listener subscribes to every replica, but only the one nearest to the talker forwards.
@@ -43,23 +42,31 @@ func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.C
 			source = replicas[0].ID
 		}
 	}
-	rate := float64(datagramsPerSource)
-	for _, child := range t.subscribers {
-		rate += child.estimateDatagramRate()
+	index := slices.IndexFunc(costs, func(cost admission.Cost) bool { return cost.Server == source })
+	if index < 0 {
+		index, costs = len(costs), append(costs, admission.Cost{Server: source, DatagramRate: datagramsPerSource})
 	}
-	return []admission.Cost{{Server: source, DatagramRate: rate}}
+	for _, child := range t.subscribers {
+		if !child.isLocal() && child.mode != subscription.ModeStandby {
+			costs[index].DatagramRate += datagramsPerListener
+		}
+	}
+	return costs
 }
 
-// countListenersByServer returns how many handsets each server sends a delegated group's batches.
+// countListenersByServer returns how many handsets each server sends every batch, whichever replica accepts it. It has
+// the fan-out servers, and the other servers that have such listeners.
 func (t *stream) countListenersByServer() map[wire.ID]int {
-	counts := map[wire.ID]int{t.service.ring.SelfID(): t.countDirectListeners()}
+	counts := map[wire.ID]int{}
+	for _, server := range t.layout.fanoutServers {
+		counts[server.ID] = 0
+	}
+	if count := t.countDirectListeners(); count > 0 {
+		counts[t.service.ring.SelfID()] = count
+	}
 	for _, child := range t.subscribers {
-		switch {
-		case !child.isServer:
-		case child.listenerCount != nil:
-			counts[child.id] = int(*child.listenerCount)
-		default:
-			counts[child.id] = t.definition.memberCount / len(t.layout.fanoutServers)
+		if child.isServer && child.listenerCount > 0 {
+			counts[child.id] = int(child.listenerCount)
 		}
 	}
 	return counts
@@ -97,17 +104,6 @@ func (t *stream) reportSubscriberGrowth() {
 }
 
 func (s *Service) isLinkLimited() bool { return s.load.GetLinkInterval() > 0 }
-
-// estimateDatagramRate returns what the subscriber adds to the cost of a burst at the replica that forwards it.
-func (c *subscriber) estimateDatagramRate() float64 {
-	switch {
-	case c.sharingKey == 0:
-		return datagramsPerListener
-	case c.mode == subscription.ModeStandby:
-		return 0
-	}
-	return datagramsPerPage
-}
 
 // ListControllers implements admission.Topology.
 func (s *Service) ListControllers() []wire.ID {

@@ -170,11 +170,14 @@ func (t *stream) isUrgentChange(current layout) bool {
 }
 
 func (t *stream) isDelegated(child *subscriber) bool {
-	return !child.isServer && (child.useHomeServer || len(t.layout.fanoutServers) > 0)
+	return !child.isServer && (child.useHomeServer || child.isLocal() || len(t.layout.fanoutServers) > 0)
 }
 
 // assignParents returns the servers to which child should subscribe, the preferred one first.
 func (t *stream) assignParents(child *subscriber) []overlay.Member {
+	if child.isLocal() {
+		return []overlay.Member{t.service.ring.Self()}
+	}
 	if !t.isDelegated(child) {
 		return t.listReplicas(child.site)
 	}

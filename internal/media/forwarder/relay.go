@@ -98,7 +98,7 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 		child.traversal = traversalHistory{address: address}
 	}
 	// A gateway's user has a further link, and so no time for the two of a relay.
-	child.canUseRelays = !child.isServer && child.sharingKey == 0
+	child.canUseRelays = !child.isServer && request.FeedKey == 0
 	isEligible := t.layout.usesRelays && child.canUseRelays && request.Mode == subscription.ModeAll
 	capacity := 0
 	if isEligible {

@@ -39,6 +39,8 @@ type stream struct {
 	emptySince  clock.Time
 	buffer      subscription.Buffer
 	burst       burstState
+	// local is nil without a local subscriber.
+	local *localFeed
 
 	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
 	upstream         *subscription.Receiver

@@ -126,6 +126,9 @@ func (t *stream) updateUpstream() {
 		t.offerLocalRoute()
 		t.refreshListenerCount()
 	}
+	if t.upstream != nil && isNeeded {
+		t.upstream.SetPassive(!slices.ContainsFunc(t.subscribers, t.needsEveryBatch))
+	}
 }
 
 func (t *stream) offerLocalRoute() {

@@ -24,8 +24,11 @@ func (s *Service) handleWakeUp(_ *transport.Session, group []byte) {
 func (t *stream) leadsRange() bool { return t.layout.descriptor.Leader == t.service.ring.SelfID() }
 
 func (t *stream) sendWakeUps(isReceiver func(*subscriber) bool) {
+	if t.local != nil {
+		t.local.announceGrant()
+	}
 	for _, child := range t.subscribers {
-		if isReceiver(child) {
+		if isReceiver(child) && !child.isLocal() {
 			child.session.Send(wire.KindWakeUp, t.group[:])
 		}
 	}

@@ -73,6 +73,8 @@ type Player struct {
 	timer     *clock.Timer
 	createdAt clock.Time
 	isClosed  bool
+	// outputDelay is how long a frame may need from the output to its listener.
+	outputDelay time.Duration
 
 	history History
 
@@ -92,6 +94,16 @@ func NewPlayer(scheduler *clock.Scheduler, buffer *subscription.Buffer, path Pat
 	// An earlier player of the same buffer may have played what is in it.
 	p.token, p.nextSequence = buffer.Burst().Token, buffer.NextSequence()
 	p.timer = scheduler.NewTimer(p.Advance)
+	return p
+}
+
+// NewGatewayPlayer returns a player that only puts frames in order, for listeners that are up to outputDelay away and
+// have their own jitter buffers. It starts with the frames that are in buffer already.
+func NewGatewayPlayer(
+	scheduler *clock.Scheduler, buffer *subscription.Buffer, outputDelay time.Duration, output Output,
+) *Player {
+	p := NewPlayer(scheduler, buffer, nil, output)
+	p.nextSequence, p.outputDelay = 0, outputDelay
 	return p
 }
 
@@ -164,7 +176,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 	} else if p.mayPauseTooLong(now, frame) {
 		dueAt = max(dueAt, p.computeHoldEnd(frame))
 	}
-	dueAt = min(dueAt, frame.Expiry.Add(-wire.FrameDuration))
+	dueAt = min(dueAt, frame.Expiry.Add(-wire.FrameDuration-p.outputDelay))
 	if now < dueAt {
 		return dueAt
 	}
@@ -182,7 +194,7 @@ func (p *Player) computeSkipTime(frame *subscription.Slot) clock.Time {
 		// The pause is too long already, and an outage has just ended. One repair saves its last frames.
 		skipAt = frame.Arrival.Add(p.path.RepairTime() + repairAllowance)
 	}
-	return min(skipAt, frame.Capture.Add(maxDelay))
+	return min(skipAt, frame.Capture.Add(maxDelay-p.outputDelay))
 }
 
 // mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can

@@ -61,9 +61,14 @@ func (r *Receiver) Close() {
 // SetPassive makes every parent a standby, which sends only the start of each burst, and suspends repair.
 // When that ends, the parents send the frames that can still play.
 func (r *Receiver) SetPassive(isPassive bool) {
-	r.isPassive = isPassive
-	r.timer.ResetAfter(0)
+	if isPassive != r.isPassive {
+		r.isPassive = isPassive
+		r.timer.ResetAfter(0)
+	}
 }
+
+// IsPassive returns the latest argument of SetPassive.
+func (r *Receiver) IsPassive() bool { return r.isPassive }
 
 // SetRelayDelay says how much later frames arrive because they pass through a relay.
 func (r *Receiver) SetRelayDelay(delay time.Duration) { r.relayDelay = delay }

@@ -17,7 +17,6 @@ type remoteUser struct{ silence time.Duration }
 
 func (*remoteUser) ExpectBurst(string)                   {}
 func (*remoteUser) ConfirmFrames(string, uint64, uint32) {}
-func (*remoteUser) GetOutputDelay() time.Duration        { return 0 }
 func (u *remoteUser) GetSilence() time.Duration          { return u.silence }
 
 func TestGatewayHandsetFollowsItsUser(t *testing.T) {
