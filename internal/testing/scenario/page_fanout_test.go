@@ -1,0 +1,136 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/media/feed"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// addPageHandset starts the handset that gateway would run for a page. It has a host and a clock of its own.
+func (f *fixture) addPageHandset(gateway *sim.Server) *sim.Handset {
+	index := len(f.Handsets)
+	site := slices.IndexFunc([]int{0, 1, 2}, func(site int) bool { return workload.FormatSiteName(site) == gateway.Site() })
+	page := f.AddHandset(sim.HandsetConfig{Name: fmt.Sprintf("page-%d", index), Site: site})
+	page.SetLink(netem.Profile{})
+	key, queue := uint64(index+1), &feed.Queue{}
+	pageFeed := handset.NewFeed(key, wire.ServerID(gateway.Name()), gateway.Address())
+	pageFeed.AddHandset(page.Core, func() bool { return true })
+	page.Core.SetRemoteUser(&remoteUser{})
+	drainQueue := func() {
+		offset := page.Now().Sub(gateway.Now())
+		queue.Drain(func(delivery *feed.Delivery) {
+			for index, frame := range delivery.Batch.Frames {
+				frame.Capture, frame.Expiry = frame.Capture.Add(offset), frame.Expiry.Add(offset)
+				delivery.Batch.Frames[index] = frame
+			}
+			pageFeed.Deliver(delivery)
+		})
+	}
+	gateway.Node.Forwarder.AddLocalOutput(key, func(delivery *feed.Delivery) {
+		if queue.Push(delivery) {
+			page.CallAfter(time.Millisecond, drainQueue)
+		}
+	})
+	return page
+}
+
+// startGroupOfPages returns nine servers, and a group of three UDP handsets, to which addPages adds.
+func startGroupOfPages(t *testing.T, seed uint64) *fixture {
+	f := startConfiguredCluster(t, sim.Config{Seed: seed, ServerCount: 9})
+	f.createGroup(false, f.AddHandsets(3, handset.RelayConfig{}))
+	return f
+}
+
+// addPages makes one page on each of gateways a member, and returns the pages.
+func (f *fixture) addPages(gateways ...*sim.Server) (pages []*sim.Handset) {
+	var change directory.GroupChange
+	for _, gateway := range gateways {
+		page := f.addPageHandset(gateway)
+		pages, change.Members = append(pages, page), append(change.Members, directory.MemberSpec{Name: page.Name()})
+	}
+	f.changeGroup(change)
+	for _, page := range pages {
+		page.JoinGroup(f.group)
+	}
+	f.members = append(f.members, pages...)
+	f.RunFor(5 * time.Second)
+	return pages
+}
+
+func (f *fixture) listOtherServers(excluded ...*sim.Server) []*sim.Server {
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
+		return slices.Contains(excluded, server)
+	})
+}
+
+func TestPagesKeepTheirAudioWhileAnotherServerFailsOrLeaves(t *testing.T) {
+	actions := []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionIsolate, workload.ActionDrain}
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		f := startGroupOfPages(t, seed)
+		action, target := actions[seed%uint64(len(actions))], f.ListReplicas(f.group)[f.Random().IntN(3)]
+		pages := f.addPages(f.listOtherServers(target)...)
+		talker := pages[f.Random().IntN(len(pages))]
+		if seed%3 == 0 {
+			talker = f.members[f.Random().IntN(3)]
+		}
+		offset := time.Duration(f.Random().IntN(3000)-500) * time.Millisecond
+		if action == workload.ActionDrain {
+			f.requireBurstSurvives(talker, offset, 0, func() { f.DrainServer(target) })
+		} else {
+			f.requireBurstSurvives(talker, offset, time.Second, func() { f.InjectServerFault(action, target) })
+		}
+		f.requirePromises()
+	})
+}
+
+func TestPageIsHeardWhileItsServerBecomesAReplica(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		f := startGroupOfPages(t, seed)
+		drained := f.ListReplicas(f.group)[1]
+		successors := slices.DeleteFunc(f.listOtherServers(drained), func(server *sim.Server) bool {
+			return server.Site() != drained.Site()
+		})
+		f.addPages(f.listOtherServers(append(successors, drained)...)...)
+		talker := f.addPages(successors...)[seed%2]
+		f.requireBurstSurvives(talker, time.Second, 0, func() { f.DrainServer(drained) })
+		f.requirePromises()
+	})
+}
+
+func TestServerWithOnlyStandbysTakesNoStream(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	gateway := f.listOtherServers(f.ListReplicas(f.group)...)[0]
+	page, startCount := f.addPages(gateway)[0], 0
+	page.OnEvent = func(event handset.Event) {
+		if event.Type == handset.EventBurstStarted {
+			startCount++
+		}
+	}
+	measureBytes := func() int64 {
+		initial := gateway.Counters().BytesReceived
+		f.RunFor(2 * time.Second)
+		return gateway.Counters().BytesReceived - initial
+	}
+	page.Call(func() { page.Core.SetPassive(true) })
+	f.RunFor(3 * time.Second)
+	f.startTalking(f.members[0])
+	standbyBytes := measureBytes()
+	require.Equal(t, 1, startCount)
+	require.Zero(t, page.PlayedFrames)
+
+	page.Call(func() { page.Core.SetPassive(false) })
+	const streamBytes = 100 * 60
+	require.Greater(t, measureBytes(), standbyBytes+streamBytes*3/4)
+	require.Greater(t, page.PlayedFrames, 105, "the frames that could still play precede those of these 2 s")
+}
