@@ -94,16 +94,13 @@ func TestPagesKeepTheirAudioWhileAnotherServerFailsOrLeaves(t *testing.T) {
 	})
 }
 
-func TestPageIsHeardWhileItsServerBecomesAReplica(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+// The listeners leave a stopping replica at once, and its pages only within seconds.
+func TestPageIsHeardWhileItsOwnServerStopsAsAReplica(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		f := startGroupOfPages(t, seed)
-		drained := f.ListReplicas(f.group)[1]
-		successors := slices.DeleteFunc(f.listOtherServers(drained), func(server *sim.Server) bool {
-			return server.Site() != drained.Site()
-		})
-		f.addPages(f.listOtherServers(append(successors, drained)...)...)
-		talker := f.addPages(successors...)[seed%2]
-		f.requireBurstSurvives(talker, time.Second, 0, func() { f.DrainServer(drained) })
+		stopping := f.ListReplicas(f.group)[seed%3]
+		f.addPages(f.listOtherServers(stopping)...)
+		f.requireBurstSurvives(f.addPages(stopping)[0], time.Second, 0, func() { stopping.Call(stopping.Node.Drain.BeginStop) })
 		f.requirePromises()
 	})
 }
