@@ -40,8 +40,8 @@ func (q *Queue) Push(delivery *Delivery) (wasEmpty bool) {
 }
 
 func (d *queuedDelivery) copyFrom(source *Delivery) {
-	talker, frames := append(d.Batch.Talker[:0], source.Batch.Talker...), d.Batch.Frames[:0]
-	d.payloads = d.payloads[:0]
+	talker, frames := d.Batch.Talker[:0], d.Batch.Frames[:0]
+	talker, d.payloads = append(talker, source.Batch.Talker...), d.payloads[:0]
 	for _, frame := range source.Batch.Frames {
 		// If append moves the payloads, the earlier frames keep the previous array.
 		d.payloads = append(d.payloads, frame.Payload...)

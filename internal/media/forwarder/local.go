@@ -81,8 +81,8 @@ func (f *localFeed) advance() {
 // StartBurst implements playout.Output.
 func (f *localFeed) StartBurst(burst *wire.FrameBatch) {
 	batch := &f.pending.Batch
-	talker, frames := append(batch.Talker[:0], burst.Talker...), batch.Frames[:0]
-	*batch = *burst
+	talker, frames := batch.Talker[:0], batch.Frames[:0]
+	talker, *batch = append(talker, burst.Talker...), *burst
 	batch.Flags, batch.Talker, batch.Frames = 0, talker, frames
 	f.isPlaying, f.isStarting = true, true
 }
