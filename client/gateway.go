@@ -120,7 +120,7 @@ func (h *InlineHandset) setReception(reception Reception) {
 }
 
 // FrameSink receives frames on the loop's goroutine, without a queue or a copy. Its methods must not block or
-// use the handset.
+// use the handset. It requires Loop.AttachFeed.
 //
 // If the sink also has the method GetSilence() time.Duration, which returns the time since the user's latest message,
 // the handset renews a hold or a queued request only while that is at most 700 ms.
@@ -131,53 +131,57 @@ type FrameSink interface {
 	ConfirmFrames(group string, token uint64, endSequence uint32)
 	// WriteEvent gets EventBurstStarted and EventBurstEnded in place of Config.OnEvent, and EventLeft before it.
 	WriteEvent(now Time, event Event)
-	// WriteFrame gets a frame whose Delay and Lifetime count from now.
-	WriteFrame(now Time, frame Frame)
-	// Flush follows the writes that belong together. Unless repeatAfter is zero or further writes follow, it is
-	// called again after that time.
-	Flush(now Time) (repeatAfter time.Duration)
+	// WriteFrames gets the next frames of a burst, whose times are on the clock of Now.
+	WriteFrames(now Time, group string, batch *wire.FrameBatch)
+	// Flush follows the writes that belong together.
+	Flush(now Time)
 }
 
+// frameOutput implements handset.FeedOutput.
 type frameOutput struct {
-	sink       FrameSink
-	flushTimer *Timer
+	FrameSink
+	inline  *InlineHandset
+	scanner *scanner
+	// isAudible is the scanner's verdict on the latest batch.
+	isAudible bool
 }
 
-// newFrameOutput returns nil for a nil sink.
-func newFrameOutput(inline *InlineHandset, sink FrameSink) *frameOutput {
-	if sink == nil {
-		return nil
+// attachFrameSink makes h a gateway's handset, before its first join.
+func (h *Handset) attachFrameSink(sink FrameSink) {
+	output := &frameOutput{FrameSink: sink, inline: h.inline, scanner: h.scanner}
+	h.frameSink, h.scanner.onFrame = sink, func(Frame) { output.isAudible = true }
+	h.inline.core.SetRemoteUser(sink)
+	h.loop.loop.feed.AddHandset(h.inline.core, output)
+}
+
+// WriteFrames lets the first frame stand for the batch in the scan.
+func (o *frameOutput) WriteFrames(group string, batch *wire.FrameBatch) {
+	o.isAudible = false
+	o.scanner.handleFrame(Frame{Group: group, Token: batch.Token, Sequence: batch.FirstSequence})
+	if o.isAudible {
+		o.FrameSink.WriteFrames(o.inline.Now(), group, batch)
 	}
-	inline.core.SetRemoteUser(sink)
-	output := &frameOutput{sink: sink}
-	output.flushTimer = inline.NewTimer(func() {
-		if repeatAfter := sink.Flush(inline.Now()); repeatAfter > 0 {
-			output.flushTimer.ResetAfter(repeatAfter)
-		}
-	})
-	return output
 }
 
-// writeEvent reports whether event concerns only the sink.
-func (o *frameOutput) writeEvent(now Time, event Event) bool {
+func (o *frameOutput) Flush() { o.FrameSink.Flush(o.inline.Now()) }
+
+func (o *frameOutput) Activate() { o.inline.port.Activate() }
+
+// writeSinkEvent reports whether event concerns only the sink.
+func (h *Handset) writeSinkEvent(event Event) bool {
 	isBurstEvent := event.Type == EventBurstStarted || event.Type == EventBurstEnded
 	if isBurstEvent || event.Type == EventLeft {
-		o.sink.WriteEvent(now, event)
-		o.flushTimer.timer.ResetIfEarlier(0)
+		h.frameSink.WriteEvent(h.inline.Now(), event)
 	}
 	return isBurstEvent
-}
-
-func (o *frameOutput) writeFrame(now Time, frame Frame) {
-	o.sink.WriteFrame(now, frame)
-	o.flushTimer.timer.ResetIfEarlier(0)
 }
 
 // AttachFeed makes the loop that of a gateway, before its first handset. Those with a FrameSink then take their audio
 // from the returned output, and have the server at address as their only parent. key is that of the output there.
 func (l *Loop) AttachFeed(key uint64, serverName string, address netip.AddrPort) feed.Output {
 	l.feed = handset.NewFeed(key, wire.ServerID(serverName), address)
-	queue, deliver := &feed.Queue{}, l.feed.Deliver
+	queue := &feed.Queue{}
+	deliver := func(delivery *feed.Delivery) { l.feed.Deliver(l.events.Scheduler().Now(), delivery) }
 	drainQueue := func() { queue.Drain(deliver) }
 	return func(delivery *feed.Delivery) {
 		if queue.Push(delivery) {

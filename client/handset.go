@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"ringtalk/internal/network/eventloop"
@@ -15,10 +16,10 @@ type Handset struct {
 	inline            *InlineHandset
 	callbacks         *callbackQueue
 	defersAlarmWrites bool
-	// scanner, replayer, frameOutput, hasOverflowed and cancelRenewal belong to the loop's goroutine.
+	// scanner, replayer, frameSink, hasOverflowed and cancelRenewal belong to the loop's goroutine.
 	scanner       *scanner
 	replayer      replayer
-	frameOutput   *frameOutput
+	frameSink     FrameSink
 	hasOverflowed bool
 	cancelRenewal context.CancelFunc
 
@@ -49,6 +50,9 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 	if err := config.Credentials.validate(); err != nil {
 		return nil, errors.Join(err, share.Close(nil))
 	}
+	if config.FrameSink != nil && share.loop.feed == nil {
+		return nil, errors.Join(fmt.Errorf("%w: FrameSink requires a gateway's Loop", ErrInvalidConfig), share.Close(nil))
+	}
 	isDefaultRenewal := config.Renewal == nil
 	awaitRenewed := config.applyDefaultRenewal()
 	if config.Renewal != nil {
@@ -68,11 +72,10 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
 		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
-		if share.loop.feed != nil && config.FrameSink != nil {
-			share.loop.feed.AddHandset(h.inline.core, h.inline.port.Activate)
+		if config.FrameSink != nil {
+			h.attachFrameSink(config.FrameSink)
 		}
 		h.inline.Invoke(func() {
-			h.frameOutput = newFrameOutput(h.inline, config.FrameSink)
 			h.inline.setReception(config.Reception)
 			// Incidents can have taken a stored selection above the limit. EventJoinRefused names the groups.
 			if err = h.scanner.setSelection(config.Selection); errors.Is(err, ErrTooManyGroups) {
@@ -210,7 +213,7 @@ func (h *Handset) queueEvent(event Event) {
 	if event.Type == EventFloorEnded {
 		h.holdEnds.Store(event.Group, event)
 	}
-	if h.frameOutput != nil && h.frameOutput.writeEvent(h.inline.Now(), event) {
+	if h.frameSink != nil && h.writeSinkEvent(event) {
 		return
 	}
 	if !h.hasOverflowed && !h.callbacks.pushEvent(h.inline.Now(), event) {
@@ -221,9 +224,7 @@ func (h *Handset) queueEvent(event Event) {
 
 func (h *Handset) queueFrame(frame Frame) {
 	h.replayer.lastLiveFrame = h.inline.Now()
-	if h.frameOutput != nil {
-		h.frameOutput.writeFrame(h.inline.Now(), frame)
-	} else if !h.callbacks.pushFrame(h.inline.Now(), frame) {
+	if !h.callbacks.pushFrame(h.inline.Now(), frame) {
 		h.inline.ReportUnheard(frame.Group, frame.Token, ReasonFramesLost)
 	}
 }

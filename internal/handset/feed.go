@@ -7,7 +7,6 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/feed"
-	"ringtalk/internal/media/subscription"
 )
 
 // Feed is the link between the handsets on one event loop of a gateway and that gateway's own server. The server is
@@ -19,15 +18,27 @@ type Feed struct {
 	members map[uint32]*Handset
 	// lastIndex only increases, because the server may still have the subscriptions of a removed handset.
 	lastIndex uint32
+	// remainder is a buffer of receiveDelivery.
+	remainder wire.FrameBatch
+}
+
+// FeedOutput takes what a Feed has for one handset. Its methods must not use the handset.
+type FeedOutput interface {
+	// ExpectBurst says that the floor of a joined group is about to be granted.
+	ExpectBurst(group string)
+	// WriteFrames replaces Config.OnFrame. It must not retain batch.
+	WriteFrames(group string, batch *wire.FrameBatch)
+	// Flush follows the frames and the burst's events of one delivery.
+	Flush()
+	// Activate makes the handset's driver advance it.
+	Activate()
 }
 
 // feedMembership is a handset's part in a Feed. The zero value is none.
 type feedMembership struct {
 	*Feed
-	index uint32
-	// activate updates the handset's clock, and makes its driver advance it afterwards. It returns false, and does
-	// nothing, if the handset is not running.
-	activate func() bool
+	index  uint32
+	output FeedOutput
 }
 
 // feedCursor is how far a call has got in the bursts of its Feed.
@@ -43,10 +54,10 @@ func NewFeed(key uint64, server wire.ID, address netip.AddrPort) *Feed {
 	return &Feed{key: key, server: server, address: address, members: map[uint32]*Handset{}}
 }
 
-// AddHandset adds h before its first Advance, in place of its bootstrap addresses. See feedMembership for activate.
-func (f *Feed) AddHandset(h *Handset, activate func() bool) {
+// AddHandset adds h before its first Advance, in place of its bootstrap addresses.
+func (f *Feed) AddHandset(h *Handset, output FeedOutput) {
 	f.lastIndex++
-	f.members[f.lastIndex], h.feed = h, feedMembership{f, f.lastIndex, activate}
+	f.members[f.lastIndex], h.feed = h, feedMembership{f, f.lastIndex, output}
 	h.pool.Pin(f.server, f.address)
 }
 
@@ -57,8 +68,8 @@ func (f *Feed) buildRoute() *wire.Route {
 	return &wire.Route{Delegated: true, Parents: []*wire.Parent{{Id: f.server.Bytes(), Address: f.address.String()}}}
 }
 
-// Deliver implements feed.Output.
-func (f *Feed) Deliver(delivery *feed.Delivery) {
+// Deliver passes delivery to its listeners. now is the time of their clock.
+func (f *Feed) Deliver(now clock.Time, delivery *feed.Delivery) {
 	for _, listener := range delivery.Listeners {
 		h := f.members[listener.Index]
 		if h == nil {
@@ -67,9 +78,16 @@ func (f *Feed) Deliver(delivery *feed.Delivery) {
 		switch c := h.findCall(delivery.Batch.Group); {
 		case c == nil || c.hasLeft():
 		case delivery.Kind == feed.KindImminentGrant:
-			h.remoteUser.ExpectBurst(c.name)
-		case string(delivery.Batch.Talker) != h.name && h.feed.activate():
+			h.feed.output.ExpectBurst(c.name)
+		case string(delivery.Batch.Talker) != h.name:
+			h.env.Scheduler.SetTime(now)
+			deadline := h.env.Scheduler.NextDeadline()
 			c.receiveDelivery(delivery, listener.IsStandby)
+			h.feed.output.Flush()
+			// Most batches arm no timer, and then the rest of the handset's memory stays out of the cache.
+			if h.env.Scheduler.NextDeadline() < deadline {
+				h.feed.output.Activate()
+			}
 		}
 	}
 }
@@ -90,12 +108,8 @@ func (c *call) receiveDelivery(delivery *feed.Delivery, isStandby bool) {
 		cursor.isPlaying = true
 		c.StartBurst(batch)
 	}
-	for index := range batch.Frames {
-		frame := subscription.Slot{Frame: batch.Frames[index], Sequence: batch.FirstSequence + uint32(index)}
-		if !isStandby && !c.hasLeft() && frame.Sequence >= cursor.nextSequence {
-			cursor.nextSequence = frame.Sequence + 1
-			c.PlayFrame(batch.Token, &frame)
-		}
+	if !isStandby && !c.hasLeft() && len(batch.Frames) > 0 && batch.EndSequence() > cursor.nextSequence {
+		c.writeNewFrames(batch)
 	}
 	if delivery.Kind != feed.KindLastFrames {
 		return
@@ -105,6 +119,23 @@ func (c *call) receiveDelivery(delivery *feed.Delivery, isStandby bool) {
 	} else {
 		c.endFeedBurst(0)
 	}
+}
+
+func (c *call) writeNewFrames(batch *wire.FrameBatch) {
+	h := c.handset
+	if skippedCount := int(c.cursor.nextSequence) - int(batch.FirstSequence); skippedCount > 0 {
+		remainder := &h.feed.remainder
+		*remainder = *batch
+		remainder.FirstSequence, remainder.Frames = c.cursor.nextSequence, batch.Frames[skippedCount:]
+		batch = remainder
+	}
+	c.cursor.nextSequence = batch.EndSequence()
+	if !h.config.ReportsPlayout {
+		for range batch.Frames {
+			h.recordings.ObservePlayout(c.group, batch.Token)
+		}
+	}
+	h.feed.output.WriteFrames(c.name, batch)
 }
 
 // selectFirstSequence keeps a late entrant from starting with frames that are about to expire, which would leave its
@@ -124,5 +155,6 @@ func (c *call) endFeedBurst(frameCount int) {
 	if c.cursor.isPlaying {
 		c.cursor.isPlaying = false
 		c.EndBurst(c.cursor.token, frameCount)
+		c.handset.deliverEvents()
 	}
 }

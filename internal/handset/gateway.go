@@ -8,8 +8,6 @@ import (
 
 // RemoteUser is the user for whom a gateway runs a handset. Its methods must not use the handset.
 type RemoteUser interface {
-	// ExpectBurst says that the floor of a joined group is about to be granted.
-	ExpectBurst(group string)
 	// ConfirmFrames says that a server has acknowledged the user's frames before endSequence.
 	ConfirmFrames(group string, token uint64, endSequence uint32)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/coder/websocket"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -50,8 +51,9 @@ type audioOutput struct {
 	hasQueuedData bool
 	flushedAt     client.Time
 	// encoded is the loop's buffer for one frame.
-	encoded *[]byte
-	bursts  []activeBurst
+	encoded        *[]byte
+	keepaliveTimer *client.Timer
+	bursts         []activeBurst
 }
 
 // activeBurst is a burst in progress.
@@ -72,17 +74,26 @@ func (a *audioOutput) ConfirmFrames(group string, token uint64, endSequence uint
 	a.page.sendEvent(EventFields{Type: EventFramesConfirmed, Group: group, Token: token, FrameCount: int(endSequence)})
 }
 
-// WriteFrame implements client.FrameSink.
-func (a *audioOutput) WriteFrame(now client.Time, frame client.Frame) {
+// WriteFrames implements client.FrameSink.
+func (a *audioOutput) WriteFrames(now client.Time, group string, batch *wire.FrameBatch) {
+	if burst := a.findBurst(group); burst != nil {
+		if !burst.isReported {
+			a.queueMessage(eventMessage{"event", burst.start})
+			a.page.gateway.floors.signalChange(group, true)
+		}
+		burst.isReported, burst.writtenAt = true, now
+	}
 	// The page plays a frame only if it can end before expiry. Its conversion errs early by the delay of its uplink.
 	maxAge := subscription.PlayoutDeadline + client.FrameDuration + a.page.getLinkDelay() - estimateMargin
-	lifetime := min(frame.Lifetime, maxAge-frame.Delay)
-	if lifetime < client.FrameDuration {
-		return
+	for index, frame := range batch.Frames {
+		expiry := client.Time(min(frame.Expiry, frame.Capture.Add(maxAge)))
+		if expiry.Sub(now) < client.FrameDuration {
+			continue
+		}
+		sent := Frame{group, batch.Token, batch.FirstSequence + uint32(index), convertToMillis(expiry), frame.Payload}
+		*a.encoded, a.hasQueuedData = sent.Append((*a.encoded)[:0]), true
+		a.page.socket.Queue(websocket.MessageBinary, *a.encoded)
 	}
-	sent := Frame{frame.Group, frame.Token, frame.Sequence, convertToMillis(now.Add(lifetime)), frame.Payload}
-	*a.encoded = sent.Append((*a.encoded)[:0])
-	a.queueFrame(now, frame.Group, *a.encoded)
 }
 
 func (a *audioOutput) findBurst(group string) *activeBurst {
@@ -92,18 +103,6 @@ func (a *audioOutput) findBurst(group string) *activeBurst {
 		}
 	}
 	return nil
-}
-
-func (a *audioOutput) queueFrame(now client.Time, group string, encoded []byte) {
-	if burst := a.findBurst(group); burst != nil {
-		if !burst.isReported {
-			a.queueMessage(eventMessage{"event", burst.start})
-			a.page.gateway.floors.signalChange(group, true)
-		}
-		burst.isReported, burst.writtenAt = true, now
-	}
-	a.hasQueuedData = true
-	a.page.socket.Queue(websocket.MessageBinary, encoded)
 }
 
 func (a *audioOutput) queueMessage(message any) {
@@ -128,7 +127,7 @@ func (a *audioOutput) WriteEvent(now client.Time, event client.Event) {
 }
 
 // Flush implements client.FrameSink.
-func (a *audioOutput) Flush(now client.Time) time.Duration {
+func (a *audioOutput) Flush(now client.Time) {
 	needsKeepalives := len(a.bursts) > 0 && !a.isStandby
 	if needsKeepalives && !a.hasQueuedData && now >= a.computeKeepaliveTime(now) {
 		load := &a.page.gateway.load
@@ -141,10 +140,11 @@ func (a *audioOutput) Flush(now client.Time) time.Duration {
 		a.hasQueuedData, a.flushedAt = false, now
 		a.page.socket.Flush()
 	}
-	if !needsKeepalives {
-		return 0
+	if needsKeepalives {
+		a.keepaliveTimer.ResetAt(a.computeKeepaliveTime(now))
+	} else {
+		a.keepaliveTimer.Stop()
 	}
-	return a.computeKeepaliveTime(now).Sub(now)
 }
 
 // computeKeepaliveTime returns when the page needs a keepalive if no frame arrives.

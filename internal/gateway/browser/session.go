@@ -72,6 +72,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		audio:       audioOutput{page: page, isStandby: true, encoded: &loop.encodedFrame},
 		reception:   client.ReceptionStandby,
 	}
+	s.audio.keepaliveTimer = loop.NewTimer(func() { s.audio.Flush(client.Now()) })
 	s.admin.credentials.Store(credentials)
 	s.handset, err = loop.Connect(client.Config{
 		Credentials:     credentials,
@@ -117,6 +118,7 @@ func (s *session) run(ctx context.Context) {
 	}
 	callbacks.Wait()
 	s.authenticationTimer.Stop()
+	_ = s.loop.Post(s.audio.keepaliveTimer.Stop) // A stopped loop has no timers.
 	s.floors.close()
 	s.cancelDownload()
 	gateway.alarms.removeConsole(s)

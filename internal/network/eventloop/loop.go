@@ -154,7 +154,11 @@ func (l *Loop) receiveDatagrams() error {
 
 func (l *Loop) runPostedCalls() {
 	l.isWakePending.Store(false)
-	for range len(l.posted) {
+	callCount := len(l.posted)
+	if l.config.CoalescesCalls {
+		l.pacer.eventCount += max(callCount-1, 0) // The wake-up has counted as one.
+	}
+	for range callCount {
 		l.scheduler.SetTime(Now())
 		(<-l.posted)()
 	}

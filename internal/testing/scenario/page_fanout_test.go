@@ -17,6 +17,24 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
+// pageOutput is a handset.FeedOutput that plays each frame at once.
+type pageOutput struct{ page *sim.Handset }
+
+func (pageOutput) ExpectBurst(string) {}
+func (pageOutput) Flush()             {}
+func (pageOutput) Activate()          {}
+
+func (o pageOutput) WriteFrames(group string, batch *wire.FrameBatch) {
+	for index, frame := range batch.Frames {
+		if now := o.page.Now(); now < frame.Expiry {
+			o.page.PlayFrame(handset.Frame{
+				Group: group, Token: batch.Token, Sequence: batch.FirstSequence + uint32(index), Payload: frame.Payload,
+				Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now),
+			})
+		}
+	}
+}
+
 // addPageHandset starts the handset that gateway would run for a page. It has a host and a clock of its own.
 func (f *fixture) addPageHandset(gateway *sim.Server) *sim.Handset {
 	index := len(f.Handsets)
@@ -25,7 +43,7 @@ func (f *fixture) addPageHandset(gateway *sim.Server) *sim.Handset {
 	page.SetLink(netem.Profile{})
 	key, queue := uint64(index+1), &feed.Queue{}
 	pageFeed := handset.NewFeed(key, wire.ServerID(gateway.Name()), gateway.Address())
-	pageFeed.AddHandset(page.Core, func() bool { return true })
+	pageFeed.AddHandset(page.Core, pageOutput{page})
 	page.Core.SetRemoteUser(&remoteUser{})
 	drainQueue := func() {
 		offset := page.Now().Sub(gateway.Now())
@@ -34,7 +52,7 @@ func (f *fixture) addPageHandset(gateway *sim.Server) *sim.Handset {
 				frame.Capture, frame.Expiry = frame.Capture.Add(offset), frame.Expiry.Add(offset)
 				delivery.Batch.Frames[index] = frame
 			}
-			pageFeed.Deliver(delivery)
+			pageFeed.Deliver(page.Now(), delivery)
 		})
 	}
 	gateway.Node.Forwarder.AddLocalOutput(key, func(delivery *feed.Delivery) {

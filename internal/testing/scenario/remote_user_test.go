@@ -15,7 +15,6 @@ import (
 // remoteUser is the user of a gateway's handset.
 type remoteUser struct{ silence time.Duration }
 
-func (*remoteUser) ExpectBurst(string)                   {}
 func (*remoteUser) ConfirmFrames(string, uint64, uint32) {}
 func (u *remoteUser) GetSilence() time.Duration          { return u.silence }
 

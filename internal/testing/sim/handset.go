@@ -118,7 +118,7 @@ func (h *Handset) startCore() {
 		RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
 		FramesPerDatagram: config.FramesPerDatagram,
 		UseHomeServer:     config.UseHomeServer, PrefetchMissed: config.CatchUp,
-		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
+		OnEvent: h.handleEvent, OnFrame: h.PlayFrame,
 		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
 		SavedBursts: h.SavedBursts, SaveBursts: func(state []byte) { h.SavedBursts = state },
 		SavedReceipts: h.SavedReceipts, SaveReceipts: func(state []byte) { h.SavedReceipts = state },
@@ -194,7 +194,8 @@ func (h *Handset) handleEvent(event handset.Event) {
 	}
 }
 
-func (h *Handset) handleFrame(frame handset.Frame) {
+// PlayFrame records that the user hears frame.
+func (h *Handset) PlayFrame(frame handset.Frame) {
 	h.user.PlayFrame(h.getHistoryTime(), frame)
 	h.PlayedFrames++
 	h.notePlayedFrame(frame)
