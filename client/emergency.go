@@ -2,27 +2,27 @@ package client
 
 import "slices"
 
-// PressEmergency is the emergency button: Press with PriorityEmergency in the selected group, which it returns for
-// SendFrame and Release. If no group is selected, or a receive-only one, it first selects one in which the handset may
-// talk, and keeps scanning the previous one. It raises the alarm even if it returns an error.
+// PressEmergency is the emergency button: SelectEmergencyGroup, and then Press with PriorityEmergency in that group,
+// which it returns for SendFrame and Release. It raises the alarm even if it returns an error.
 func (h *Handset) PressEmergency() (group string, request RequestID, err error) {
-	h.runOnLoop(func() { group = h.scanner.selectTalkGroup() })
+	group = h.SelectEmergencyGroup()
 	request, err = h.Press(group, PriorityEmergency)
 	return group, request, err
 }
 
-// selectTalkGroup returns the selected group, after replacing one in which the handset may not talk. It prefers the
-// groups of the selection.
+// SelectEmergencyGroup selects and returns the emergency group of the handset's profile. Without one it keeps the
+// selected group if the handset may talk in it, and otherwise selects one in which it may. The previous group stays
+// scanned.
+func (h *Handset) SelectEmergencyGroup() (group string) {
+	h.runOnLoop(func() { group = h.scanner.selectTalkGroup() })
+	return group
+}
+
 func (s *scanner) selectTalkGroup() string {
-	profile, selection := s.subscriber.Profile(), s.selection.clone()
-	previous, talkGroups := selection.Selected, profile.ListTalkGroups()
-	if previous != "" && !profile.IsReceiveOnly(previous) || len(talkGroups) == 0 {
+	selection := s.selection.clone()
+	previous := selection.Selected
+	if selection.Selected = s.findEmergencyGroup(); selection.Selected == previous {
 		return previous
-	}
-	selection.Selected = talkGroups[0]
-	mayTalk := func(group string) bool { return slices.Contains(talkGroups, group) }
-	if index := slices.IndexFunc(s.priorityOrder, mayTalk); index >= 0 {
-		selection.Selected = s.priorityOrder[index]
 	}
 	isKept := previous == "" || slices.Contains(selection.listGroups(), previous)
 	if !isKept && len(selection.Scanned) < MaxScannedGroups {
@@ -30,4 +30,24 @@ func (s *scanner) selectTalkGroup() string {
 	}
 	_ = s.setSelection(selection) // With ErrTooManyGroups it applies too, and EventJoinRefused reports that.
 	return selection.Selected
+}
+
+// findEmergencyGroup prefers the groups of the selection, except the broadcast groups.
+func (s *scanner) findEmergencyGroup() string {
+	profile, selected, assigned := s.subscriber.Profile(), s.selection.Selected, s.selection.Assigned
+	if assigned.EmergencyGroup != "" {
+		return assigned.EmergencyGroup
+	}
+	talkGroups := slices.DeleteFunc(profile.ListTalkGroups(), func(group string) bool {
+		return !s.selection.MaySelect(group)
+	})
+	if len(talkGroups) == 0 || slices.Contains(talkGroups, selected) {
+		return selected
+	}
+	for _, group := range s.priorityOrder {
+		if slices.Contains(talkGroups, group) && !slices.Contains(assigned.BroadcastGroups, group) {
+			return group
+		}
+	}
+	return talkGroups[0]
 }

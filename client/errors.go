@@ -15,6 +15,8 @@ var (
 	// ErrSlowConsumer is returned by Handset.Run when the callbacks fell so far behind that an
 	// event was lost. The handset is closed, so that it cannot hold a floor unknown to its user.
 	ErrSlowConsumer = errors.New("handset closed because its callback queue overflowed")
+	// ErrSelectionLocked is returned by SelectGroup for a group that the handset's profile does not permit.
+	ErrSelectionLocked = errors.New("the handset's profile locks the selection")
 	// ErrNotHolder is returned by SendFrame when the handset does not hold the group's floor. It
 	// can precede the delivery of EventFloorEnded.
 	ErrNotHolder = handset.ErrNotHolder

@@ -16,6 +16,8 @@ type Profile struct {
 	Groups []Membership
 	// Incidents lists the open incidents, oldest first.
 	Incidents []Membership
+	// Assigned is what the directory has decided about the handset's Selection.
+	Assigned Assignment
 	// Ended lists the last eight memberships that have ended, newest first.
 	Ended []EndedMembership
 	// Generation and then Version order the profiles of a handset.
@@ -26,6 +28,8 @@ type Profile struct {
 type Membership struct {
 	Name        string
 	ReceiveOnly bool
+	// IsBroadcast means that members always hear the group.
+	IsBroadcast bool
 	// OpenedAt is zero for a standing group.
 	OpenedAt time.Time
 	// PriorityLimit is the highest priority that is granted if that is below an emergency, and otherwise zero.
@@ -45,14 +49,20 @@ func (p Profile) IsReceiveOnly(group string) bool {
 	})
 }
 
-// ListTalkGroups returns the groups in which the handset may talk: the standing ones, then the incidents.
-func (p Profile) ListTalkGroups() (groups []string) {
+// ListTalkGroups returns the groups in which the handset may talk: the standing ones, then the incidents, then the
+// broadcast groups.
+func (p Profile) ListTalkGroups() []string {
+	var groups, broadcastGroups []string
 	for _, membership := range slices.Concat(p.Groups, p.Incidents) {
-		if !membership.ReceiveOnly {
+		switch {
+		case membership.ReceiveOnly:
+		case membership.IsBroadcast:
+			broadcastGroups = append(broadcastGroups, membership.Name)
+		default:
 			groups = append(groups, membership.Name)
 		}
 	}
-	return groups
+	return append(groups, broadcastGroups...)
 }
 
 func convertProfile(profile registration.Profile) Profile {
@@ -60,7 +70,7 @@ func convertProfile(profile registration.Profile) Profile {
 	for _, assignment := range profile.Ended {
 		ended = append(ended, EndedMembership{Name: assignment.Group, EndedAt: time.UnixMilli(assignment.RemovedAtMs)})
 	}
-	return Profile{
+	converted := Profile{
 		Role:       profile.Role,
 		Groups:     convertMemberships(profile.Groups),
 		Incidents:  convertMemberships(profile.Incidents),
@@ -68,6 +78,8 @@ func convertProfile(profile registration.Profile) Profile {
 		Generation: profile.Generation,
 		Version:    profile.Version,
 	}
+	converted.Assigned = resolveAssignment(profile.Selection, converted)
+	return converted
 }
 
 func convertMemberships(memberships []registration.Membership) (converted []Membership) {

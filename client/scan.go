@@ -74,6 +74,10 @@ func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
 }
 
 func (s *scanner) setSelection(selection Selection) error {
+	// An application that omits Assigned overrides the home group. A gateway's user has not seen that yet.
+	if !s.defersIncidents && reflect.ValueOf(selection.Assigned).IsZero() {
+		selection.Assigned = s.selection.Assigned
+	}
 	err := s.applySelection(selection, true)
 	if errors.Is(err, ErrTooManyGroups) {
 		s.reportUnjoinedGroups(err)
@@ -98,8 +102,7 @@ func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) 
 			isNew := func(open Membership) bool { return !selection.hasIncident(open.Name) }
 			profile.Incidents = slices.DeleteFunc(slices.Clone(profile.Incidents), isNew)
 		}
-		selection.followIncidents(profile.Incidents,
-			cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
+		selection.followProfile(profile, cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
 	if !reflect.DeepEqual(selection, s.selection) {
 		s.selection, s.priorityOrder, s.unjoinedGroups = selection, selection.listGroups(), selection.listGroups()
@@ -210,16 +213,36 @@ func (s *scanner) isAudible(name string) bool {
 	if group := s.groups[name]; s.selection.MixesAudio || (group != nil && group.isExplicit) {
 		return true
 	}
-	firstActive := ""
+	winner, winnerRank := "", rankSilent
 	for _, candidate := range s.priorityOrder {
-		group := s.groups[candidate]
-		hasBurst := group != nil && group.burst != nil && s.getTime().Sub(group.activeAt) < scanHangTime
-		if hasBurst && group.burst.Priority == PriorityEmergency {
-			return candidate == name
-		}
-		if firstActive == "" && (hasBurst || candidate == name) {
-			firstActive = candidate
+		if rank := s.rankGroup(candidate, candidate == name); rank > winnerRank {
+			winner, winnerRank = candidate, rank
 		}
 	}
-	return firstActive == name
+	return winner == name
+}
+
+// scanRank orders the bursts in progress. Within one rank, scanner.priorityOrder does.
+type scanRank int
+
+const (
+	rankSilent scanRank = iota
+	rankOrdinary
+	rankBroadcast
+	rankEmergency
+)
+
+// rankGroup ranks the burst of a group. hasFrame means that one of its frames is being delivered.
+func (s *scanner) rankGroup(name string, hasFrame bool) scanRank {
+	group := s.groups[name]
+	hasBurst := group != nil && group.burst != nil && s.getTime().Sub(group.activeAt) < scanHangTime
+	switch {
+	case !hasBurst && !hasFrame:
+		return rankSilent
+	case hasBurst && group.burst.Priority == PriorityEmergency:
+		return rankEmergency
+	case slices.Contains(s.selection.Assigned.BroadcastGroups, name):
+		return rankBroadcast
+	}
+	return rankOrdinary
 }

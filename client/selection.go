@@ -9,10 +9,11 @@ import (
 const MaxScannedGroups = 200
 
 // Selection says which group the user talks on and which others are scanned. The handset joins
-// and leaves groups to match it. The zero value selects nothing and follows incidents.
+// and leaves groups to match it. The zero value follows the handset's profile and its incidents.
 //
-// Priority scan delivers the frames of one group at a time. An emergency burst wins; otherwise the
-// order is Selected, then Incidents from the newest, then the groups that they replaced, then Scanned.
+// Priority scan delivers the frames of one group at a time. An emergency burst wins, and then one in a broadcast group.
+// Otherwise the order is Selected, Incidents from the newest, the groups that they replaced, the home group and the
+// scan groups of Assigned, and Scanned.
 type Selection struct {
 	// Selected is the group that the talk button should use, or empty.
 	Selected string `json:"selected,omitempty"`
@@ -23,6 +24,10 @@ type Selection struct {
 	// IgnoresIncidents stops the handset from joining and selecting the incidents of its profile. A
 	// dispatcher's or operator's handset joins them, but never selects one by itself.
 	IgnoresIncidents bool `json:"ignoresIncidents,omitempty"`
+	// IgnoresAssignment keeps Assigned empty, for a gateway whose users each choose one group.
+	IgnoresAssignment bool `json:"ignoresAssignment,omitempty"`
+	// Assigned is the latest Profile.Assigned. The handset maintains it, and an application stores it like Incidents.
+	Assigned Assignment `json:"assigned,omitzero"`
 	// Incidents lists the open incidents, oldest first. The handset maintains it. An application
 	// that stores a Selection keeps this field, so that a restart does not select them again.
 	Incidents []Incident `json:"incidents,omitempty"`
@@ -50,11 +55,13 @@ func (h *Handset) SetSelection(selection Selection) error {
 	return h.callInline(func() error { return h.scanner.setSelection(selection) })
 }
 
-// SelectGroup changes only Selection.Selected.
+// SelectGroup changes only Selection.Selected, or returns ErrSelectionLocked.
 func (h *Handset) SelectGroup(group string) error {
 	return h.callInline(func() error {
 		selection := h.scanner.selection
-		selection.Selected = group
+		if selection.Selected = group; !selection.MaySelect(group) {
+			return fmt.Errorf("%w: group %q cannot be selected", ErrSelectionLocked, group)
+		}
 		return h.scanner.setSelection(selection)
 	})
 }
@@ -68,28 +75,24 @@ func (s Selection) validate() error {
 }
 
 func (s Selection) clone() Selection {
-	s.Scanned, s.Incidents = slices.Clone(s.Scanned), slices.Clone(s.Incidents)
+	s.Scanned, s.Incidents, s.Assigned = slices.Clone(s.Scanned), slices.Clone(s.Incidents), s.Assigned.clone()
 	return s
 }
 
 // listGroups returns the groups to join, in descending priority. No group is repeated.
 func (s Selection) listGroups() []string {
-	var groups []string
-	if s.Selected != "" {
-		groups = append(groups, s.Selected)
-	}
+	groups := append([]string{s.Selected}, s.Assigned.BroadcastGroups...)
 	if !s.IgnoresIncidents {
 		for _, incident := range slices.Backward(s.Incidents) {
 			groups = append(groups, incident.Group)
 		}
 		for _, incident := range slices.Backward(s.Incidents) {
-			if incident.Previous != "" {
-				groups = append(groups, incident.Previous)
-			}
+			groups = append(groups, incident.Previous)
 		}
 	}
-	isListed := map[string]bool{}
-	return slices.DeleteFunc(append(groups, s.Scanned...), func(group string) bool {
+	groups = slices.Concat(append(groups, s.Assigned.HomeGroup), s.Assigned.ScanGroups, s.Scanned)
+	isListed := map[string]bool{"": true}
+	return slices.DeleteFunc(groups, func(group string) bool {
 		isRepeated := isListed[group]
 		isListed[group] = true
 		return isRepeated
@@ -98,6 +101,18 @@ func (s Selection) listGroups() []string {
 
 func (s Selection) hasIncident(group string) bool {
 	return slices.ContainsFunc(s.Incidents, func(known Incident) bool { return known.Group == group })
+}
+
+// followProfile is the rule by which the directory changes what a handset hears and talks on.
+func (s *Selection) followProfile(profile Profile, isDispatcher bool) {
+	if s.IgnoresAssignment {
+		profile.Assigned = Assignment{}
+	}
+	s.followAssignment(profile.Assigned)
+	s.followIncidents(profile.Incidents, isDispatcher)
+	if s.Selected == "" || !s.MaySelect(s.Selected) {
+		s.Selected = s.Assigned.HomeGroup
+	}
 }
 
 // followIncidents makes s.Incidents match openIncidents, which is ordered oldest first.

@@ -31,6 +31,7 @@ func init() {
 func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.Command) *cobra.Command {
 	change := directory.GroupChange{Mode: mode}
 	var maxBurst time.Duration
+	var isBroadcast bool
 	command := newAdminCommand(template, func(s *adminSession, args []string) error {
 		maxBurst = maxBurst.Truncate(time.Millisecond)
 		if err := checkNonzeroFlags(s.command, "max-burst", "queue-limit"); err != nil {
@@ -38,15 +39,19 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 		}
 		change.Name, change.Members = args[0], directory.NewMembers(args[1:]...)
 		change.MaxBurstMillis = int(maxBurst.Milliseconds())
+		if s.command.Flags().Changed("broadcast") {
+			change.IsBroadcast = &isBroadcast
+		}
 		return changeGroup(s, change, outcome)
 	})
 	command.Flags().DurationVar(&maxBurst, "max-burst", 0,
 		fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
 	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0,
 		fmt.Sprintf("most queued floor requests (initially %d)", directory.DefaultQueueLimit))
+	command.Flags().BoolVar(&isBroadcast, "broadcast", false, "members always hear the group, above their selection")
 	addRetentionFlag(command, &change.Retention)
 	if mode == directory.ModeUpdate {
-		command.MarkFlagsOneRequired("max-burst", "queue-limit", "retention")
+		command.MarkFlagsOneRequired("max-burst", "queue-limit", "broadcast", "retention")
 	}
 	return command
 }
@@ -66,11 +71,12 @@ func deleteGroup(s *adminSession, args []string) error {
 func listGroups(s *adminSession, _ []string) error {
 	groups, err := s.client.ListGroups(s.ctx)
 	return s.printResponse(err, groups, func(w io.Writer) {
-		fmt.Fprintln(w, "GROUP\tMEMBERS\tMAX BURST\tQUEUE LIMIT\tINCIDENT\tRETENTION")
+		fmt.Fprintln(w, "GROUP\tMEMBERS\tMAX BURST\tQUEUE LIMIT\tINCIDENT\tRETENTION\tBROADCAST")
 		for _, group := range groups {
 			maxBurst := time.Duration(group.MaxBurstMillis) * time.Millisecond
-			fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%t\t%s\n",
-				group.Name, group.MemberCount, maxBurst, group.QueueLimit, group.IsIncident, group.Retention)
+			fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%t\t%s\t%t\n",
+				group.Name, group.MemberCount, maxBurst, group.QueueLimit, group.IsIncident, group.Retention,
+				group.IsBroadcast)
 		}
 	})
 }

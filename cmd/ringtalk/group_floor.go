@@ -42,6 +42,9 @@ func showGroup(s *adminSession, args []string) error {
 	status, err := s.client.ShowGroup(s.ctx, args[0])
 	return s.printResponse(err, status, func(w io.Writer) {
 		fmt.Fprintf(w, "Group:\t%s\nReplicas:\t%s\n", status.Name, formatRange(status.Range))
+		if status.IsBroadcast {
+			fmt.Fprintln(w, "Broadcast:\tmembers always hear it")
+		}
 		if status.HasMajority {
 			printFloor(w, status)
 		} else {

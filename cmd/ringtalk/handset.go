@@ -27,6 +27,7 @@ func init() {
 		newAdminCommand(cobra.Command{
 			Use: "code HANDSET", Short: "Issue a new enrollment code", Args: cobra.ExactArgs(1),
 		}, issueHandsetCode),
+		newHandsetProfileCommand(),
 		newHandsetRevokeCommand(),
 		newAdminCommand(cobra.Command{
 			Use: "delete HANDSET", Short: "Revoke a handset and remove it from all groups", Args: cobra.ExactArgs(1),
@@ -102,6 +103,9 @@ func showHandset(s *adminSession, args []string) error {
 	handset, err := s.client.GetHandset(s.ctx, args[0])
 	return s.printResponse(err, handset, func(w io.Writer) {
 		printHandsets(w, handset)
+		if !handset.Profile.IsZero() {
+			fmt.Fprintf(w, "\nProfile: %s\n", handset.Profile)
+		}
 		printConnections(w, handset.Connections)
 	})
 }

@@ -78,7 +78,7 @@ func (x GroupChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Mode.Descriptor instead.
 func (GroupChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13, 0}
+	return file_directory_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type HandsetChange_Mode int32
@@ -136,7 +136,7 @@ func (x HandsetChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandsetChange_Mode.Descriptor instead.
 func (HandsetChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14, 0}
+	return file_directory_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type MemberRecord struct {
@@ -517,6 +517,7 @@ type GroupRecord struct {
 	Inputs            []*MemberInputs    `protobuf:"bytes,16,rep,name=inputs,proto3" json:"inputs,omitempty"`                                             // Only in snapshots. Sorted.
 	FormerRetentions  []*FormerRetention `protobuf:"bytes,24,rep,name=former_retentions,json=formerRetentions,proto3" json:"former_retentions,omitempty"` // Only in snapshots.
 	RetentionS        *int64             `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"`            // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
+	IsBroadcast       *bool              `protobuf:"varint,40,opt,name=is_broadcast,json=isBroadcast,proto3,oneof" json:"is_broadcast,omitempty"`         // From protocol version 4. Absent keeps it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -677,6 +678,13 @@ func (x *GroupRecord) GetRetentionS() int64 {
 	return 0
 }
 
+func (x *GroupRecord) GetIsBroadcast() bool {
+	if x != nil && x.IsBroadcast != nil {
+		return *x.IsBroadcast
+	}
+	return false
+}
+
 // The copy of one membership that is kept in the handset's record. The highest version wins.
 type Assignment struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -689,6 +697,7 @@ type Assignment struct {
 	MaxPriority        uint32                 `protobuf:"varint,7,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`                          // 0 is unknown.
 	IsRepair           bool                   `protobuf:"varint,30,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`                                  // Was sent after a Rollback. Such a tombstone is no evidence of a removal.
 	IsGroupLost        bool                   `protobuf:"varint,31,opt,name=is_group_lost,json=isGroupLost,proto3" json:"is_group_lost,omitempty"`                       // The tombstone of a group whose range restarted empty. Incidents still count it.
+	IsBroadcast        bool                   `protobuf:"varint,40,opt,name=is_broadcast,json=isBroadcast,proto3" json:"is_broadcast,omitempty"`                         // As in GroupRecord.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -786,6 +795,82 @@ func (x *Assignment) GetIsGroupLost() bool {
 	return false
 }
 
+func (x *Assignment) GetIsBroadcast() bool {
+	if x != nil {
+		return x.IsBroadcast
+	}
+	return false
+}
+
+// SelectionProfile says what a handset hears and talks on. It grants no membership. From protocol version 4.
+type SelectionProfile struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	HomeGroup         string                 `protobuf:"bytes,1,opt,name=home_group,json=homeGroup,proto3" json:"home_group,omitempty"`
+	ScanGroups        []string               `protobuf:"bytes,2,rep,name=scan_groups,json=scanGroups,proto3" json:"scan_groups,omitempty"` // In descending priority.
+	EmergencyGroup    string                 `protobuf:"bytes,3,opt,name=emergency_group,json=emergencyGroup,proto3" json:"emergency_group,omitempty"`
+	IsSelectionLocked bool                   `protobuf:"varint,4,opt,name=is_selection_locked,json=isSelectionLocked,proto3" json:"is_selection_locked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SelectionProfile) Reset() {
+	*x = SelectionProfile{}
+	mi := &file_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SelectionProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SelectionProfile) ProtoMessage() {}
+
+func (x *SelectionProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SelectionProfile.ProtoReflect.Descriptor instead.
+func (*SelectionProfile) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SelectionProfile) GetHomeGroup() string {
+	if x != nil {
+		return x.HomeGroup
+	}
+	return ""
+}
+
+func (x *SelectionProfile) GetScanGroups() []string {
+	if x != nil {
+		return x.ScanGroups
+	}
+	return nil
+}
+
+func (x *SelectionProfile) GetEmergencyGroup() string {
+	if x != nil {
+		return x.EmergencyGroup
+	}
+	return ""
+}
+
+func (x *SelectionProfile) GetIsSelectionLocked() bool {
+	if x != nil {
+		return x.IsSelectionLocked
+	}
+	return false
+}
+
 type HandsetRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -817,13 +902,14 @@ type HandsetRecord struct {
 	SuspendedCodeHash   []byte             `protobuf:"bytes,28,opt,name=suspended_code_hash,json=suspendedCodeHash,proto3" json:"suspended_code_hash,omitempty"`
 	MinRenewedIssuedAtS int64              `protobuf:"varint,29,opt,name=min_renewed_issued_at_s,json=minRenewedIssuedAtS,proto3" json:"min_renewed_issued_at_s,omitempty"` // The earliest issue date of a certificate that this overlay has renewed since the enrollment, or 0.
 	PrivilegeVersions   *PrivilegeVersions `protobuf:"bytes,40,opt,name=privilege_versions,json=privilegeVersions,proto3" json:"privilege_versions,omitempty"`
+	SelectionProfile    *SelectionProfile  `protobuf:"bytes,41,opt,name=selection_profile,json=selectionProfile,proto3" json:"selection_profile,omitempty"` // Never empty if present.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HandsetRecord) Reset() {
 	*x = HandsetRecord{}
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +921,7 @@ func (x *HandsetRecord) String() string {
 func (*HandsetRecord) ProtoMessage() {}
 
 func (x *HandsetRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +934,7 @@ func (x *HandsetRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetRecord.ProtoReflect.Descriptor instead.
 func (*HandsetRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{6}
+	return file_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HandsetRecord) GetName() string {
@@ -1026,6 +1112,13 @@ func (x *HandsetRecord) GetPrivilegeVersions() *PrivilegeVersions {
 	return nil
 }
 
+func (x *HandsetRecord) GetSelectionProfile() *SelectionProfile {
+	if x != nil {
+		return x.SelectionProfile
+	}
+	return nil
+}
+
 // When a handset's role and its expiry were last set. From minor version 3.
 type PrivilegeVersions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1038,7 +1131,7 @@ type PrivilegeVersions struct {
 
 func (x *PrivilegeVersions) Reset() {
 	*x = PrivilegeVersions{}
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1143,7 @@ func (x *PrivilegeVersions) String() string {
 func (*PrivilegeVersions) ProtoMessage() {}
 
 func (x *PrivilegeVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1156,7 @@ func (x *PrivilegeVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrivilegeVersions.ProtoReflect.Descriptor instead.
 func (*PrivilegeVersions) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{7}
+	return file_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrivilegeVersions) GetAccessVersion() uint64 {
@@ -1097,7 +1190,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1202,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1215,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{8}
+	return file_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FormerName) GetDisplayName() string {
@@ -1151,7 +1244,7 @@ type DefaultRetention struct {
 
 func (x *DefaultRetention) Reset() {
 	*x = DefaultRetention{}
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1256,7 @@ func (x *DefaultRetention) String() string {
 func (*DefaultRetention) ProtoMessage() {}
 
 func (x *DefaultRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1269,7 @@ func (x *DefaultRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefaultRetention.ProtoReflect.Descriptor instead.
 func (*DefaultRetention) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9}
+	return file_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DefaultRetention) GetCurrentS() int64 {
@@ -1213,7 +1306,7 @@ type FormerRetention struct {
 
 func (x *FormerRetention) Reset() {
 	*x = FormerRetention{}
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1318,7 @@ func (x *FormerRetention) String() string {
 func (*FormerRetention) ProtoMessage() {}
 
 func (x *FormerRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1331,7 @@ func (x *FormerRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerRetention.ProtoReflect.Descriptor instead.
 func (*FormerRetention) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10}
+	return file_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FormerRetention) GetRetentionS() int64 {
@@ -1281,7 +1374,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1386,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1399,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11}
+	return file_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Revocation) GetHandset() string {
@@ -1398,7 +1491,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1503,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1516,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12}
+	return file_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rollback) GetGeneration() uint64 {
@@ -1510,7 +1603,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1615,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1628,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13}
+	return file_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupChange) GetMode() GroupChange_Mode {
@@ -1581,23 +1674,24 @@ func (x *GroupChange) GetResentMembers() []string {
 }
 
 type HandsetChange struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Mode            HandsetChange_Mode     `protobuf:"varint,1,opt,name=mode,proto3,enum=ringtalk.HandsetChange_Mode" json:"mode,omitempty"`
-	Name            string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Role            string                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"` // Empty keeps the role.
-	ReplacesTags    bool                   `protobuf:"varint,4,opt,name=replaces_tags,json=replacesTags,proto3" json:"replaces_tags,omitempty"`
-	Tags            []string               `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty"`
-	CodeHash        []byte                 `protobuf:"bytes,6,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"` // If not empty, replaces the enrollment code.
-	CodeExpiresAtMs int64                  `protobuf:"varint,7,opt,name=code_expires_at_ms,json=codeExpiresAtMs,proto3" json:"code_expires_at_ms,omitempty"`
-	DisplayName     *string                `protobuf:"bytes,8,opt,name=display_name,json=displayName,proto3,oneof" json:"display_name,omitempty"`
-	ExpiresAtMs     *int64                 `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"` // 0 removes the expiry.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Mode             HandsetChange_Mode     `protobuf:"varint,1,opt,name=mode,proto3,enum=ringtalk.HandsetChange_Mode" json:"mode,omitempty"`
+	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Role             string                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"` // Empty keeps the role.
+	ReplacesTags     bool                   `protobuf:"varint,4,opt,name=replaces_tags,json=replacesTags,proto3" json:"replaces_tags,omitempty"`
+	Tags             []string               `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty"`
+	CodeHash         []byte                 `protobuf:"bytes,6,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"` // If not empty, replaces the enrollment code.
+	CodeExpiresAtMs  int64                  `protobuf:"varint,7,opt,name=code_expires_at_ms,json=codeExpiresAtMs,proto3" json:"code_expires_at_ms,omitempty"`
+	DisplayName      *string                `protobuf:"bytes,8,opt,name=display_name,json=displayName,proto3,oneof" json:"display_name,omitempty"`
+	ExpiresAtMs      *int64                 `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`        // 0 removes the expiry.
+	SelectionProfile *SelectionProfile      `protobuf:"bytes,10,opt,name=selection_profile,json=selectionProfile,proto3" json:"selection_profile,omitempty"` // If present, replaces the record's.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HandsetChange) Reset() {
 	*x = HandsetChange{}
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1703,7 @@ func (x *HandsetChange) String() string {
 func (*HandsetChange) ProtoMessage() {}
 
 func (x *HandsetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1716,7 @@ func (x *HandsetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetChange.ProtoReflect.Descriptor instead.
 func (*HandsetChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14}
+	return file_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HandsetChange) GetMode() HandsetChange_Mode {
@@ -1688,6 +1782,13 @@ func (x *HandsetChange) GetExpiresAtMs() int64 {
 	return 0
 }
 
+func (x *HandsetChange) GetSelectionProfile() *SelectionProfile {
+	if x != nil {
+		return x.SelectionProfile
+	}
+	return nil
+}
+
 type AssignmentChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
@@ -1698,7 +1799,7 @@ type AssignmentChange struct {
 
 func (x *AssignmentChange) Reset() {
 	*x = AssignmentChange{}
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1811,7 @@ func (x *AssignmentChange) String() string {
 func (*AssignmentChange) ProtoMessage() {}
 
 func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1824,7 @@ func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentChange.ProtoReflect.Descriptor instead.
 func (*AssignmentChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{15}
+	return file_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AssignmentChange) GetHandset() string {
@@ -1760,7 +1861,7 @@ type SelectionLapse struct {
 
 func (x *SelectionLapse) Reset() {
 	*x = SelectionLapse{}
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1873,7 @@ func (x *SelectionLapse) String() string {
 func (*SelectionLapse) ProtoMessage() {}
 
 func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1886,7 @@ func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectionLapse.ProtoReflect.Descriptor instead.
 func (*SelectionLapse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{16}
+	return file_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SelectionLapse) GetIncident() string {
@@ -1871,7 +1972,7 @@ type SourceCheck struct {
 
 func (x *SourceCheck) Reset() {
 	*x = SourceCheck{}
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1984,7 @@ func (x *SourceCheck) String() string {
 func (*SourceCheck) ProtoMessage() {}
 
 func (x *SourceCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1997,7 @@ func (x *SourceCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCheck.ProtoReflect.Descriptor instead.
 func (*SourceCheck) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17}
+	return file_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceCheck) GetIncident() string {
@@ -1937,7 +2038,7 @@ type CodeRedemption struct {
 
 func (x *CodeRedemption) Reset() {
 	*x = CodeRedemption{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2050,7 @@ func (x *CodeRedemption) String() string {
 func (*CodeRedemption) ProtoMessage() {}
 
 func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2063,7 @@ func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeRedemption.ProtoReflect.Descriptor instead.
 func (*CodeRedemption) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CodeRedemption) GetCodeHash() []byte {
@@ -1991,7 +2092,7 @@ type CertificateRenewal struct {
 
 func (x *CertificateRenewal) Reset() {
 	*x = CertificateRenewal{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2104,7 @@ func (x *CertificateRenewal) String() string {
 func (*CertificateRenewal) ProtoMessage() {}
 
 func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2117,7 @@ func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRenewal.ProtoReflect.Descriptor instead.
 func (*CertificateRenewal) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CertificateRenewal) GetHandset() string {
@@ -2065,7 +2166,7 @@ type DirectoryChange struct {
 
 func (x *DirectoryChange) Reset() {
 	*x = DirectoryChange{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2178,7 @@ func (x *DirectoryChange) String() string {
 func (*DirectoryChange) ProtoMessage() {}
 
 func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2191,7 @@ func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChange.ProtoReflect.Descriptor instead.
 func (*DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DirectoryChange) GetChange() isDirectoryChange_Change {
@@ -2220,7 +2321,7 @@ type OutboxReceipt struct {
 
 func (x *OutboxReceipt) Reset() {
 	*x = OutboxReceipt{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2333,7 @@ func (x *OutboxReceipt) String() string {
 func (*OutboxReceipt) ProtoMessage() {}
 
 func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2346,7 @@ func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxReceipt.ProtoReflect.Descriptor instead.
 func (*OutboxReceipt) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutboxReceipt) GetDestination() uint32 {
@@ -2289,7 +2390,7 @@ type DirectoryCommand struct {
 
 func (x *DirectoryCommand) Reset() {
 	*x = DirectoryCommand{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2402,7 @@ func (x *DirectoryCommand) String() string {
 func (*DirectoryCommand) ProtoMessage() {}
 
 func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2415,7 @@ func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCommand.ProtoReflect.Descriptor instead.
 func (*DirectoryCommand) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryCommand) GetFormatVersion() uint32 {
@@ -2447,7 +2548,7 @@ type DirectoryWrite struct {
 
 func (x *DirectoryWrite) Reset() {
 	*x = DirectoryWrite{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2560,7 @@ func (x *DirectoryWrite) String() string {
 func (*DirectoryWrite) ProtoMessage() {}
 
 func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2573,7 @@ func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryWrite.ProtoReflect.Descriptor instead.
 func (*DirectoryWrite) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryWrite) GetVersion() uint64 {
@@ -2508,7 +2609,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2621,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2634,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -2576,7 +2677,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2689,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2702,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -2644,7 +2745,7 @@ type DirectoryResult struct {
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2757,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2770,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -2757,7 +2858,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2870,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2883,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -2845,7 +2946,7 @@ type MemberChanges struct {
 
 func (x *MemberChanges) Reset() {
 	*x = MemberChanges{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2958,7 @@ func (x *MemberChanges) String() string {
 func (*MemberChanges) ProtoMessage() {}
 
 func (x *MemberChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2971,7 @@ func (x *MemberChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
 func (*MemberChanges) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MemberChanges) GetAdded() []*MemberRecord {
@@ -2915,7 +3016,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3028,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3041,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -3126,7 +3227,7 @@ type DirectoryAnswer struct {
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3239,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3252,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -3261,7 +3362,7 @@ type RollbackQuery struct {
 
 func (x *RollbackQuery) Reset() {
 	*x = RollbackQuery{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3374,7 @@ func (x *RollbackQuery) String() string {
 func (*RollbackQuery) ProtoMessage() {}
 
 func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3387,7 @@ func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackQuery.ProtoReflect.Descriptor instead.
 func (*RollbackQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RollbackQuery) GetRanges() []uint32 {
@@ -3308,7 +3409,7 @@ type RollbackAnswer struct {
 
 func (x *RollbackAnswer) Reset() {
 	*x = RollbackAnswer{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3421,7 @@ func (x *RollbackAnswer) String() string {
 func (*RollbackAnswer) ProtoMessage() {}
 
 func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3434,7 @@ func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackAnswer.ProtoReflect.Descriptor instead.
 func (*RollbackAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RollbackAnswer) GetRollback() *Rollback {
@@ -3375,7 +3476,7 @@ type RecordingAccessQuery struct {
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3488,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3501,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -3447,7 +3548,7 @@ type RecordingAccessAnswer struct {
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3560,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3573,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -3592,7 +3693,7 @@ type DirectorySnapshot struct {
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3705,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3718,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -3757,7 +3858,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3870,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3883,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -3812,7 +3913,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3925,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3938,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{37}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -3880,7 +3981,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +3993,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4006,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{38}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -3941,7 +4042,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4054,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4067,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -4002,7 +4103,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4115,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4128,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{40}
+	return file_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -4061,7 +4162,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4174,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4187,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{41}
+	return file_directory_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -4109,15 +4210,16 @@ type HandsetProfile struct {
 	Role        string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Assignments []*Assignment          `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	// The latest tombstones, with only group and removed_at_ms. The handset may never have seen their memberships.
-	EndedAssignments []*Assignment `protobuf:"bytes,4,rep,name=ended_assignments,json=endedAssignments,proto3" json:"ended_assignments,omitempty"`
-	SentAtMs         int64         `protobuf:"varint,5,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"` // By the registrar's wall clock. Set only with ended_assignments.
+	EndedAssignments []*Assignment     `protobuf:"bytes,4,rep,name=ended_assignments,json=endedAssignments,proto3" json:"ended_assignments,omitempty"`
+	SentAtMs         int64             `protobuf:"varint,5,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"` // By the registrar's wall clock. Set only with ended_assignments.
+	SelectionProfile *SelectionProfile `protobuf:"bytes,6,opt,name=selection_profile,json=selectionProfile,proto3" json:"selection_profile,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4231,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4244,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{42}
+	return file_directory_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -4180,6 +4282,13 @@ func (x *HandsetProfile) GetSentAtMs() int64 {
 	return 0
 }
 
+func (x *HandsetProfile) GetSelectionProfile() *SelectionProfile {
+	if x != nil {
+		return x.SelectionProfile
+	}
+	return nil
+}
+
 // Server to handset, in response to a request or after a change of the profile.
 type RegistrationResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -4193,7 +4302,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4314,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4327,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{43}
+	return file_directory_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -4264,7 +4373,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4385,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4398,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{44}
+	return file_directory_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -4345,7 +4454,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4466,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4479,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{45}
+	return file_directory_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -4407,7 +4516,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4528,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4541,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{46}
+	return file_directory_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -4478,7 +4587,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4599,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4612,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{47}
+	return file_directory_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -4551,7 +4660,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4672,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4603,7 +4712,7 @@ type MemberInputs_Versions struct {
 
 func (x *MemberInputs_Versions) Reset() {
 	*x = MemberInputs_Versions{}
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4724,7 @@ func (x *MemberInputs_Versions) String() string {
 func (*MemberInputs_Versions) ProtoMessage() {}
 
 func (x *MemberInputs_Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4769,7 @@ type Rollback_Correction struct {
 
 func (x *Rollback_Correction) Reset() {
 	*x = Rollback_Correction{}
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4781,7 @@ func (x *Rollback_Correction) String() string {
 func (*Rollback_Correction) ProtoMessage() {}
 
 func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4794,7 @@ func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Correction.ProtoReflect.Descriptor instead.
 func (*Rollback_Correction) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12, 0}
+	return file_directory_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Rollback_Correction) GetGroup() string {
@@ -4749,7 +4858,7 @@ type Rollback_Enrollment struct {
 
 func (x *Rollback_Enrollment) Reset() {
 	*x = Rollback_Enrollment{}
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4870,7 @@ func (x *Rollback_Enrollment) String() string {
 func (*Rollback_Enrollment) ProtoMessage() {}
 
 func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4883,7 @@ func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback_Enrollment.ProtoReflect.Descriptor instead.
 func (*Rollback_Enrollment) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12, 1}
+	return file_directory_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *Rollback_Enrollment) GetHandset() string {
@@ -4818,7 +4927,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[54]
+	mi := &file_directory_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +4939,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[54]
+	mi := &file_directory_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4952,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29, 0}
+	return file_directory_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -4892,7 +5001,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[55]
+	mi := &file_directory_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5013,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[55]
+	mi := &file_directory_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5026,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29, 1}
+	return file_directory_proto_rawDescGZIP(), []int{30, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -4950,7 +5059,7 @@ type DirectoryQuery_Outbox struct {
 
 func (x *DirectoryQuery_Outbox) Reset() {
 	*x = DirectoryQuery_Outbox{}
-	mi := &file_directory_proto_msgTypes[56]
+	mi := &file_directory_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5071,7 @@ func (x *DirectoryQuery_Outbox) String() string {
 func (*DirectoryQuery_Outbox) ProtoMessage() {}
 
 func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[56]
+	mi := &file_directory_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5084,7 @@ func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Outbox.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Outbox) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29, 2}
+	return file_directory_proto_rawDescGZIP(), []int{30, 2}
 }
 
 func (x *DirectoryQuery_Outbox) GetDestinations() []uint32 {
@@ -5028,7 +5137,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fFormerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\radded_version\x18\x02 \x01(\x04R\faddedVersion\x12'\n" +
-	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\x99\x06\n" +
+	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xd2\x06\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -5053,8 +5162,10 @@ const file_directory_proto_rawDesc = "" +
 	"\x06inputs\x18\x10 \x03(\v2\x16.ringtalk.MemberInputsR\x06inputs\x12F\n" +
 	"\x11former_retentions\x18\x18 \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
-	"retentionS\x88\x01\x01B\x0e\n" +
-	"\f_retention_s\"\xd3\x02\n" +
+	"retentionS\x88\x01\x01\x12&\n" +
+	"\fis_broadcast\x18( \x01(\bH\x01R\visBroadcast\x88\x01\x01B\x0e\n" +
+	"\f_retention_sB\x0f\n" +
+	"\r_is_broadcast\"\xf6\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -5065,7 +5176,15 @@ const file_directory_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
 	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\x12\x1b\n" +
 	"\tis_repair\x18\x1e \x01(\bR\bisRepair\x12\"\n" +
-	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\x99\b\n" +
+	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\x12!\n" +
+	"\fis_broadcast\x18( \x01(\bR\visBroadcast\"\xab\x01\n" +
+	"\x10SelectionProfile\x12\x1d\n" +
+	"\n" +
+	"home_group\x18\x01 \x01(\tR\thomeGroup\x12\x1f\n" +
+	"\vscan_groups\x18\x02 \x03(\tR\n" +
+	"scanGroups\x12'\n" +
+	"\x0femergency_group\x18\x03 \x01(\tR\x0eemergencyGroup\x12.\n" +
+	"\x13is_selection_locked\x18\x04 \x01(\bR\x11isSelectionLocked\"\xe2\b\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5095,7 +5214,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x10successor_access\x18\x1b \x01(\v2\x14.ringtalk.RevocationR\x0fsuccessorAccess\x12.\n" +
 	"\x13suspended_code_hash\x18\x1c \x01(\fR\x11suspendedCodeHash\x124\n" +
 	"\x17min_renewed_issued_at_s\x18\x1d \x01(\x03R\x13minRenewedIssuedAtS\x12J\n" +
-	"\x12privilege_versions\x18( \x01(\v2\x1b.ringtalk.PrivilegeVersionsR\x11privilegeVersions\"\x84\x01\n" +
+	"\x12privilege_versions\x18( \x01(\v2\x1b.ringtalk.PrivilegeVersionsR\x11privilegeVersions\x12G\n" +
+	"\x11selection_profile\x18) \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\"\x84\x01\n" +
 	"\x11PrivilegeVersions\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12!\n" +
 	"\frole_version\x18\x02 \x01(\x04R\vroleVersion\x12%\n" +
@@ -5181,7 +5301,7 @@ const file_directory_proto_rawDesc = "" +
 	"\vMODE_UPDATE\x10\x03\x12\x0e\n" +
 	"\n" +
 	"MODE_MERGE\x10\x04\x12\x0f\n" +
-	"\vMODE_DELETE\x10\x05\"\xd2\x03\n" +
+	"\vMODE_DELETE\x10\x05\"\x9b\x04\n" +
 	"\rHandsetChange\x120\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1c.ringtalk.HandsetChange.ModeR\x04mode\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -5191,7 +5311,9 @@ const file_directory_proto_rawDesc = "" +
 	"\tcode_hash\x18\x06 \x01(\fR\bcodeHash\x12+\n" +
 	"\x12code_expires_at_ms\x18\a \x01(\x03R\x0fcodeExpiresAtMs\x12&\n" +
 	"\fdisplay_name\x18\b \x01(\tH\x00R\vdisplayName\x88\x01\x01\x12'\n" +
-	"\rexpires_at_ms\x18\t \x01(\x03H\x01R\vexpiresAtMs\x88\x01\x01\"p\n" +
+	"\rexpires_at_ms\x18\t \x01(\x03H\x01R\vexpiresAtMs\x88\x01\x01\x12G\n" +
+	"\x11selection_profile\x18\n" +
+	" \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\"p\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMODE_CREATE\x10\x01\x12\x0f\n" +
@@ -5430,14 +5552,15 @@ const file_directory_proto_rawDesc = "" +
 	"\binterval\x18\x03 \x01(\v2\x19.ringtalk.QualityIntervalR\binterval\"<\n" +
 	"\x10RegistrarAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf6\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xbf\x02\n" +
 	"\x0eHandsetProfile\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x126\n" +
 	"\vassignments\x18\x03 \x03(\v2\x14.ringtalk.AssignmentR\vassignments\x12A\n" +
 	"\x11ended_assignments\x18\x04 \x03(\v2\x14.ringtalk.AssignmentR\x10endedAssignments\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\"\xe2\x01\n" +
+	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12G\n" +
+	"\x11selection_profile\x18\x06 \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\"\xe2\x01\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
@@ -5485,7 +5608,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -5495,173 +5618,177 @@ var file_directory_proto_goTypes = []any{
 	(*FormerMember)(nil),            // 5: ringtalk.FormerMember
 	(*GroupRecord)(nil),             // 6: ringtalk.GroupRecord
 	(*Assignment)(nil),              // 7: ringtalk.Assignment
-	(*HandsetRecord)(nil),           // 8: ringtalk.HandsetRecord
-	(*PrivilegeVersions)(nil),       // 9: ringtalk.PrivilegeVersions
-	(*FormerName)(nil),              // 10: ringtalk.FormerName
-	(*DefaultRetention)(nil),        // 11: ringtalk.DefaultRetention
-	(*FormerRetention)(nil),         // 12: ringtalk.FormerRetention
-	(*Revocation)(nil),              // 13: ringtalk.Revocation
-	(*Rollback)(nil),                // 14: ringtalk.Rollback
-	(*GroupChange)(nil),             // 15: ringtalk.GroupChange
-	(*HandsetChange)(nil),           // 16: ringtalk.HandsetChange
-	(*AssignmentChange)(nil),        // 17: ringtalk.AssignmentChange
-	(*SelectionLapse)(nil),          // 18: ringtalk.SelectionLapse
-	(*SourceCheck)(nil),             // 19: ringtalk.SourceCheck
-	(*CodeRedemption)(nil),          // 20: ringtalk.CodeRedemption
-	(*CertificateRenewal)(nil),      // 21: ringtalk.CertificateRenewal
-	(*DirectoryChange)(nil),         // 22: ringtalk.DirectoryChange
-	(*OutboxReceipt)(nil),           // 23: ringtalk.OutboxReceipt
-	(*DirectoryCommand)(nil),        // 24: ringtalk.DirectoryCommand
-	(*DirectoryWrite)(nil),          // 25: ringtalk.DirectoryWrite
-	(*ChangeFailure)(nil),           // 26: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 27: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 28: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 29: ringtalk.AuditRecord
-	(*MemberChanges)(nil),           // 30: ringtalk.MemberChanges
-	(*DirectoryQuery)(nil),          // 31: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 32: ringtalk.DirectoryAnswer
-	(*RollbackQuery)(nil),           // 33: ringtalk.RollbackQuery
-	(*RollbackAnswer)(nil),          // 34: ringtalk.RollbackAnswer
-	(*RecordingAccessQuery)(nil),    // 35: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 36: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 37: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 38: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 39: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 40: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 41: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 42: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 43: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 44: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 45: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 46: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 47: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 48: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 49: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 50: ringtalk.MemberSelection.Group
-	(*MemberInputs_Versions)(nil),   // 51: ringtalk.MemberInputs.Versions
-	(*Rollback_Correction)(nil),     // 52: ringtalk.Rollback.Correction
-	(*Rollback_Enrollment)(nil),     // 53: ringtalk.Rollback.Enrollment
-	nil,                             // 54: ringtalk.Rollback.Correction.RejoinedEntry
-	nil,                             // 55: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 56: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 57: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Outbox)(nil),   // 58: ringtalk.DirectoryQuery.Outbox
-	(*ImportPlan)(nil),              // 59: ringtalk.ImportPlan
-	(*RestoreCommand)(nil),          // 60: ringtalk.RestoreCommand
-	(*SearchQuery)(nil),             // 61: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 62: ringtalk.SearchAnswer
-	(*RestoreState)(nil),            // 63: ringtalk.RestoreState
-	(*UserReport)(nil),              // 64: ringtalk.UserReport
-	(*PresenceEvidence)(nil),        // 65: ringtalk.PresenceEvidence
+	(*SelectionProfile)(nil),        // 8: ringtalk.SelectionProfile
+	(*HandsetRecord)(nil),           // 9: ringtalk.HandsetRecord
+	(*PrivilegeVersions)(nil),       // 10: ringtalk.PrivilegeVersions
+	(*FormerName)(nil),              // 11: ringtalk.FormerName
+	(*DefaultRetention)(nil),        // 12: ringtalk.DefaultRetention
+	(*FormerRetention)(nil),         // 13: ringtalk.FormerRetention
+	(*Revocation)(nil),              // 14: ringtalk.Revocation
+	(*Rollback)(nil),                // 15: ringtalk.Rollback
+	(*GroupChange)(nil),             // 16: ringtalk.GroupChange
+	(*HandsetChange)(nil),           // 17: ringtalk.HandsetChange
+	(*AssignmentChange)(nil),        // 18: ringtalk.AssignmentChange
+	(*SelectionLapse)(nil),          // 19: ringtalk.SelectionLapse
+	(*SourceCheck)(nil),             // 20: ringtalk.SourceCheck
+	(*CodeRedemption)(nil),          // 21: ringtalk.CodeRedemption
+	(*CertificateRenewal)(nil),      // 22: ringtalk.CertificateRenewal
+	(*DirectoryChange)(nil),         // 23: ringtalk.DirectoryChange
+	(*OutboxReceipt)(nil),           // 24: ringtalk.OutboxReceipt
+	(*DirectoryCommand)(nil),        // 25: ringtalk.DirectoryCommand
+	(*DirectoryWrite)(nil),          // 26: ringtalk.DirectoryWrite
+	(*ChangeFailure)(nil),           // 27: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 28: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 29: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 30: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 31: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 32: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 33: ringtalk.DirectoryAnswer
+	(*RollbackQuery)(nil),           // 34: ringtalk.RollbackQuery
+	(*RollbackAnswer)(nil),          // 35: ringtalk.RollbackAnswer
+	(*RecordingAccessQuery)(nil),    // 36: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 37: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 38: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 39: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 40: ringtalk.RegistrationRequest
+	(*QualityReport)(nil),           // 41: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 42: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 43: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 44: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 45: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 46: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 47: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 48: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 49: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 50: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 51: ringtalk.MemberSelection.Group
+	(*MemberInputs_Versions)(nil),   // 52: ringtalk.MemberInputs.Versions
+	(*Rollback_Correction)(nil),     // 53: ringtalk.Rollback.Correction
+	(*Rollback_Enrollment)(nil),     // 54: ringtalk.Rollback.Enrollment
+	nil,                             // 55: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 56: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 57: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 58: ringtalk.DirectoryQuery.Handsets
+	(*DirectoryQuery_Outbox)(nil),   // 59: ringtalk.DirectoryQuery.Outbox
+	(*ImportPlan)(nil),              // 60: ringtalk.ImportPlan
+	(*RestoreCommand)(nil),          // 61: ringtalk.RestoreCommand
+	(*SearchQuery)(nil),             // 62: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 63: ringtalk.SearchAnswer
+	(*RestoreState)(nil),            // 64: ringtalk.RestoreState
+	(*UserReport)(nil),              // 65: ringtalk.UserReport
+	(*PresenceEvidence)(nil),        // 66: ringtalk.PresenceEvidence
 }
 var file_directory_proto_depIdxs = []int32{
 	3,   // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
 	2,   // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
-	50,  // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	51,  // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,   // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
 	3,   // 4: ringtalk.MemberInputs.selection:type_name -> ringtalk.MemberSelection
-	51,  // 5: ringtalk.MemberInputs.receive_only:type_name -> ringtalk.MemberInputs.Versions
-	51,  // 6: ringtalk.MemberInputs.max_priority:type_name -> ringtalk.MemberInputs.Versions
+	52,  // 5: ringtalk.MemberInputs.receive_only:type_name -> ringtalk.MemberInputs.Versions
+	52,  // 6: ringtalk.MemberInputs.max_priority:type_name -> ringtalk.MemberInputs.Versions
 	2,   // 7: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	5,   // 8: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,   // 9: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
 	2,   // 10: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
 	4,   // 11: ringtalk.GroupRecord.inputs:type_name -> ringtalk.MemberInputs
-	12,  // 12: ringtalk.GroupRecord.former_retentions:type_name -> ringtalk.FormerRetention
+	13,  // 12: ringtalk.GroupRecord.former_retentions:type_name -> ringtalk.FormerRetention
 	3,   // 13: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
 	7,   // 14: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	10,  // 15: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	13,  // 16: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
-	13,  // 17: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
-	9,   // 18: ringtalk.HandsetRecord.privilege_versions:type_name -> ringtalk.PrivilegeVersions
-	12,  // 19: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
-	11,  // 20: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	13,  // 21: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	52,  // 22: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	53,  // 23: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	59,  // 24: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
-	0,   // 25: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	6,   // 26: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	55,  // 27: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,   // 28: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	7,   // 29: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	7,   // 30: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	3,   // 31: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
-	18,  // 32: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
-	15,  // 33: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	16,  // 34: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	17,  // 35: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	13,  // 36: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	20,  // 37: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	21,  // 38: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	18,  // 39: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	22,  // 40: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	23,  // 41: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	13,  // 42: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	11,  // 43: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	38,  // 44: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	19,  // 45: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
-	14,  // 46: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	60,  // 47: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
-	26,  // 48: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	27,  // 49: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	13,  // 50: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	19,  // 51: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
-	30,  // 52: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,   // 53: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,   // 54: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,   // 55: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	56,  // 56: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	57,  // 57: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	58,  // 58: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	24,  // 59: ringtalk.DirectoryQuery.check:type_name -> ringtalk.DirectoryCommand
-	35,  // 60: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	33,  // 61: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	61,  // 62: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	6,   // 63: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	8,   // 64: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	13,  // 65: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	36,  // 66: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	62,  // 67: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	34,  // 68: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	14,  // 69: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	17,  // 70: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	17,  // 71: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	63,  // 72: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
-	36,  // 73: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	12,  // 74: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
-	6,   // 75: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	8,   // 76: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	13,  // 77: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	22,  // 78: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	29,  // 79: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	28,  // 80: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	6,   // 81: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	25,  // 82: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	6,   // 83: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	14,  // 84: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	63,  // 85: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
-	38,  // 86: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	40,  // 87: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	64,  // 88: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
-	41,  // 89: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	41,  // 90: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	38,  // 91: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	7,   // 92: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	7,   // 93: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	43,  // 94: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	44,  // 95: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	65,  // 96: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
-	38,  // 97: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	38,  // 98: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	13,  // 99: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,   // 100: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	54,  // 101: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	11,  // 15: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	14,  // 16: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
+	14,  // 17: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
+	10,  // 18: ringtalk.HandsetRecord.privilege_versions:type_name -> ringtalk.PrivilegeVersions
+	8,   // 19: ringtalk.HandsetRecord.selection_profile:type_name -> ringtalk.SelectionProfile
+	13,  // 20: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
+	12,  // 21: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	14,  // 22: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	53,  // 23: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	54,  // 24: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	60,  // 25: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
+	0,   // 26: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	6,   // 27: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	56,  // 28: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,   // 29: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	8,   // 30: ringtalk.HandsetChange.selection_profile:type_name -> ringtalk.SelectionProfile
+	7,   // 31: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	7,   // 32: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	3,   // 33: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
+	19,  // 34: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
+	16,  // 35: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	17,  // 36: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	18,  // 37: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	14,  // 38: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	21,  // 39: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	22,  // 40: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	19,  // 41: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	23,  // 42: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	24,  // 43: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	14,  // 44: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	12,  // 45: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	39,  // 46: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	20,  // 47: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
+	15,  // 48: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	61,  // 49: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
+	27,  // 50: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	28,  // 51: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	14,  // 52: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	20,  // 53: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
+	31,  // 54: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,   // 55: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,   // 56: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,   // 57: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	57,  // 58: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	58,  // 59: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	59,  // 60: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	25,  // 61: ringtalk.DirectoryQuery.check:type_name -> ringtalk.DirectoryCommand
+	36,  // 62: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	34,  // 63: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	62,  // 64: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	6,   // 65: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	9,   // 66: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	14,  // 67: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	37,  // 68: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	63,  // 69: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	35,  // 70: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	15,  // 71: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	18,  // 72: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	18,  // 73: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	64,  // 74: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
+	37,  // 75: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	13,  // 76: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
+	6,   // 77: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	9,   // 78: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	14,  // 79: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	23,  // 80: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	30,  // 81: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	29,  // 82: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	6,   // 83: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	26,  // 84: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	6,   // 85: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	15,  // 86: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	64,  // 87: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
+	39,  // 88: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	41,  // 89: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	65,  // 90: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
+	42,  // 91: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	42,  // 92: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	39,  // 93: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	7,   // 94: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	7,   // 95: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	8,   // 96: ringtalk.HandsetProfile.selection_profile:type_name -> ringtalk.SelectionProfile
+	44,  // 97: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	45,  // 98: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	66,  // 99: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	39,  // 100: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	39,  // 101: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	14,  // 102: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,   // 103: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	55,  // 104: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -5673,8 +5800,8 @@ func file_directory_proto_init() {
 	file_presence_proto_init()
 	file_search_proto_init()
 	file_directory_proto_msgTypes[4].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[14].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[20].OneofWrappers = []any{
+	file_directory_proto_msgTypes[15].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[21].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
 		(*DirectoryChange_Assignment)(nil),
@@ -5683,7 +5810,7 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[29].OneofWrappers = []any{
+	file_directory_proto_msgTypes[30].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
@@ -5695,14 +5822,14 @@ func file_directory_proto_init() {
 		(*DirectoryQuery_Rollback)(nil),
 		(*DirectoryQuery_Search)(nil),
 	}
-	file_directory_proto_msgTypes[30].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,7 @@ const (
 	//   - RestoreState, RestoreCommand and ImportPlan; the revocation list's bucket digests; uploads in parts.
 	//   - the tokens of each join in receipts, and the reasons sound_off and suspended. Version 3 ignores both.
 	//   - directory commands of minor version 4, with MemberInputs; prepared requests, and DirectoryQuery.check.
+	//   - SelectionProfile, and is_broadcast of groups and assignments.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

@@ -55,6 +55,8 @@ type GroupChange struct {
 	QueueLimit     int `json:"queue_limit,omitempty"`
 	// Retention applies to the group's later recordings, and extends the stored ones. Nil keeps it.
 	Retention *Retention `json:"retention,omitempty"`
+	// IsBroadcast makes the members always hear the group, above their selection. Nil keeps it.
+	IsBroadcast *bool `json:"is_broadcast,omitempty"`
 	// Members are added, or have their permissions changed. They need no handset record.
 	Members        MemberChanges `json:"members,omitempty"`
 	RemovedMembers []string      `json:"removed_members,omitempty"`
@@ -94,6 +96,8 @@ type HandsetChange struct {
 	DisplayName *string `json:"display_name,omitempty"`
 	// ExpiresAt replaces the time at which the handset's access ends, unless it is nil. The zero time means never.
 	ExpiresAt *time.Time `json:"expires_at,omitempty"`
+	// Profile replaces the handset's profile, unless it is nil.
+	Profile *Profile `json:"profile,omitempty"`
 	// IssueCode issues an enrollment code, which invalidates any earlier one.
 	IssueCode bool `json:"issue_code,omitempty"`
 }
@@ -161,6 +165,7 @@ func (c GroupChange) Encode() *wire.DirectoryChange {
 			MaxBurstMs:   uint32(c.MaxBurstMillis),
 			QueueLimit:   uint32(c.QueueLimit),
 			RetentionS:   (*int64)(c.Retention),
+			IsBroadcast:  c.IsBroadcast,
 			Members:      sliceutil.ConvertAll(c.Members, MemberSpec.Encode),
 			Sources:      c.Sources,
 			Restrictions: EncodeRestrictions(c.Restrictions),
@@ -196,6 +201,8 @@ func (c HandsetChange) Encode() *wire.DirectoryChange {
 		Tags:         sliceutil.SortUnique(c.Tags),
 		DisplayName:  c.DisplayName,
 		ExpiresAtMs:  expiresAtMillis,
+
+		SelectionProfile: c.Profile.Encode(),
 	}}}
 }
 

@@ -13,6 +13,7 @@ type GroupInfo struct {
 	Name           string    `json:"name"`
 	Version        uint64    `json:"version"`
 	IsIncident     bool      `json:"is_incident"`
+	IsBroadcast    bool      `json:"is_broadcast,omitempty"`
 	MaxBurstMillis int       `json:"max_burst_ms"`
 	QueueLimit     int       `json:"queue_limit"`
 	Retention      Retention `json:"retention"`
@@ -54,7 +55,8 @@ type HandsetInfo struct {
 	IsUndefined bool     `json:"is_undefined,omitempty"`
 	Tags        []string `json:"tags"`
 	// Groups is updated asynchronously after a group changes. It includes incident groups.
-	Groups []string `json:"groups"`
+	Groups  []string `json:"groups"`
+	Profile Profile  `json:"profile,omitzero"`
 	// FormerGroups has the version at which a membership ended, for at least a day.
 	FormerGroups map[string]uint64 `json:"former_groups,omitempty"`
 	// ExpiresAt is when the handset's access ends, or zero.
@@ -77,6 +79,7 @@ func DescribeGroup(record *wire.GroupRecord) GroupInfo {
 		Name:            record.Name,
 		Version:         record.Version,
 		IsIncident:      record.IsIncident,
+		IsBroadcast:     record.GetIsBroadcast(),
 		MaxBurstMillis:  int(record.MaxBurstMs),
 		QueueLimit:      int(record.QueueLimit),
 		Retention:       Retention(record.GetRetentionS()),
@@ -106,6 +109,7 @@ func DescribeHandset(record *wire.HandsetRecord, nowMillis int64) HandsetInfo {
 		Name:        record.Name,
 		DisplayName: record.DisplayName,
 		State:       StateUndefined,
+		Profile:     DecodeProfile(record.SelectionProfile),
 		IsUndefined: !record.IsDefined,
 		Tags:        append([]string{}, record.Tags...),
 		Groups:      sliceutil.ConvertAll(ListMemberships(record), (*wire.Assignment).GetGroup),

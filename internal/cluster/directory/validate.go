@@ -81,11 +81,12 @@ func (c HandsetChange) Validate() error {
 	if _, isKnown := handsetModes[c.Mode]; !isKnown {
 		return apierror.New(apierror.CodeInvalid, "mode %q does not apply to a handset", c.Mode)
 	}
-	setsFields := c.IssueCode || c.Role != "" || c.Tags != nil || c.DisplayName != nil || c.ExpiresAt != nil
+	setsFields := c.IssueCode || c.Role != "" || c.Tags != nil || c.DisplayName != nil || c.ExpiresAt != nil ||
+		c.Profile != nil
 	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && setsFields {
 		return apierror.New(
 			apierror.CodeInvalid,
-			"mode %q excludes role, tags, display_name, expires_at and issue_code",
+			"mode %q excludes role, tags, display_name, expires_at, profile and issue_code",
 			c.Mode,
 		)
 	}
@@ -107,6 +108,7 @@ func (c HandsetChange) Validate() error {
 	return cmp.Or(
 		ValidateName("handset", c.Name),
 		validateDisplayName(c.DisplayName),
+		c.Profile.Validate(),
 		validateNames("tag", c.Tags),
 		checkBounds("the number of tags", len(c.Tags), 1, MaxTagCount),
 	)

@@ -25,7 +25,10 @@ func (m Mapping) Add(text string) error {
 		m[column] = nil
 		return nil
 	}
-	if len(m[column]) > 0 && slices.Contains([]string{columnName, columnRole, columnExpiresAt}, column) {
+	singleValueColumns := []string{
+		columnName, columnRole, columnExpiresAt, columnHomeGroup, columnEmergencyGroup, columnIsLocked,
+	}
+	if len(m[column]) > 0 && slices.Contains(singleValueColumns, column) {
 		return fmt.Errorf("column %s takes only one heading", column)
 	}
 	m[column] = append(m[column], heading)

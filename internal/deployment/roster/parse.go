@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -69,7 +70,7 @@ func (t table) readRows() (rows []Row, failures []error) {
 			failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 		}
 		rows = append(rows, row)
-		listedNameCount += len(row.Groups) + len(row.ReceiveOnlyGroups) + len(row.Tags)
+		listedNameCount += len(row.Groups) + len(row.ReceiveOnlyGroups) + len(row.Tags) + len(row.ScanGroups)
 		if len(rows) > maxRowCount || listedNameCount > maxListedNameCount {
 			return nil, []error{fmt.Errorf("line %d: a file may have at most %d rows, and %d memberships and tags; split it",
 				row.Line, maxRowCount, maxListedNameCount)}
@@ -101,7 +102,9 @@ func (t table) parseRow(cells []string) (Row, error) {
 			return row, err
 		}
 	}
-	return row, row.validate()
+	var err error
+	row.ProfileCells, err = t.parseProfileCells(cells)
+	return row, cmp.Or(err, row.validate())
 }
 
 func parseExpiryCell(cell string, location *time.Location) (time.Time, error) {
@@ -132,7 +135,15 @@ func ParseExpiry(text string, location *time.Location) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("expiry %q is not of the form YYYY-MM-DD, YYYY-MM-DD HH:MM or RFC 3339", text)
 }
 
+// splitList returns the names of a cell, sorted and without repetitions.
 func splitList(cell string, hasColumn bool) []string {
+	names := splitOrderedList(cell, hasColumn)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// splitOrderedList returns nil only without the column.
+func splitOrderedList(cell string, hasColumn bool) []string {
 	if !hasColumn {
 		return nil
 	}
@@ -142,8 +153,7 @@ func splitList(cell string, hasColumn bool) []string {
 			names = append(names, name)
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 func (r Row) validate() error {

@@ -17,7 +17,7 @@ type Plan struct {
 	Summary  Summary                   `json:"summary"`
 	Handsets []directory.HandsetChange `json:"handsets"`
 	Groups   []directory.GroupChange   `json:"groups"`
-	// Removals names each membership, tag, role and expiry date that a handset loses, sorted.
+	// Removals names each membership, tag, role, profile and expiry date that a handset loses, sorted.
 	Removals []string `json:"removals"`
 	// Unlisted names the handsets that have no row and keep their access, and Revoked those that lose it. Both
 	// are sorted.
@@ -80,7 +80,9 @@ func BuildPlan(rows []Row, current Snapshot, contractorTag string, needsCode fun
 			}
 		}
 		p.planHandset(row, needsCode)
-		p.planMemberships(row)
+		if err := p.checkProfile(row, p.planMemberships(row)); err != nil {
+			failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
+		}
 	}
 	if len(failures) > 0 {
 		return Plan{}, joinRowErrors(failures)
@@ -123,9 +125,13 @@ func (p *planner) planHandset(row Row, needsCode func(string) bool) {
 	if row.ExpiresAt != nil && (isNew || !row.ExpiresAt.Equal(existing.ExpiresAt)) {
 		change.ExpiresAt = row.ExpiresAt
 	}
+	if profile := row.mergeInto(existing.Profile); !profile.Equal(existing.Profile) {
+		change.Profile = &profile
+	}
 	changesRole := row.Role != "" && row.Role != existing.Role
 	changesTags := row.Tags != nil && !slices.Equal(row.Tags, existing.Tags)
-	isUpdated := changesRole || changesTags || change.DisplayName != nil || change.ExpiresAt != nil
+	isUpdated := changesRole || changesTags || change.DisplayName != nil || change.ExpiresAt != nil ||
+		change.Profile != nil
 	change.IssueCode = isNew || existing.State == directory.StatePending && needsCode(row.Name)
 	if isNew {
 		p.summary.HandsetsCreated++
@@ -151,6 +157,9 @@ func (p *planner) nameHandsetRemovals(existing directory.HandsetInfo, change dir
 	if change.ExpiresAt != nil && change.ExpiresAt.IsZero() {
 		p.nameRemoval(change.Name, "expiry date")
 	}
+	if change.Profile != nil && !existing.Profile.IsZero() {
+		p.nameRemoval(change.Name, fmt.Sprintf("profile %s, replaced by %s", existing.Profile, change.Profile))
+	}
 	for _, tag := range existing.Tags {
 		if change.Tags != nil && !slices.Contains(change.Tags, tag) {
 			p.nameRemoval(change.Name, "tag "+tag)
@@ -162,7 +171,9 @@ func (p *planner) nameRemoval(handset, removed string) {
 	p.removals = append(p.removals, handset+": "+removed)
 }
 
-func (p *planner) planMemberships(row Row) {
+// planMemberships returns the standing groups that the handset will have.
+func (p *planner) planMemberships(row Row) map[string]directory.MemberSpec {
+	memberships := map[string]directory.MemberSpec{}
 	role := cmp.Or(row.Role, p.current.handsets[row.Name].Role, identity.RoleCrew.String())
 	unlisted := maps.Clone(p.current.memberships[row.Name])
 	for index, group := range slices.Concat(row.Groups, row.ReceiveOnlyGroups) {
@@ -173,6 +184,7 @@ func (p *planner) planMemberships(row Row) {
 		if row.ReceiveOnlyGroups == nil {
 			expected.ReceiveOnly = existing.ReceiveOnly
 		}
+		memberships[group] = expected
 		_, isInRecord := slices.BinarySearch(p.current.handsets[row.Name].Groups, group)
 		switch {
 		case !isMember:
@@ -201,8 +213,11 @@ func (p *planner) planMemberships(row Row) {
 			p.summary.MembershipsRemoved++
 			change := p.ensureGroupChange(group)
 			change.RemovedMembers = append(change.RemovedMembers, row.Name)
+		} else {
+			memberships[group] = member
 		}
 	}
+	return memberships
 }
 
 func (p *planner) ensureGroupChange(group string) *directory.GroupChange {

@@ -21,17 +21,23 @@ const (
 	columnState       = "state"
 	columnDisplayName = "display_name"
 	columnExpiresAt   = "expires_at"
+
+	columnHomeGroup      = "home_group"
+	columnScanGroups     = "scan_groups"
+	columnEmergencyGroup = "emergency_group"
+	columnIsLocked       = "is_selection_locked"
 )
 
 var columns = []string{
 	columnName, columnRole, columnGroups, columnReceiveOnly,
 	columnTags, columnState, columnDisplayName, columnExpiresAt,
+	columnHomeGroup, columnScanGroups, columnEmergencyGroup, columnIsLocked,
 }
 
 // byteOrderMark makes spreadsheets read a file as UTF-8.
 const byteOrderMark = "\ufeff"
 
-// Row is one handset. Its lists are sorted. A list or pointer is nil if the file lacks its column.
+// Row is one handset. Its lists are sorted, except ScanGroups. A list or pointer is nil if the file lacks its column.
 type Row struct {
 	// Line is the row's first line in the file, counted from 1.
 	Line              int                    `json:"-"`
@@ -44,9 +50,11 @@ type Row struct {
 	DisplayName       *string                `json:"display_name,omitempty"`
 	// ExpiresAt points to the zero time if the access does not end.
 	ExpiresAt *time.Time `json:"expires_at,omitempty"`
+	ProfileCells
 }
 
-// Write writes rows in the format that Parse reads. The last two columns are omitted if all their cells are empty.
+// Write writes rows in the format that Parse reads. It omits the profile's columns if all their cells are empty, and
+// then the two before them if theirs are.
 func Write(output io.Writer, rows []Row) error {
 	records, columnCount := [][]string{columns}, slices.Index(columns, columnDisplayName)
 	for _, row := range rows {
@@ -58,12 +66,17 @@ func Write(output io.Writer, rows []Row) error {
 			expiresAt = row.ExpiresAt.Format(time.RFC3339Nano)
 		}
 		if displayName+expiresAt != "" {
+			columnCount = max(columnCount, slices.Index(columns, columnHomeGroup))
+		}
+		profile := row.mergeInto(directory.Profile{})
+		if !profile.IsZero() {
 			columnCount = len(columns)
 		}
 		records = append(records, []string{
 			row.Name, row.Role, joinList(row.Groups),
 			joinList(row.ReceiveOnlyGroups), joinList(row.Tags), string(row.State),
 			displayName, expiresAt,
+			profile.HomeGroup, joinList(profile.ScanGroups), profile.EmergencyGroup, formatFlag(profile.IsSelectionLocked),
 		})
 	}
 	for index := range records {

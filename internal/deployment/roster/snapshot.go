@@ -78,6 +78,9 @@ func (s Snapshot) exportRow(name string) Row {
 	if !handset.ExpiresAt.IsZero() {
 		row.ExpiresAt = &handset.ExpiresAt
 	}
+	if !handset.Profile.IsZero() {
+		row.ProfileCells = newProfileCells(handset.Profile)
+	}
 	for _, group := range slices.Sorted(maps.Keys(s.memberships[name])) {
 		if s.memberships[name][group].ReceiveOnly {
 			row.ReceiveOnlyGroups = append(row.ReceiveOnlyGroups, group)

@@ -180,6 +180,7 @@ func (r *radio) handleEvent(event client.Event) {
 	switch event.Type {
 	case client.EventSelectionChanged:
 		r.updateSelectedGroup()
+		r.updateScannedGroups()
 	case client.EventAlarmChanged:
 		r.getProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
 	case client.EventBurstMissed, client.EventReplayEnded:
@@ -223,12 +224,17 @@ func (r *radio) selectGroup(group string) {
 	r.updateSelectedGroup()
 }
 
-// listSelectableGroups returns the configured groups and the open incidents.
-func (r *radio) listSelectableGroups() []string {
-	groups := slices.Clone(r.config.Groups)
-	for _, incident := range r.handset.Selection().Incidents {
-		if !slices.Contains(groups, incident.Group) {
-			groups = append(groups, incident.Group)
+// listSelectableGroups returns those of the configured groups, the profile's and the open incidents that a lock
+// permits. It is never empty.
+func (r *radio) listSelectableGroups() (groups []string) {
+	selection := r.handset.Selection()
+	candidates := slices.Concat(r.config.Groups, []string{selection.Assigned.HomeGroup}, selection.Assigned.ScanGroups)
+	for _, incident := range selection.Incidents {
+		candidates = append(candidates, incident.Group)
+	}
+	for _, group := range candidates {
+		if group != "" && selection.MaySelect(group) && !slices.Contains(groups, group) {
+			groups = append(groups, group)
 		}
 	}
 	return groups
@@ -236,14 +242,18 @@ func (r *radio) listSelectableGroups() []string {
 
 // updateScannedGroups also keeps each group joined that has queued speech, until that is sent or refused.
 func (r *radio) updateScannedGroups() {
-	scanned := slices.Clone(r.config.Groups)
+	selection, scanned := r.handset.Selection(), slices.Clone(r.config.Groups)
+	if selection.Assigned.IsLocked {
+		scanned = nil
+	}
+	configuredCount := len(scanned)
 	for group, proxy := range r.proxies {
 		if !proxy.IsIdle() && !slices.Contains(scanned, group) {
 			scanned = append(scanned, group)
 		}
 	}
-	slices.Sort(scanned[len(r.config.Groups):])
-	if selection := r.handset.Selection(); !slices.Equal(selection.Scanned, scanned) {
+	slices.Sort(scanned[configuredCount:])
+	if !slices.Equal(selection.Scanned, scanned) {
 		selection.Scanned = scanned
 		if err := r.handset.SetSelection(selection); err != nil {
 			r.logger.Error("cannot scan the groups", "error", err)

@@ -81,18 +81,14 @@ func (r *radio) handleCommand(line string) {
 	case command != actionCarrier && slices.Contains(keyActions, command):
 		r.handleKey(commandSource+command, command, true)
 	default:
-		r.logger.Error("unknown command, or group that is neither configured nor an open incident", "command", command)
+		r.logger.Error("unknown command, or group that cannot be selected", "command", command)
 		r.output.queueTone(floorproxy.ToneRefused)
 	}
 }
 
-// requestEmergency first leaves a group in which the handset may only listen.
 func (r *radio) requestEmergency() {
-	profile := r.handset.Profile()
-	if groups := profile.ListTalkGroups(); len(groups) > 0 && !slices.Contains(groups, r.selectedGroup) {
-		index := slices.IndexFunc(groups, func(group string) bool { return slices.Contains(r.config.Groups, group) })
-		r.selectGroup(groups[max(index, 0)])
-	}
+	r.handset.SelectEmergencyGroup()
+	r.updateSelectedGroup()
 	if r.talk.proxy != r.getProxy(r.selectedGroup) {
 		r.endTalk()
 	}

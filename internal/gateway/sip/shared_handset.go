@@ -204,7 +204,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 		Credentials: s.credentials,
 		Servers:     s.config.Servers,
 		Site:        s.config.Site,
-		Selection:   client.Selection{MixesAudio: true, IgnoresIncidents: true},
+		Selection:   client.Selection{MixesAudio: true, IgnoresIncidents: true, IgnoresAssignment: true},
 		Renewal:     s.renewal,
 		Logger:      s.logger,
 

@@ -17,6 +17,8 @@ type Profile struct {
 	Groups []Membership
 	// Incidents lists the open incidents, oldest first.
 	Incidents []Membership
+	// Selection is nil if the handset has no SelectionProfile.
+	Selection *wire.SelectionProfile
 	// Ended is HandsetProfile.ended_assignments.
 	Ended []*wire.Assignment
 	// SentAtMillis is HandsetProfile.sent_at_ms.
@@ -29,6 +31,7 @@ type Profile struct {
 type Membership struct {
 	Name        string
 	ReceiveOnly bool
+	IsBroadcast bool
 	// OpenedAt is zero for a standing group.
 	OpenedAt time.Time
 	// PriorityLimit is the highest priority that is granted if that is below an emergency, and otherwise zero.
@@ -38,10 +41,12 @@ type Membership struct {
 func decodeProfile(message *wire.HandsetProfile) Profile {
 	profile := Profile{
 		Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion(),
-		Ended: message.EndedAssignments, SentAtMillis: message.SentAtMs,
+		Ended: message.EndedAssignments, SentAtMillis: message.SentAtMs, Selection: message.SelectionProfile,
 	}
 	for _, assignment := range message.Assignments {
-		membership := Membership{Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly}
+		membership := Membership{
+			Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly, IsBroadcast: assignment.IsBroadcast,
+		}
 		if assignment.MaxPriority < floor.EmergencyPriority {
 			membership.PriorityLimit = int(assignment.MaxPriority)
 		}

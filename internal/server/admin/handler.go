@@ -70,6 +70,7 @@ func NewHandler(config Config) *Handler {
 	}
 	h.addGroupRoutes()
 	h.addHandsetRoutes()
+	h.addProfileRoutes()
 	h.addMutualAidRoutes()
 	h.addIncidentRoutes()
 	h.addSearchRoutes()

@@ -49,7 +49,7 @@ func (s *stateMachine) Snapshot() []byte { return s.EncodeSnapshot() }
 
 // IsCompatibleWith implements replica.VersionedStateMachine.
 func (s *stateMachine) IsCompatibleWith(version wire.ProtocolVersion) bool {
-	return version >= wire.ProtocolVersion4 || s.RestoreState == nil && !s.HasMemberInputs()
+	return version >= wire.ProtocolVersion4 || s.RestoreState == nil && !s.RequiresVersion4()
 }
 
 func (s *stateMachine) Restore(snapshot []byte) error {

@@ -22,7 +22,8 @@ func (s *Service) ChangeGroups(actor string, changes []directory.GroupChange, do
 	b := s.newBatch(actor, len(changes))
 	var validChanges []*wire.DirectoryChange
 	for index, change := range changes {
-		if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
+		b.outcomes[index].Err = cmp.Or(change.Validate(), s.requireVersion4(change.IsBroadcast != nil, "is_broadcast"))
+		if b.outcomes[index].Err == nil {
 			encoded := change.EncodeForActor(actor)
 			validChanges = append(validChanges, encoded)
 			b.add(index, s.FindRange(wire.GroupID(change.Name)), encoded)
@@ -84,7 +85,8 @@ func (s *Service) submitHandsetChanges(
 			change.Mode = directory.ModeRevoke
 		}
 		outcome, encoded := &b.outcomes[index], change.Encode()
-		if outcome.Err = change.Validate(); outcome.Err == nil && change.IssueCode {
+		outcome.Err = cmp.Or(change.Validate(), s.requireVersion4(change.Profile != nil, "a profile"))
+		if outcome.Err == nil && change.IssueCode {
 			*outcome = s.attachCode(s.FindRange(wire.HandsetID(change.Name)), encoded.GetHandset())
 		}
 		if outcome.Err == nil {

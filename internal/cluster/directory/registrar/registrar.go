@@ -221,6 +221,7 @@ func (r *Registrar) findUnacknowledgedProfile(b *binding) *wire.HandsetProfile {
 		Revision:         revision,
 		Assignments:      directory.ListMemberships(record),
 		EndedAssignments: listEndedAssignments(record),
+		SelectionProfile: record.GetSelectionProfile(),
 	}
 	if len(profile.EndedAssignments) > 0 {
 		profile.SentAtMs = r.Env.WallClock().UnixMilli()

@@ -211,7 +211,8 @@ func listMismatches(expected, stored []*wire.AssignmentChange, isAbsent func(*wi
 	for _, original := range expected {
 		key := membership{original.Assignment.Group, original.Handset}
 		if a, b := unmatched[key], original.Assignment; a != nil && a.RemovedAtMs == 0 && a.ReceiveOnly == b.ReceiveOnly &&
-			a.MaxPriority == b.MaxPriority && a.IncidentOpenedAtMs == b.IncidentOpenedAtMs && proto.Equal(a.Selection, b.Selection) {
+			a.MaxPriority == b.MaxPriority && a.IncidentOpenedAtMs == b.IncidentOpenedAtMs &&
+			a.IsBroadcast == b.IsBroadcast && proto.Equal(a.Selection, b.Selection) {
 			delete(unmatched, key)
 		} else {
 			unmatched[key] = b

@@ -29,9 +29,11 @@ type Group struct {
 	// Version rises with every change, also across deletion and re-creation.
 	Version    uint64
 	IsIncident bool
-	MaxBurst   time.Duration
-	QueueLimit int
-	Retention  directory.Retention
+	// IsBroadcast is never set for an incident.
+	IsBroadcast bool
+	MaxBurst    time.Duration
+	QueueLimit  int
+	Retention   directory.Retention
 
 	createdAtMillis int64
 	createdBy       string
@@ -87,6 +89,7 @@ func DecodeGroup(record *wire.GroupRecord) *Group {
 		Name:             record.Name,
 		Version:          record.Version,
 		IsIncident:       record.IsIncident,
+		IsBroadcast:      record.GetIsBroadcast(),
 		MaxBurst:         time.Duration(record.MaxBurstMs) * time.Millisecond,
 		QueueLimit:       int(record.QueueLimit),
 		createdAtMillis:  record.CreatedAtMs,
@@ -138,6 +141,9 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 		CreatedBy:   g.createdBy,
 		MemberCount: uint32(len(g.Members)),
 		RetentionS:  new(int64(g.Retention)),
+	}
+	if g.IsBroadcast {
+		record.IsBroadcast = new(true)
 	}
 	if !withMembers {
 		return record

@@ -58,7 +58,11 @@ func (t *Transaction) changeGroup(change *wire.GroupChange) *apierror.Error {
 			directory.MaxGroupSize,
 		)
 	}
-	if err := t.Outbox.checkCapacity(len(edit.stored) + len(edit.removed)); err != nil {
+	assignmentCount := len(edit.stored) + len(edit.removed)
+	if group.changesBroadcast(change.Group) {
+		assignmentCount += len(group.Members)
+	}
+	if err := t.Outbox.checkCapacity(assignmentCount); err != nil {
 		return err
 	}
 	t.trackIncarnations(group, change)
@@ -68,7 +72,7 @@ func (t *Transaction) changeGroup(change *wire.GroupChange) *apierror.Error {
 	}
 	settings := slices.Concat(
 		group.applySettings(change), t.changeRetention(group, retention),
-		t.applyRejoins(group, change.RejoinedMembers),
+		t.changeBroadcast(group, change.Group, edit), t.applyRejoins(group, change.RejoinedMembers),
 	)
 	members := group.applyMemberEdit(edit)
 	if group.IsIncident && t.MinorVersion >= AccessMinorVersion {
@@ -101,6 +105,8 @@ func checkGroupPrecondition(change *wire.GroupChange, group *Group) *apierror.Er
 		return apierror.New(apierror.CodeConflict, "group %q already exists", name)
 	case group != nil && change.Group.IsIncident && !group.IsIncident:
 		return directory.NewStandingGroupError(name)
+	case change.Group.GetIsBroadcast() && (change.Group.IsIncident || group != nil && group.IsIncident):
+		return apierror.New(apierror.CodeInvalid, "incident %q cannot be a broadcast group", name)
 	}
 	return nil
 }
@@ -238,7 +244,7 @@ func (t *Transaction) sendAssignments(group *Group, edit memberEdit) {
 		}
 		if byPermissions[permissions] == nil {
 			byPermissions[permissions] = &wire.Assignment{
-				Group: group.Name, Version: t.Version, IncidentOpenedAtMs: openedAtMillis,
+				Group: group.Name, Version: t.Version, IncidentOpenedAtMs: openedAtMillis, IsBroadcast: group.IsBroadcast,
 				ReceiveOnly: permissions.ReceiveOnly, MaxPriority: uint32(permissions.MaxPriority),
 			}
 		}

@@ -66,7 +66,7 @@ func (t *Transaction) changeHandset(change *wire.HandsetChange) *apierror.Error 
 		}
 		t.setDisplayName(record, "")
 		record.IsDefined, record.Role, record.Tags, record.ExpiresAtMs = false, "", nil, 0
-		record.DeletionVersion = t.Version
+		record.DeletionVersion, record.SelectionProfile = t.Version, nil
 		t.endSelections(record)
 		t.revokeHandset(record)
 		t.RecordAudit("handset.delete", record.Name)
@@ -90,6 +90,7 @@ func (t *Transaction) defineHandset(record *wire.HandsetRecord, change *wire.Han
 	} else if record.IsDefined && record.Role != previousRole && t.MinorVersion >= AccessMinorVersion {
 		t.sendLapses(record, true)
 	}
+	details = append(details, t.changeProfile(record, change.SelectionProfile)...)
 	if len(change.CodeHash) > 0 {
 		t.replaceCode(record, change.CodeHash, change.CodeExpiresAtMs)
 		record.AccessVersion = t.Version

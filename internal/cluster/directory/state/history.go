@@ -125,7 +125,7 @@ func (t *Transaction) changeClosedRetention(settings *wire.GroupRecord) *apierro
 	incarnations, fallback := t.closedGroups[wire.GroupID(settings.Name)], directory.ResolveDefault(t.DefaultRetention)
 	current := incarnations[len(incarnations)-1].Retention.Resolve(fallback)
 	if directory.Retention(*settings.RetentionS).Resolve(fallback) < current ||
-		settings.MaxBurstMs+settings.QueueLimit > 0 {
+		settings.MaxBurstMs+settings.QueueLimit > 0 || settings.IsBroadcast != nil {
 		return apierror.New(apierror.CodeInvalid, "group %q is closed or deleted; only its retention of %s can be raised",
 			settings.Name, directory.NewRetention(current))
 	}

@@ -21,16 +21,6 @@ import (
 // InputsMinorVersion is that of the commands that store wire.MemberInputs.
 const InputsMinorVersion = 4
 
-// HasMemberInputs reports whether s has inputs, which a server of wire.ProtocolVersion3 would discard.
-func (s *State) HasMemberInputs() bool {
-	for _, group := range s.Groups {
-		if len(group.inputs) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // computeMember returns the permissions that inputs and limit give. isPermanent means that the handset is a member
 // without its groups and tags.
 func computeMember(inputs *wire.MemberInputs, limit directory.Restriction) (_ directory.MemberSpec, isPermanent bool) {

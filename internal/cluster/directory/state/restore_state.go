@@ -131,7 +131,7 @@ func (s *State) RepeatDeletion(record *wire.HandsetRecord, version uint64) {
 	t.setDisplayName(record, "")
 	t.replaceCode(record, nil, 0)
 	record.IsDefined, record.Role, record.Tags, record.ExpiresAtMs = false, "", nil, 0
-	record.IsRevoked, record.DeletionVersion = true, version
+	record.IsRevoked, record.DeletionVersion, record.SelectionProfile = true, version, nil
 	record.LastIssuedAtS = max(record.LastIssuedAtS, int64(version/VersionsPerSecond))
 }
 

@@ -111,7 +111,7 @@ func (g *Group) buildAssignment(handsetID wire.ID) *wire.Assignment {
 	}
 	assignment := &wire.Assignment{
 		Group: g.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
-		Selection: g.getReportedSelection(handsetID),
+		Selection: g.getReportedSelection(handsetID), IsBroadcast: g.IsBroadcast,
 	}
 	if g.IsIncident {
 		assignment.IncidentOpenedAtMs = g.createdAtMillis

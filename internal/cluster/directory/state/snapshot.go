@@ -34,7 +34,7 @@ func (s *State) EncodeSnapshot() []byte {
 	if s.RequiresVersion3 {
 		snapshot.MinorVersion = AccessMinorVersion
 	}
-	if s.HasMemberInputs() {
+	if s.RequiresVersion4() {
 		snapshot.MinorVersion = InputsMinorVersion
 	}
 	for _, closed := range slices.Concat(ListByID(s.closedGroups)...) {

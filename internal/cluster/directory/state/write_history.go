@@ -63,7 +63,8 @@ func appendGroupKeys(keys []uint64, change *wire.GroupChange, isCheck bool) []ui
 	if isWhole || !isCheck {
 		add(partAny)
 	}
-	if group.GetMaxBurstMs()+group.GetQueueLimit() > 0 || setsRetention(change) {
+	if group.GetMaxBurstMs()+group.GetQueueLimit() > 0 || setsRetention(change) ||
+		group != nil && group.IsBroadcast != nil {
 		add(partSettings)
 	}
 	for _, member := range group.GetMembers() {

@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
+	"ringtalk/internal/network/httpapi"
+)
+
+// addProfileRoutes lets a dispatcher change this one part of a handset, since a profile grants no access.
+func (h *Handler) addProfileRoutes() {
+	h.routeChange("POST "+handsetsPath+"/{name}/profile", identity.RoleDispatcher,
+		withScopeBody(func(r *request, profile directory.Profile) directoryservice.Scope {
+			return getHandsetScope(r, newProfileChange(profile))
+		}),
+		withBody(h.replaceProfile))
+}
+
+func newProfileChange(profile directory.Profile) directory.HandsetChange {
+	return directory.HandsetChange{Mode: directory.ModeUpdate, Profile: &profile}
+}
+
+func (h *Handler) replaceProfile(r *request, profile directory.Profile) (any, error) {
+	if err := profile.Validate(); err != nil {
+		return nil, err
+	}
+	handset, err := h.fetchHandset(r)
+	if err != nil {
+		return nil, err
+	}
+	// A change would define the handset, and so set its role, which only an operator may.
+	if handset.IsUndefined {
+		return nil, httpapi.NewError(http.StatusNotFound, "handset %q has not been added", handset.Name)
+	}
+	memberships, err := await(r, func(done func(map[string]directory.MemberSpec, error)) {
+		h.config.Directory.FetchStandingMemberships(handset.Name, profile.ListGroups(), done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := profile.CheckMemberships(handset.Name, handset.Profile, memberships); err != nil {
+		return nil, err
+	}
+	return h.changeHandset(r, newProfileChange(profile))
+}
+
+// ReplaceProfile replaces the profile of a handset. The zero value removes it.
+func (c *Client) ReplaceProfile(ctx context.Context, handset string, profile directory.Profile) error {
+	return c.callPrepared(ctx, http.MethodPost, joinPath(handsetsPath, handset)+"/profile", profile, nil)
+}
