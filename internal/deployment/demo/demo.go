@@ -21,7 +21,9 @@ import (
 const (
 	maxServerCount  = 1000
 	rangesPerServer = 12
-	startTimeout    = 2 * time.Minute
+	// allCallGroup is a broadcast group of all users and crews. Only the dispatcher may talk in it.
+	allCallGroup = "all-call"
+	startTimeout = 2 * time.Minute
 )
 
 // Config describes the cluster.
@@ -101,7 +103,10 @@ func provisionSamples(ctx context.Context, cluster *localcluster.Cluster) (map[s
 	var handsets []directory.HandsetChange
 	var userNames []string
 	for _, user := range browserUsers {
-		handsets = append(handsets, directory.HandsetChange{Name: user.name, Role: user.role.String(), IssueCode: true})
+		handsets = append(handsets, directory.HandsetChange{
+			Name: user.name, Role: user.role.String(), IssueCode: true,
+			Profile: &directory.Profile{HomeGroup: sampleGroups[0].name},
+		})
 		userNames = append(userNames, user.name)
 	}
 	for _, name := range programUsers {
@@ -118,15 +123,18 @@ func provisionSamples(ctx context.Context, cluster *localcluster.Cluster) (map[s
 			handsets = append(handsets, directory.HandsetChange{Name: name, Tags: []string{"truck", group.name}})
 		}
 	}
+	allCall := directory.GroupChange{Name: allCallGroup, IsBroadcast: new(true)}
 	codes := map[string]string{}
 	for _, change := range handsets {
+		isCrew := change.Role != identity.RoleDispatcher.String()
+		allCall.Members = append(allCall.Members, directory.MemberSpec{Name: change.Name, ReceiveOnly: isCrew})
 		result, err := client.ChangeHandset(ctx, change)
 		if err != nil {
 			return nil, err
 		}
 		codes[change.Name] = result.EnrollmentCode
 	}
-	return codes, client.PutGroups(ctx, groups)
+	return codes, client.PutGroups(ctx, append(groups, allCall))
 }
 
 func getCredentialsPath(cluster *localcluster.Cluster, name string) string {
@@ -150,6 +158,8 @@ func printInstructions(output io.Writer, cluster *localcluster.Cluster, codes ma
 	for index, user := range browserUsers {
 		fmt.Fprintf(output, "  %-10s %s/#code=%s\n", user.name, urls[index%len(urls)], codes[user.name])
 	}
+	fmt.Fprintf(output, "Everyone hears the dispatcher in %q. On the console, a click on a member edits its profile.\n",
+		allCallGroup)
 	fmt.Fprintf(output, "\nAdminister from another terminal:\n  export RINGTALK_URL=%s RINGTALK_CREDENTIALS=%s\n  ringtalk status\n  ringtalk group show %s\n  ringtalk recording list\n  ringtalk alarm list\n",
 		strings.Join(urls[:min(len(urls), 3)], ","), cluster.Deployment.GetOperatorPath(), sampleGroups[1].name)
 	fmt.Fprintln(output, "\nHandset credentials for your own programs:")

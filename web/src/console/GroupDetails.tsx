@@ -1,4 +1,4 @@
-import { Mic } from "lucide-preact";
+import { Megaphone, Mic } from "lucide-preact";
 import { useRef, useState } from "preact/hooks";
 import { readClock } from "../core/base/clock";
 import { Priority, type FloorRequest } from "../core/protocol/protocol";
@@ -18,11 +18,13 @@ type DetailsProps = ConsoleContext & { group: string; cluster: ClusterStatus | u
 
 /** The holder, queue and members of the selected group. */
 export function GroupDetails(props: DetailsProps) {
+  const isIncident = props.session.membership.isIncident(props.group);
   return (
     <>
       <FloorSection {...props} />
-      {props.session.membership.isIncident(props.group) && <IncidentSection {...props} />}
+      {isIncident && <IncidentSection {...props} />}
       <MemberSection {...props} />
+      {!isIncident && <BroadcastSection {...props} />}
     </>
   );
 }
@@ -39,7 +41,8 @@ function formatPresence(count: number, total: number, isComplete: boolean): stri
   return count > 0 ? `At least ${count} of ${total}` : `Unknown how many of ${total} are`;
 }
 
-function IncidentSection({ session, api, group, cluster }: DetailsProps) {
+function IncidentSection(props: DetailsProps) {
+  const { session, api, group, cluster } = props;
   const reportOutcome = useReportOutcome();
   const fetchIncident = async () => {
     const requestedAt = readClock();
@@ -70,9 +73,7 @@ function IncidentSection({ session, api, group, cluster }: DetailsProps) {
         </button>
       </div>
       {notReached.length > 0 && <p class="muted">Not confirmed as able to hear it:</p>}
-      {notReached.length > 0 && (
-        <MemberList session={session} label="handsets not reached" members={notReached} />
-      )}
+      {notReached.length > 0 && <MemberList {...props} label="handsets not reached" members={notReached} />}
       {isClosing && (
         <Confirmation
           title={`Close ${group}?`}
@@ -85,6 +86,36 @@ function IncidentSection({ session, api, group, cluster }: DetailsProps) {
       )}
       {isExtending && (
         <IncidentDialog session={session} api={api} incident={group} onClose={() => setExtending(false)} />
+      )}
+    </section>
+  );
+}
+
+function BroadcastSection({ session, api, group }: DetailsProps) {
+  const [target, setTarget] = useState<{ isBroadcast: boolean }>();
+  const isBroadcast = session.membership.isBroadcast(group);
+  return (
+    <section class="section" aria-label="Broadcast">
+      <button
+        class="button"
+        aria-pressed={isBroadcast}
+        onClick={() => setTarget({ isBroadcast: !isBroadcast })}
+      >
+        <Megaphone /> Broadcast group
+      </button>
+      {target && (
+        <Confirmation
+          title={`Make ${group} ${target.isBroadcast ? "a broadcast" : "an ordinary"} group?`}
+          label="Yes, change it"
+          onConfirm={() => api.setBroadcast(group, target.isBroadcast)}
+          onClose={() => setTarget(undefined)}
+        >
+          <p>
+            {target.isBroadcast
+              ? "Its members will always hear it, whatever they have selected. Any member that may talk in it can then interrupt all the others."
+              : "Its members will hear it only if they select or scan it."}
+          </p>
+        </Confirmation>
       )}
     </section>
   );
@@ -149,7 +180,8 @@ function RequestLabel({ session, request }: { session: Session; request: FloorRe
   );
 }
 
-function MemberSection({ session, api, group, cluster }: DetailsProps) {
+function MemberSection(props: DetailsProps) {
+  const { api, group, cluster } = props;
   const fetchMembers = async () => {
     const requestedAt = readClock();
     const status = await api.fetchGroup(group);
@@ -180,7 +212,7 @@ function MemberSection({ session, api, group, cluster }: DetailsProps) {
         {answer?.listeningCount !== undefined && `, ${answer.listeningCount} listening`}
       </h2>
       {answer?.isPartial && <p class="warning">A server did not answer, so more members may be listening.</p>}
-      {answer && <MemberList session={session} label="members" members={answer.members} />}
+      {answer && <MemberList {...props} label="members" members={answer.members} />}
     </section>
   );
 }

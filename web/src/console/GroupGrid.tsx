@@ -2,7 +2,7 @@ import { Plus, RotateCcw, Volume2, VolumeX, X, Zap } from "lucide-preact";
 import { useState } from "preact/hooks";
 import { replayLatestRecording } from "../core/replay";
 import { Confirmation, Dialog } from "../ui/Dialog";
-import { GroupCard, useScanToggle } from "../ui/GroupCard";
+import { GroupBadge, GroupCard, useScanToggle } from "../ui/GroupCard";
 import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import { formatCount } from "../view/text";
@@ -58,14 +58,13 @@ function GroupTile({ session, api, group }: ConsoleContext & { group: string }) 
   const toggleScan = useScanToggle(session, group);
   const { membership } = session;
   const isMonitored = membership.isMonitored(group);
-  const isIncident = membership.isIncident(group);
   const queueLength = session.getFloor(group)?.queue?.length ?? 0;
   const [isRemoving, setRemoving] = useState(false);
   return (
     <GroupCard session={session} group={group} class="tile">
       <div class="tile-badges">
         {session.alarms.board.hasAlarmInGroup(group) && <span class="badge emergency">Alarm</span>}
-        {isIncident && <span class="badge incident">Incident</span>}
+        <GroupBadge session={session} group={group} />
         {queueLength > 0 && <span class="badge">{queueLength} queued</span>}
       </div>
       <div class="tile-footer">
@@ -79,7 +78,11 @@ function GroupTile({ session, api, group }: ConsoleContext & { group: string }) 
         <button
           class="icon-button"
           title={`${isMonitored ? "Mute" : "Listen to"} ${group}`}
-          disabled={group === membership.selection.selected || isIncident}
+          disabled={
+            group === membership.selection.selected ||
+            membership.isIncident(group) ||
+            membership.isAssigned(group)
+          }
           onClick={toggleScan}
         >
           {isMonitored ? <Volume2 /> : <VolumeX />}

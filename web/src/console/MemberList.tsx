@@ -1,8 +1,9 @@
 import { readClock } from "../core/base/clock";
 import { sortByName } from "../core/base/search";
-import type { Session } from "../core/session";
 import { SearchList } from "../ui/SearchList";
 import type { Member } from "./api_types";
+import type { ConsoleContext } from "./context";
+import { MemberDialog } from "./MemberDialog";
 
 /** In the order of the list. A server of the previous release says only "connected", "offline" or "unconfirmed". */
 const STATE_TEXTS: Record<string, string> = {
@@ -31,9 +32,13 @@ export function convertPresence(presence: Member[], requestedAt: number): Member
     }));
 }
 
-/** Shows whether each member listens, and how old that knowledge is. */
-export function MemberList(props: { session: Session; label: string; members: MemberPresence[] }) {
+/** Shows whether each member listens, and how old that knowledge is. A click opens its profile. */
+export function MemberList(props: ConsoleContext & { label: string; members: MemberPresence[] }) {
   const { names } = props.session;
+  const showMember = (handset: string) =>
+    props.showDialog((onClose) => (
+      <MemberDialog key={handset} {...props} handset={handset} onClose={onClose} />
+    ));
   return (
     <SearchList
       label={props.label}
@@ -43,11 +48,13 @@ export function MemberList(props: { session: Session; label: string; members: Me
       emptyText="No members."
       renderItem={({ handset, state, contactAt }) => (
         <span key={handset} data-state={state}>
-          {names.lookUpBoth(handset)}
-          <small>
-            {STATE_TEXTS[state] ?? state}
-            {contactAt !== undefined && `, last contact ${formatAge(readClock() - contactAt)} ago`}
-          </small>
+          <button onClick={() => showMember(handset)}>
+            {names.lookUpBoth(handset)}
+            <small>
+              {STATE_TEXTS[state] ?? state}
+              {contactAt !== undefined && `, last contact ${formatAge(readClock() - contactAt)} ago`}
+            </small>
+          </button>
         </span>
       )}
     />

@@ -10,6 +10,7 @@ import type {
   Handset,
   IncidentInfo,
   IncidentList,
+  Profile,
   Recording,
   RecordingEntry,
   RecordingPage,
@@ -51,6 +52,11 @@ export class AdminApi {
   /** token makes sure that a later holder is not revoked by mistake. holder is empty if that hold was over. */
   revokeHolder = (group: string, token: string) =>
     this.sendChange<RevokeResult>("POST", `${formatGroupPath(group)}/revoke-holder`, { token });
+
+  replaceProfile = (handset: string, profile: Profile) =>
+    this.sendPreparedChange("POST", `/v1/handsets/${encodeURIComponent(handset)}/profile`, profile);
+  setBroadcast = (group: string, isBroadcast: boolean) =>
+    this.sendPreparedChange("POST", formatGroupPath(group), { mode: "update", is_broadcast: isBroadcast });
 
   /** A repetition with the same noteId adds no second note. */
   addAlarmNote = ({ handset, id }: AlarmName, noteId: string, text: string) =>

@@ -119,6 +119,7 @@ export interface GroupInfo {
   name: string;
   version: number;
   is_incident: boolean;
+  is_broadcast?: boolean;
   max_burst_ms: number;
   queue_limit: number;
   retention: string;
@@ -133,6 +134,7 @@ export interface GroupStatus {
   name: string;
   version: number;
   is_incident: boolean;
+  is_broadcast?: boolean;
   max_burst_ms: number;
   queue_limit: number;
   retention: string;
@@ -163,6 +165,7 @@ export interface Handset {
   is_undefined?: boolean;
   tags: string[] | null;
   groups: string[] | null;
+  profile?: Profile;
   former_groups?: Record<string, number>;
   expires_at?: string;
   code_expires_at?: string;
@@ -214,6 +217,13 @@ export interface Percentiles {
   count: number;
   p50: number;
   p99: number;
+}
+
+export interface Profile {
+  home_group?: string;
+  scan_groups?: string[];
+  emergency_group?: string;
+  is_selection_locked?: boolean;
 }
 
 export interface RangeStatus {

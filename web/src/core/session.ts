@@ -139,7 +139,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   /** Raises an alarm, which needs no group, connection or floor, and with a control pre-empts like pressTalk. */
   pressEmergency(control: string | undefined): void {
-    this.membership.leaveReceiveOnlyGroup();
+    this.membership.selectEmergencyGroup();
     this.alarms.raiseAlarm(this.membership.selection.selected ?? "");
     if (control === undefined) return;
     // A request that cannot pre-empt would only give up the hold, or the queue position, of the open one.

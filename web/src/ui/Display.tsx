@@ -23,9 +23,10 @@ export function Display({ session }: { session: Session }) {
     );
   }
   if (!group) {
-    const { isConfirmed } = session.membership;
+    const { isConfirmed, groups } = session.membership;
+    const exception = groups.length > 0 ? " other than a broadcast group" : "";
     const text = isConfirmed
-      ? `${session.account.name} is not a member of any group.`
+      ? `${session.account.name} is not a member of any group${exception}.`
       : "Your groups are not known yet.";
     return (
       <div class="display muted" data-state="unknown">
@@ -42,7 +43,11 @@ export function Display({ session }: { session: Session }) {
     <div class="display" data-state={view.state}>
       <div class="display-heading">
         <h1>{group}</h1>
-        {group !== getTalkGroup(session) && <span class="badge">Scan</span>}
+        {session.membership.isBroadcast(group) ? (
+          <span class="badge broadcast">Broadcast</span>
+        ) : (
+          group !== getTalkGroup(session) && <span class="badge">Scan</span>
+        )}
         {session.membership.isIncident(group) && <span class="badge incident">Incident</span>}
         {view.state === "emergency" && <span class="badge emergency">Emergency</span>}
       </div>

@@ -1,6 +1,6 @@
-import { Radar } from "lucide-preact";
+import { Lock, Radar } from "lucide-preact";
 import type { Session } from "../core/session";
-import { GroupCard, useScanToggle } from "./GroupCard";
+import { GroupBadge, GroupCard, useScanToggle } from "./GroupCard";
 import { History } from "./History";
 import { SearchList } from "./SearchList";
 import { Workspace } from "./Workspace";
@@ -24,11 +24,14 @@ export function Handset({ session }: { session: Session }) {
 
 function GroupRow({ session, group }: { session: Session; group: string }) {
   const toggleScan = useScanToggle(session, group);
-  const scanRank = (session.membership.selection.scanned?.indexOf(group) ?? -1) + 1;
+  const { membership } = session;
+  const scanRank = (membership.selection.scanned?.indexOf(group) ?? -1) + 1;
   return (
     <GroupCard session={session} group={group} class="row">
-      {session.membership.isIncident(group) ? (
-        <span class="badge incident">Incident</span>
+      {membership.isIncident(group) || membership.isAssigned(group) ? (
+        <GroupBadge session={session} group={group} />
+      ) : membership.assigned.isLocked && scanRank === 0 ? (
+        <Lock class="muted" role="img" aria-label="Locked" />
       ) : (
         <button
           class="button"

@@ -115,6 +115,8 @@ export function describeTalkGroupChange({ account, membership, transmitter }: Se
         incident_opened: "A dispatcher opened an incident.",
         incident_ended: `Incident ${previousGroup} has ended for you.`,
         removed: `You are no longer in ${previousGroup}.`,
+        profile: "A dispatcher has set your group.",
+        emergency: "Emergencies have their own group.",
         receive_only: `You can only listen in ${previousGroup}.`,
       }[cause];
   if (!selected) return `${causeText} You have no group to talk in.`;

@@ -62,7 +62,7 @@ export interface Account {
 /** Why the talk button left previousGroup without the user's action. */
 export interface TalkGroupChange {
   previousGroup: string;
-  cause: "incident_opened" | "incident_ended" | "removed" | "receive_only";
+  cause: "incident_opened" | "incident_ended" | "removed" | "receive_only" | "profile" | "emergency";
 }
 
 /** Why a recording cannot be played, however often that is tried. */
@@ -97,6 +97,14 @@ const isServer = checkObject({ name: isString, site: isString, url: isString });
 const isSelection = checkObject({
   selected: allowAbsence(isString),
   scanned: allowAbsence(checkList(isString)),
+  assigned: allowAbsence(
+    checkObject({
+      homeGroup: allowAbsence(isString),
+      scanGroups: allowAbsence(checkList(isString)),
+      emergencyGroup: allowAbsence(isString),
+      broadcastGroups: allowAbsence(checkList(isString)),
+    }),
+  ),
   incidents: allowAbsence(checkList(checkObject({ group: isString }))),
 });
 const isReportList = checkList(checkObject({ group: isString, token: isToken, frameCount: isNumber }));

@@ -43,7 +43,10 @@ export class CutOffServers {
         return page.outputState;
       },
       signDelegation: (request) => page.signDelegation(request),
-      getHello: () => ({ instance: page.getHello().instance, selection: { ignoresIncidents: true } }),
+      getHello: () => ({
+        instance: page.getHello().instance,
+        selection: { ignoresIncidents: true, ignoresAssignment: true },
+      }),
       listOpenRanges: () => [],
       listGreetings: () => [],
       handleMessage: (connection, message) => {

@@ -49,3 +49,15 @@ test("a confirmed change outlasts an unchanged profile, but not one that has cau
   advanceMinute();
   expect(membership.groups).toEqual(["north", "south", "west"]);
 });
+
+test("the page selects a broadcast group only for an emergency that has no other group", () => {
+  const { membership } = createMembership("crew");
+  const selection = { assigned: { broadcastGroups: ["all-call"] } };
+  const profile = { role: "crew" as const, receiveOnly: [], selection, revision: 0 };
+  membership.applyProfile({ ...profile, groups: ["all-call"], version: "1" });
+  expect([membership.selection.selected, membership.isMonitored("all-call")]).toEqual([undefined, true]);
+  membership.selectEmergencyGroup();
+  expect(membership.selection.selected).toBe("all-call");
+  membership.applyProfile({ ...profile, groups: ["all-call", "north"], version: "2" });
+  expect(membership.selection.selected).toBe("north");
+});

@@ -1,7 +1,7 @@
 import type { Tone } from "../../audio/tones";
-import type { Account } from "../account/account_format";
+import type { Account, TalkGroupChange } from "../account/account_format";
 import { readClock } from "../base/clock";
-import type { Priority, Profile, Selection } from "../protocol/protocol";
+import type { Assignment, Priority, Profile, Selection } from "../protocol/protocol";
 
 /** Equals client.MaxScannedGroups. */
 export const MAX_SCANNED_GROUPS = 200;
@@ -44,6 +44,10 @@ export class Membership {
     return this.account.selection ?? {};
   }
 
+  get assigned(): Assignment {
+    return this.selection.assigned ?? {};
+  }
+
   get groups(): string[] {
     return this.account.knownGroups ?? [];
   }
@@ -64,6 +68,22 @@ export class Membership {
     return this.isFollowedIncident(group) || this.pendingChanges.get(group)?.change === "added_to_incident";
   }
 
+  isBroadcast(group: string): boolean {
+    return this.assigned.broadcastGroups?.includes(group) ?? false;
+  }
+
+  /** Returns whether the handset hears group whatever the user chooses. */
+  isAssigned(group: string): boolean {
+    const { homeGroup, scanGroups = [] } = this.assigned;
+    return group === homeGroup || scanGroups.includes(group) || this.isBroadcast(group);
+  }
+
+  /** Equals client.Selection.MaySelect. */
+  maySelect(group: string): boolean {
+    const { isLocked, homeGroup, emergencyGroup } = this.assigned;
+    return !isLocked || group === homeGroup || group === emergencyGroup || this.isIncident(group);
+  }
+
   isReceiveOnly(group: string): boolean {
     return this.account.receiveOnlyGroups?.includes(group) ?? false;
   }
@@ -78,6 +98,7 @@ export class Membership {
     return (
       group === this.selection.selected ||
       this.isScanned(group) ||
+      this.isAssigned(group) ||
       this.isFollowedIncident(group) ||
       isWorkingGroup
     );
@@ -88,20 +109,15 @@ export class Membership {
     this.setSelection({ ...this.selection, selected: group }, true);
   }
 
-  /** Returns whether it has moved Talk from a receive-only group, which stays audible, to one that permits talk. */
-  leaveReceiveOnlyGroup(): boolean {
-    const { selected: previousGroup, scanned = [] } = this.selection;
-    if (previousGroup === undefined || !this.isReceiveOnly(previousGroup)) return false;
-    const selected = this.findTalkGroup(this.selection, this.groups);
-    if (selected === undefined) return false;
-    const needsScan =
-      !this.isIncident(previousGroup) && !this.isScanned(previousGroup) && !this.isScanListFull;
-    this.account.talkGroupChange = { previousGroup, cause: "receive_only" };
-    this.setSelection(
-      { ...this.selection, selected, scanned: needsScan ? [...scanned, previousGroup] : scanned },
-      true,
-    );
-    return true;
+  /** Equals client.Handset.SelectEmergencyGroup. */
+  selectEmergencyGroup(): void {
+    const { selected } = this.selection;
+    const { emergencyGroup, broadcastGroups = [] } = this.assigned;
+    if (emergencyGroup) this.moveTalk(emergencyGroup, "emergency");
+    else if (selected === undefined || this.isReceiveOnly(selected)) {
+      const broadcastGroup = broadcastGroups.find((group) => this.mayTalk(group));
+      this.moveTalk(this.findTalkGroup(this.selection, this.groups) ?? broadcastGroup, "receive_only");
+    }
   }
 
   toggleScan(group: string): void {
@@ -141,7 +157,10 @@ export class Membership {
     const hadNoTalkGroup = this.groups.length > 0 && this.groups.every((group) => this.isReceiveOnly(group));
     this.account.receiveOnlyGroups = receiveOnly;
     this.updateGroups(selection);
-    if (hadNoTalkGroup && this.leaveReceiveOnlyGroup()) this.listener.playTone("groupChanged");
+    const { selected = "" } = this.selection;
+    if (!hadNoTalkGroup || !this.isReceiveOnly(selected) || selected === this.assigned.homeGroup) return;
+    if (this.moveTalk(this.findTalkGroup(this.selection, this.groups), "receive_only"))
+      this.listener.playTone("groupChanged");
   }
 
   /** Applies a change that the admin API has confirmed, without waiting for the profile. */
@@ -161,6 +180,26 @@ export class Membership {
     if (expired.length > 0) this.updateGroups(this.selection);
   }
 
+  /** Returns whether it has moved Talk to group. The previous group stays audible. */
+  private moveTalk(group: string | undefined, cause: TalkGroupChange["cause"]): boolean {
+    const { selected: previousGroup, scanned = [] } = this.selection;
+    if (group === undefined || group === previousGroup) return false;
+    const needsScan =
+      previousGroup !== undefined &&
+      !(this.isIncident(previousGroup) || this.isScanned(previousGroup) || this.isAssigned(previousGroup)) &&
+      !this.isScanListFull;
+    this.account.talkGroupChange = previousGroup === undefined ? undefined : { previousGroup, cause };
+    this.setSelection(
+      { ...this.selection, selected: group, scanned: needsScan ? [...scanned, previousGroup] : scanned },
+      true,
+    );
+    return true;
+  }
+
+  private mayTalk(group: string): boolean {
+    return !this.isReceiveOnly(group) && this.maySelect(group);
+  }
+
   private isFollowedIncident(group: string): boolean {
     return this.selection.incidents?.some((incident) => incident.group === group) ?? false;
   }
@@ -172,11 +211,18 @@ export class Membership {
     return [...listChanged("added_to_incident"), ...unchanged, ...listChanged("added")];
   }
 
-  /** Returns one of groups in which the handset may talk. It prefers those that the user has worked in. */
-  private findTalkGroup({ incidents = [], scanned = [] }: Selection, groups: string[]): string | undefined {
+  /** Returns one of groups in which the handset may talk. */
+  private findTalkGroup(selection: Selection, groups: string[]): string | undefined {
+    return this.listCandidates(selection, groups).find((group) => this.mayTalk(group));
+  }
+
+  /** Returns those of groups that the page may select by itself. It prefers those that the user has worked in. */
+  private listCandidates({ incidents = [], scanned = [], assigned }: Selection, groups: string[]): string[] {
     const displacedGroups = incidents.flatMap(({ previous }) => previous ?? []).reverse();
-    const preferred = [...displacedGroups, ...(this.account.recentGroups ?? []), ...scanned, ...groups];
-    return preferred.find((group) => groups.includes(group) && !this.isReceiveOnly(group));
+    const { recentGroups = [] } = this.account;
+    const preferred = [...displacedGroups, assigned?.homeGroup ?? "", ...recentGroups, ...scanned, ...groups];
+    const members = new Set(groups);
+    return preferred.filter((group) => members.has(group) && !assigned?.broadcastGroups?.includes(group));
   }
 
   /** Adopts selection, and corrects it to match the groups. A console monitors each new group. */
@@ -187,7 +233,7 @@ export class Membership {
     const scanned = [...new Set([...retainedGroups, ...newGroups])].slice(0, MAX_SCANNED_GROUPS);
     const selected = groups.includes(selection.selected ?? "")
       ? selection.selected
-      : (this.findTalkGroup(selection, groups) ?? groups[0]);
+      : (this.findTalkGroup(selection, groups) ?? this.listCandidates(selection, groups)[0]);
     const isCorrect =
       selected === selection.selected &&
       scanned.join() === (selection.scanned ?? []).join() &&
@@ -216,7 +262,9 @@ export class Membership {
     if (hasNewIncident || hasMoved) this.listener.playTone(hasNewIncident ? "incident" : "groupChanged");
     if (!hasMoved) return;
     const lossCause = this.isIncident(previous) ? "incident_ended" : "removed";
-    const cause = groups.includes(previous) ? "incident_opened" : lossCause;
+    const isIncidentNext = next.incidents?.some(({ group }) => group === next.selected) ?? false;
+    const changeCause = isIncidentNext ? "incident_opened" : "profile";
+    const cause = groups.includes(previous) ? changeCause : lossCause;
     this.account.talkGroupChange = { previousGroup: previous, cause };
   }
 }

@@ -16,7 +16,18 @@ export interface Selection {
   scanned?: string[];
   mixesAudio?: boolean;
   ignoresIncidents?: boolean;
+  ignoresAssignment?: boolean;
+  assigned?: Assignment;
   incidents?: { group: string; previous?: string }[];
+}
+
+/** client.Assignment: the handset's profile and its broadcast groups. Only a gateway changes it. */
+export interface Assignment {
+  homeGroup?: string;
+  scanGroups?: string[];
+  emergencyGroup?: string;
+  isLocked?: boolean;
+  broadcastGroups?: string[];
 }
 
 /**

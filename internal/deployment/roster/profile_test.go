@@ -1,0 +1,48 @@
+package roster
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/admin"
+)
+
+func TestImportRefusesAProfileThatTheHandsetCannotFollow(t *testing.T) {
+	for content, expected := range map[string]string{
+		"name,home_group\nalice,south":          `line 2: the profile of handset "alice" names "south"`,
+		"name,home_group\nalice,storm":          `names "storm", which is not one of its standing groups`,
+		"name,groups,scan_groups\nalice,,north": `names "north"`,
+		"name,emergency_group\nalice,weather":   `receive-only in its emergency_group "weather"`,
+		"name,is_selection_locked\nalice,TRUE":  "is_selection_locked requires a home_group",
+		"name,scan_groups\nalice,north;north":   `scan_groups has "north" twice`,
+	} {
+		_, err := planImport(t, content, false)
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := Parse([]byte("name,is_selection_locked\nalice,maybe"), "", nil)
+	require.ErrorContains(t, err, `line 2: is_selection_locked is "maybe"`)
+}
+
+func TestImportChangesOnlyTheProfileColumnsOfTheFile(t *testing.T) {
+	// The handset has left the group south.
+	stored := directory.Profile{HomeGroup: "north", ScanGroups: []string{"south", "north"}, IsSelectionLocked: true}
+	current := newSnapshot([]admin.Handset{{HandsetInfo: directory.HandsetInfo{
+		Name: "alice", Role: "crew", State: directory.StateEnrolled, Groups: []string{"north"}, Profile: stored,
+	}}}, []directory.GroupInfo{{Name: "north", Members: directory.NewMembers("alice")}})
+	planChanges := func(content string) []directory.HandsetChange {
+		parsed, err := Parse([]byte(content), "", nil)
+		require.NoError(t, err)
+		plan, err := BuildPlan(parsed.Rows, current, "", func(string) bool { return false })
+		require.NoError(t, err)
+		return plan.Handsets
+	}
+	var exported strings.Builder
+	require.NoError(t, Write(&exported, current.ExportRows()))
+	require.Contains(t, exported.String(), ",north,south; north,,true")
+	require.Empty(t, planChanges(exported.String()))
+	expected := directory.Profile{HomeGroup: "north", ScanGroups: []string{}, IsSelectionLocked: true}
+	require.Equal(t, &expected, planChanges("name,scan_groups\nalice,")[0].Profile)
+}
