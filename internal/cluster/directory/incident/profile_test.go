@@ -39,7 +39,7 @@ func TestBroadcastSettingReachesEveryMemberThroughACrashAndARestore(t *testing.T
 		t.Helper()
 		require.True(t, s.WaitUntil(func() bool {
 			for _, member := range s.Handsets {
-				if groups := member.Handset.Profile().Groups; len(groups) != 1 || groups[0].IsBroadcast != expected {
+				if groups := member.Core.Profile().Groups; len(groups) != 1 || groups[0].IsBroadcast != expected {
 					return false
 				}
 			}
