@@ -90,9 +90,9 @@ func (s Selection) listGroups() []string {
 			groups = append(groups, incident.Previous)
 		}
 	}
-	groups = slices.Concat(append(groups, s.Assigned.HomeGroup), s.Assigned.ScanGroups, s.Scanned)
-	isListed := map[string]bool{"": true}
-	return slices.DeleteFunc(groups, func(group string) bool {
+	groups = slices.DeleteFunc(append(groups, s.Assigned.HomeGroup), func(group string) bool { return group == "" })
+	isListed := map[string]bool{}
+	return slices.DeleteFunc(slices.Concat(groups, s.Assigned.ScanGroups, s.Scanned), func(group string) bool {
 		isRepeated := isListed[group]
 		isListed[group] = true
 		return isRepeated
