@@ -7,7 +7,10 @@ import (
 
 // TestHooks is for this module's load generator. Other modules cannot construct the hooks' arguments.
 func TestHooks() testhook.Hooks[Loop, Config, InlineHandset] {
-	return testhook.Hooks[Loop, Config, InlineHandset]{StartLoop: startLoop, AddHandset: (*Loop).addImpairedHandset}
+	return testhook.Hooks[Loop, Config, InlineHandset]{
+		StartLoop: startLoop, AddHandset: (*Loop).addImpairedHandset,
+		Listen: func(l *Loop, port eventloop.PortConfig) (*eventloop.Port, error) { return l.events.Listen(port) },
+	}
 }
 
 func (l *Loop) addImpairedHandset(config Config, port eventloop.PortConfig) (*InlineHandset, testhook.Parts, error) {

@@ -30,7 +30,7 @@ func (s *server) mountGateway(adminHandler http.Handler) http.Handler {
 		server: s,
 		config: browser.Config{
 			Site: s.config.Site, CallNode: s.port.Call, Node: gatewayNode{s.node}, Alarms: s.node.Alarms,
-			Acceptor: s.sockets, AdminHandler: adminHandler, Logger: s.logger,
+			Acceptor: s.sockets, Links: s.links, AdminHandler: adminHandler, Logger: s.logger,
 		},
 	}
 	s.gateway.Store(browser.New(mount.config))

@@ -63,7 +63,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {
 		for _, read := range []func(*node.Node) []sample{
-			sampleTransport, sampleOverlay, sampleReplicas, sampleStores,
+			c.server.sampleTransport, sampleOverlay, sampleReplicas, sampleStores,
 			sampleCalls, sampleRecordings, sampleAlarms, sampleAdmission,
 		} {
 			samples = append(samples, read(c.server.node)...)

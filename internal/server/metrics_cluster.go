@@ -6,13 +6,13 @@ import (
 	"ringtalk/internal/server/status"
 )
 
-func sampleTransport(n *node.Node) []sample {
-	stats := n.Endpoint.Stats()
+func (s *server) sampleTransport(n *node.Node) []sample {
+	stats, pages := n.Endpoint.Stats(), s.links.Stats()
 	samples := []sample{
 		newSample("sessions", stats.SessionCount, "Open sessions with servers and handsets."),
 		newSample("handshakes_total", stats.HandshakesCompleted, "Completed handshakes."),
-		newSample("datagrams_sent_total", stats.DatagramsSent, "UDP datagrams sent."),
-		newSample("datagrams_received_total", stats.DatagramsReceived, "UDP datagrams received."),
+		newSample("datagrams_sent_total", stats.DatagramsSent+pages.SentCount, "UDP datagrams sent."),
+		newSample("datagrams_received_total", stats.DatagramsReceived+pages.ReceivedCount, "UDP datagrams received."),
 		newSample("sent_bytes_total", stats.BytesSent, "UDP payload sent."),
 		newSample("received_bytes_total", stats.BytesReceived, "UDP payload received."),
 		newSample("certificate_expiry_timestamp_seconds", n.Endpoint.Credentials().ExpiresAt.Unix(),

@@ -37,6 +37,7 @@ func (s *server) sampleGateway() []sample {
 	stats := s.sockets.Stats()
 	samples := []sample{
 		newSample("websocket_limit", stats.Limit, "Most WebSockets of pages and tunnels that this server accepts."),
+		newSample("page_datagram_links", s.links.Stats().LinkCount, "WebSockets of pages whose messages travel over UDP."),
 		newSample("gateway_utilization_ratio", s.gateway.Load().Utilization(),
 			"Average utilization of a server with pages, including the reserve for their standby connections."),
 	}

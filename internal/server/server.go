@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/gateway/browser"
 	"ringtalk/internal/network/eventloop"
+	"ringtalk/internal/network/pagelink"
 	"ringtalk/internal/network/wsconn"
 	"ringtalk/internal/recording"
 	"ringtalk/internal/recording/archive"
@@ -48,6 +50,7 @@ type server struct {
 	setIsolation func(admin.Isolation)
 	recordings   *archive.DiskVolume
 	sockets      *wsconn.Acceptor
+	links        *pagelink.Server
 	gateway      atomic.Pointer[browser.Gateway]
 	adminHandler atomic.Pointer[admin.Handler]
 	// bootstrapNames has the host:port of each bootstrap server.
@@ -134,7 +137,16 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	s.node.Host.SetReplacementTime(s.config.ServersValidFrom)
 	s.node.Status.AddReporter(func(self *status.Server) { self.Version = s.version })
 	s.logRevocation()
-	s.port.Attach(s.node)
+	getAddress := func() netip.AddrPort { return s.node.Overlay.Self().Address }
+	if s.links, err = pagelink.NewServer(s.port, s.node, getAddress); err != nil {
+		return err
+	}
+	s.node.Status.AddReporter(func(self *status.Server) {
+		pages := s.links.Stats()
+		self.DatagramsSent += pages.SentCount
+		self.DatagramsReceived += pages.ReceivedCount
+	})
+	s.port.Attach(s.links)
 	s.logger.Info("server started", "site", s.config.Site, "address", overlayConfig.Address.String(),
 		"version", s.version, "url", s.config.HTTP.URL, "state", overlayConfig.State.String(),
 		"replica_count", s.node.Host.Stats().ReplicaCount)

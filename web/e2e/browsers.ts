@@ -23,6 +23,8 @@ export function getChromiumOptions(cluster: Cluster, speechPath: string): Launch
       `--use-file-for-fake-audio-capture=${speechPath}`,
       // Otherwise Chromium animates the tab's microphone icon at 60 Hz, without a GPU and at a raised priority.
       "--use-fake-ui-for-media-stream",
+      // The test host may have no other network.
+      "--allow-loopback-in-peer-connection",
       "--disable-gpu",
       "--disable-quic",
     ],

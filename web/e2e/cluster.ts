@@ -5,7 +5,7 @@ import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
 import { promisify } from "node:util";
-import { vi } from "vitest";
+import { expect, vi } from "vitest";
 import { reservePort, type Reservation } from "./ports";
 
 const runProgram = promisify(execFile);
@@ -143,6 +143,18 @@ export class Cluster {
       body: JSON.stringify(body),
     });
     if (!response.ok) throw new Error(await response.text());
+  }
+
+  /** Waits until the running servers have expectedCount links that use datagrams. */
+  async waitForDatagramLinks(expectedCount: number): Promise<void> {
+    const headers = { Authorization: `Bearer ${(await this.runAsOperator("token")).trim()}` };
+    const readCount = async (name: string) => {
+      const metrics = await (await fetch(`${this.getUrl(name)}/metrics`, { headers })).text();
+      return Number(/^ringtalk_page_datagram_links (\d+)$/m.exec(metrics)?.[1]);
+    };
+    const sumCounts = async () =>
+      (await Promise.all(this.listServers().map(readCount))).reduce((a, b) => a + b);
+    await expect.poll(sumCounts).toBe(expectedCount);
   }
 
   /** Runs a ringtalk command as the operator, and returns its JSON output. */

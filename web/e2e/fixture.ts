@@ -41,12 +41,13 @@ export class Fixture {
     });
   }
 
-  async openPage(url: string, device: BrowserContextOptions = PHONE): Promise<User> {
+  async openPage(url: string, device: BrowserContextOptions = PHONE, lacksWebRtc = false): Promise<User> {
     if (!this.browser) throw new Error("the browser has not been launched");
     const permissions = ["microphone", "geolocation", "notifications"];
     const context = await this.browser.newContext({ ...device, permissions });
     await context.addInitScript(installProbe);
     await context.addInitScript(installNetworkFaults);
+    if (lacksWebRtc) await context.addInitScript(() => Reflect.deleteProperty(window, "RTCPeerConnection"));
     return this.loadPage(context, url);
   }
 
@@ -58,7 +59,7 @@ export class Fixture {
   /** Adds a handset and opens its sign-in link. */
   async signIn(
     name: string,
-    options: { server?: string; role?: "dispatcher"; tag?: string } = {},
+    options: { server?: string; role?: "dispatcher"; tag?: string; lacksWebRtc?: boolean } = {},
   ): Promise<User> {
     const code = await this.cluster.addHandset(
       name,
@@ -66,14 +67,19 @@ export class Fixture {
       `--tag=${options.tag ?? ""}`,
     );
     const link = `${this.cluster.getUrl(options.server)}/#code=${encodeURIComponent(code)}`;
-    const user = await this.openPage(link, options.role ? DESKTOP : PHONE);
+    const user = await this.openPage(link, options.role ? DESKTOP : PHONE, options.lacksWebRtc);
     await user.waitUntilReady();
     return user;
   }
 
-  async signInPair(group: string, first: string, second: string): Promise<[User, User]> {
+  async signInPair(
+    group: string,
+    first: string,
+    second: string,
+    options = { lacksWebRtc: false },
+  ): Promise<[User, User]> {
     await this.cluster.runCommand("group", "create", group, first, second);
-    return Promise.all([this.signIn(first), this.signIn(second)]);
+    return Promise.all([this.signIn(first, options), this.signIn(second, options)]);
   }
 
   private async loadPage(context: BrowserContext, url: string): Promise<User> {

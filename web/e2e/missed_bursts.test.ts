@@ -65,7 +65,7 @@ test("a page reports that it did not hear a burst shortly before it selected the
 });
 
 test("a page repeats a lost report of a heard burst after a reload", async () => {
-  const [talker, listener] = await fixture.signInPair("Ridge", "Ridge 1", "Ridge 2");
+  const [talker, listener] = await fixture.signInPair("Ridge", "Ridge 1", "Ridge 2", { lacksWebRtc: true });
   const lostTexts = await listener.page.evaluateHandle(() =>
     window.loseMessages((text) => text.includes('"type":"played"')),
   );

@@ -43,7 +43,7 @@ test("the bursts of an incident that closed while the page was offline are liste
 });
 
 test("the bursts before the only one that was reported are listed after a reconnection", async () => {
-  const [talker, listener] = await fixture.signInPair("West", "Truck 5", "Truck 6");
+  const [talker, listener] = await fixture.signInPair("West", "Truck 5", "Truck 6", { lacksWebRtc: true });
   await listener.enterDeadZone();
   for (let count = 0; count < 3; count++) await talker.talkAndStore(15);
   await listener.page.evaluate(() =>

@@ -20,6 +20,7 @@ async function buildBundle() {
     "assets/styles": "src/styles/index.css",
     "assets/worklet": "src/audio/worklet.ts",
     "assets/ticker": "src/core/base/ticker.ts",
+    "assets/transform": "src/core/link/transform.ts",
   });
   const hash = createHash("sha256");
   files.forEach((content) => hash.update(content));

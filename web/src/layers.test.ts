@@ -8,7 +8,8 @@ const LAYERS = [
   "core/base", // Clocks and storage.
   "core/protocol", // The messages between a page and a gateway.
   "audio", // Capture and playout.
-  "core/connection", // WebSockets, and failover between gateways.
+  "core/link", // The WebSocket and the datagram path to one gateway.
+  "core/connection", // The connections, and failover between gateways.
   "core/account", // The stored account, its key and its certificate.
   "core/group", // Memberships, the selection and the groups' floors.
   "core/alarm", // The page's own alarms, and a console's board.

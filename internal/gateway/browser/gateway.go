@@ -23,6 +23,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/feed"
+	"ringtalk/internal/network/pagelink"
 	"ringtalk/internal/network/wsconn"
 	"ringtalk/web"
 )
@@ -63,6 +64,7 @@ type Config struct {
 	Node     Node
 	Alarms   *distributor.Service
 	Acceptor *wsconn.Acceptor
+	Links    *pagelink.Server
 	// AdminHandler is the local admin API, which authenticates each request itself.
 	AdminHandler http.Handler
 	Logger       *slog.Logger
@@ -200,7 +202,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 		if socket, err := acceptor.Accept(w, r, wsconn.KindPage); err == nil {
 			g.startOnce.Do(g.startTasks)
 			// Returning frees the request, and the stack that the TLS handshake has grown.
-			go (&page{gateway: g, socket: socket, remoteAddress: r.RemoteAddr}).serve()
+			go (&page{gateway: g, socket: g.config.Links.NewLink(socket), remoteAddress: r.RemoteAddr}).serve()
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/network/wsconn"
+	"ringtalk/internal/network/pagelink"
 )
 
 const (
@@ -23,10 +23,10 @@ const (
 	maxAuthenticatedMessageSize = 1 << 20
 )
 
-// page is one WebSocket. Its send methods never block and are safe for concurrent use.
+// page is one link. Its send methods never block and are safe for concurrent use.
 type page struct {
 	gateway       *Gateway
-	socket        *wsconn.Socket
+	socket        *pagelink.Link
 	remoteAddress string
 	// isConsole is set by the hello.
 	isConsole bool

@@ -19,4 +19,6 @@ type Hooks[Loop, Config, InlineHandset any] struct {
 	StartLoop func(eventloop.Config) (*Loop, error)
 	// AddHandset is client.Loop.AddHandset with a full port configuration.
 	AddHandset func(*Loop, Config, eventloop.PortConfig) (*InlineHandset, Parts, error)
+	// Listen opens a port for another machine than a handset. Call it on the loop's goroutine.
+	Listen func(*Loop, eventloop.PortConfig) (*eventloop.Port, error)
 }

@@ -107,3 +107,6 @@ func (s *Socket) Close() {
 	_ = s.reader.CloseNow() // The connection may be closed already.
 	s.acceptor.releaseSlot(s)
 }
+
+// CountWrite adds a write that has taken another path to the page to Acceptor.GetUsage.
+func (s *Socket) CountWrite() { s.acceptor.writeCount.Add(1) }

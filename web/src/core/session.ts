@@ -115,6 +115,10 @@ export class Session implements ConnectionListener, MembershipListener {
     return this.transmitter.isButtonDown;
   }
 
+  get audioContext(): AudioContext {
+    return this.speaker.analyser.context as AudioContext;
+  }
+
   get outputState(): OutputState | undefined {
     if (this.isFrozen) return "suspended";
     return this.speaker.isBlocked ? "sound_off" : undefined;

@@ -7,6 +7,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/gateway/browser"
 	"ringtalk/internal/handset/testhook"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/bench/page"
 )
@@ -66,6 +67,7 @@ func (h *simulatedHandset) startDevice() (_ device, err error) {
 		Loop: h.shard.loop, Credentials: h.credentials,
 		Servers: servers, TLS: config.TLS, AlarmSequence: h.user.AlarmCount,
 		Transmit: h.transmitTCPPacket, OnEvent: h.handleEvent, OnFrame: h.handleFrame,
+		OpenPort: h.openPagePort, OnError: h.shard.recordFailure,
 	}), nil
 }
 
@@ -75,6 +77,20 @@ func selectBootstrap[Server any](servers []Server, handsetIndex int) (selected [
 		selected = append(selected, servers[(handsetIndex+offset)%len(servers)])
 	}
 	return selected
+}
+
+// openPagePort is page.Config.OpenPort. The port has one peer, so it needs no further address behind a symmetric NAT.
+func (h *simulatedHandset) openPagePort() (*eventloop.Port, error) {
+	var binding netem.Binding
+	config, link := h.buildPortConfig(0), h.link
+	config.Impairment.Inbound = func(source netip.AddrPort, size int) netem.Delivery {
+		return h.impairInbound(source, binding, size)
+	}
+	config.Impairment.Outbound = func(destination netip.AddrPort, size int) (delivery netem.Delivery, _ *eventloop.Port) {
+		delivery, binding = link.access.Send(link.uplink, time.Duration(client.Now()), destination, size)
+		return h.finishDelivery(delivery, destination), nil
+	}
+	return client.TestHooks().Listen(h.shard.loop, config)
 }
 
 // transmitTCPPacket is page.Config.Transmit. A retransmission can meet an outage, but no per-packet loss.

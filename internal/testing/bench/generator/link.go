@@ -103,15 +103,17 @@ func (h *simulatedHandset) roam() {
 // buildPortConfig allocates an address for a binding of the handset's NAT.
 func (h *simulatedHandset) buildPortConfig(binding netem.Binding) eventloop.PortConfig {
 	generator := h.shard.generator
-	impairInbound := func(source netip.AddrPort, size int) netem.Delivery {
-		now := time.Duration(client.Now())
-		return h.finishDelivery(h.link.access.Receive(h.link.downlink, now, source, binding, size), source)
-	}
+	impairInbound := func(source netip.AddrPort, size int) netem.Delivery { return h.impairInbound(source, binding, size) }
 	return eventloop.PortConfig{
 		Address:     generator.allocateAddress(),
 		ShareSocket: !generator.config.HostAddress.IsValid(),
 		Impairment:  eventloop.Impairment{Inbound: impairInbound, Outbound: h.impairOutbound},
 	}
+}
+
+func (h *simulatedHandset) impairInbound(source netip.AddrPort, binding netem.Binding, size int) netem.Delivery {
+	now := time.Duration(client.Now())
+	return h.finishDelivery(h.link.access.Receive(h.link.downlink, now, source, binding, size), source)
 }
 
 func (h *simulatedHandset) impairOutbound(destination netip.AddrPort, size int) (netem.Delivery, *eventloop.Port) {

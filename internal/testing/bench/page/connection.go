@@ -10,6 +10,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/gateway/browser"
+	"ringtalk/internal/network/pagelink"
 )
 
 // The constants of web/src/core/connection/connection.ts and base/clock.ts.
@@ -42,17 +43,15 @@ type gatewayMessage struct {
 
 // connection is one WebSocket to one gateway.
 type connection struct {
-	page     *Page
-	server   browser.Server
-	lifetime context.Context
-	cancel   context.CancelFunc
-	// socket and its links are nil until it is open.
-	socket           *websocket.Conn
-	uplink, downlink *tcpLink
-	hasSentHello     bool
-	mode             string
-	watchedCount     int
-	calls            []func(gatewayMessage)
+	page         *Page
+	server       browser.Server
+	lifetime     context.Context
+	cancel       context.CancelFunc
+	link         *link
+	hasSentHello bool
+	mode         string
+	watchedCount int
+	calls        []func(gatewayMessage)
 
 	isAttached, isResponsive, isDraining, isBusy, isCongested bool
 	joinedGroups, activeGroups                                map[string]bool
@@ -73,6 +72,7 @@ func dialGateway(page *Page, server browser.Server, query string) *connection {
 		pingedAt: client.Now(), healthyAt: client.Now(),
 	}
 	c.lifetime, c.cancel = context.WithCancel(page.lifetime)
+	c.link = newLink(c)
 	go c.runSocket(server.URL + "/browser/socket" + query)
 	return c
 }
@@ -91,9 +91,7 @@ func (c *connection) isUsable() bool {
 
 func (c *connection) sendData(messageType websocket.MessageType, content []byte) {
 	if c.hasSentHello && !c.isClosed() {
-		c.uplink.send(c.page.invokedAt, len(content), func() {
-			_ = c.socket.Write(context.Background(), messageType, content) // The reader notices a failure.
-		})
+		c.link.send(pagelink.Message{IsBinary: messageType == websocket.MessageBinary, Content: content})
 	}
 }
 
@@ -108,6 +106,7 @@ func (c *connection) sendCall(call message, handleReply func(gatewayMessage)) {
 }
 
 func (c *connection) checkLiveness(now client.Time, elapsedTime, pingInterval time.Duration) {
+	c.link.advance()
 	if c.isAwaitingPong {
 		c.unansweredTime += elapsedTime
 		timeout := responseTimeout
@@ -129,15 +128,15 @@ func (c *connection) sendPing(now client.Time, isLate bool) {
 	c.send(message{"type": "ping", "sentAt": now / 1000, "linkDelay": c.reportedDelay.Milliseconds(), "isLate": isLate})
 }
 
-func (c *connection) receiveMessages(messages []receivedMessage) {
+func (c *connection) receiveMessages(messages []pagelink.Message) {
 	c.receivedAt = c.page.invokedAt
 	for _, received := range messages {
 		var parsed gatewayMessage
 		switch {
 		case c.isClosed():
-		case received.isBinary:
-			c.receiveFrame(received.content)
-		case json.Unmarshal(received.content, &parsed) == nil:
+		case received.IsBinary:
+			c.receiveFrame(received.Content)
+		case json.Unmarshal(received.Content, &parsed) == nil:
 			c.applyMessage(parsed)
 			c.page.updateRoutes()
 		}

@@ -1,104 +1,101 @@
 package page
 
 import (
-	"net/netip"
-	"time"
+	"context"
+	"slices"
+
+	"github.com/coder/websocket"
 
 	"ringtalk/client"
-	"ringtalk/internal/network/netem"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/network/pagelink"
+	"ringtalk/internal/network/rtpconn"
 )
 
-const (
-	// segmentBytes is the most data in one packet, and overheadBytes what TCP and TLS add beyond a UDP header.
-	segmentBytes  = 1400
-	overheadBytes = 46
-	// minRetransmissionTimeout is that of Linux, which adds it to the round trip.
-	minRetransmissionTimeout = 200 * time.Millisecond
-)
-
-// tcpLink delays the messages of one direction of a connection as TCP would. A lost packet is sent again when
-// the sender hears of a later one, or else after a timeout that doubles, and all later messages wait for it.
-// Congestion control and the loss of acknowledgements are not modeled.
-type tcpLink struct {
-	page      *Page
-	direction netem.Direction
-	server    netip.AddrPort
-	timer     *client.Timer
-	packets   []packet
-	// delay is the least one-way delay so far.
-	delay time.Duration
+// link is web/src/core/link/link.ts. It implements pagelink.Output.
+type link struct {
+	connection *connection
+	stream     *pagelink.Stream
+	// socket and its directions are nil until it is open, and path until the gateway's offer.
+	socket           *websocket.Conn
+	uplink, downlink *tcpLink
+	path             *rtpPath
+	// flushTimer stands for the microtask that sends the messages of one task.
+	flushTimer *client.Timer
+	unread     []pagelink.Message
 }
 
-type packet struct {
-	size int
-	// dueAt is the time of arrival or, if isLost, of the retransmission.
-	dueAt     client.Time
-	isLost    bool
-	lossCount int
-	// deliver is nil unless the packet completes its data.
-	deliver func()
-}
-
-func newTCPLink(page *Page, direction netem.Direction, server netip.AddrPort) *tcpLink {
-	l := &tcpLink{page: page, direction: direction, server: server}
-	l.timer = page.NewTimer(l.advance)
+func newLink(c *connection) *link {
+	l := &link{connection: c}
+	l.stream, l.flushTimer = pagelink.NewStream(pagelink.PageRole, l), c.page.NewTimer(l.advance)
 	return l
 }
 
-// send calls deliver when size bytes that were written at sentAt have arrived.
-func (l *tcpLink) send(sentAt client.Time, size int, deliver func()) {
-	for ; size > 0; size -= segmentBytes {
-		l.packets = append(l.packets, packet{size: min(size, segmentBytes) + overheadBytes})
-		l.transmitPacket(sentAt, len(l.packets)-1)
-	}
-	l.packets[len(l.packets)-1].deliver = deliver
-	l.armTimer()
+func (l *link) readMillis() pagelink.Millis {
+	return pagelink.ConvertToMillis(clock.Time(l.connection.page.invokedAt))
 }
 
-func (l *tcpLink) transmitPacket(now client.Time, index int) {
-	sent := &l.packets[index]
-	delivery := l.page.config.Transmit(l.direction, l.server, sent.size, sent.isLost)
-	if sent.isLost = delivery.Count == 0; sent.isLost {
-		sent.dueAt = now.Add((2*l.delay + minRetransmissionTimeout) << sent.lossCount)
-		sent.lossCount++
+func (l *link) send(message pagelink.Message) {
+	l.stream.Queue(message)
+	l.flushTimer.ResetAt(0)
+}
+
+// advance sends what is due. Like the page, it has no timer but the tick.
+func (l *link) advance() {
+	if !l.connection.isClosed() {
+		l.stream.Flush(l.readMillis())
+		l.stream.Advance(l.readMillis())
+	}
+}
+
+func (l *link) receiveSocketMessages(messages []pagelink.Message) {
+	for _, message := range messages {
+		if offer := l.stream.ReceiveSocketMessage(message).Offer; offer != nil && !l.connection.isClosed() {
+			l.openPath(*offer)
+		}
+	}
+	l.dispatchMessages()
+}
+
+func (l *link) openPath(offer rtpconn.Offer) {
+	page := l.connection.page
+	path, fingerprint, err := openRTPPath(page, offer, rtpconn.Handler{
+		OnOpen: func() { page.Invoke(func() { l.stream.OpenPath(l.readMillis()) }) },
+		OnPayload: func(payload []byte) {
+			datagram := slices.Clone(payload)
+			page.Invoke(func() {
+				l.stream.ReceiveDatagram(l.readMillis(), datagram)
+				l.dispatchMessages()
+			})
+		},
+	})
+	if err != nil {
+		page.config.OnError(err)
 		return
 	}
-	if l.delay == 0 || delivery.Delays[0] < l.delay {
-		l.delay = delivery.Delays[0]
-	}
-	sent.dueAt = now.Add(delivery.Delays[0])
-	for earlier := range l.packets[:index] {
-		if lost := &l.packets[earlier]; lost.isLost {
-			lost.dueAt = min(lost.dueAt, sent.dueAt.Add(l.delay))
-		}
-	}
+	l.path = path
+	context.AfterFunc(l.connection.lifetime, func() { _ = page.config.Loop.Post(path.close) })
+	l.WriteSocket(pagelink.Control{Fingerprint: fingerprint}.Encode())
 }
 
-func (l *tcpLink) advance() {
-	now := l.page.invokedAt
-	for index := range l.packets {
-		if l.packets[index].isLost && l.packets[index].dueAt <= now {
-			l.transmitPacket(now, index)
-		}
+func (l *link) dispatchMessages() {
+	if len(l.unread) > 0 {
+		l.connection.receiveMessages(l.unread)
+		l.unread = l.unread[:0]
 	}
-	for len(l.packets) > 0 && l.packets[0].dueAt <= now && !l.packets[0].isLost {
-		deliver := l.packets[0].deliver
-		if l.packets = l.packets[1:]; deliver != nil {
-			deliver()
-		}
-	}
-	l.armTimer()
+	l.advance()
 }
 
-func (l *tcpLink) armTimer() {
-	if len(l.packets) == 0 {
-		return
-	}
-	dueAt := l.packets[0].dueAt
-	for _, pending := range l.packets {
-		if pending.isLost {
-			dueAt = min(dueAt, pending.dueAt)
-		}
-	}
-	l.timer.ResetAt(dueAt)
+func (l *link) WriteSocket(message pagelink.Message) {
+	messageType, content := message.GetType(), slices.Clone(message.Content)
+	l.uplink.send(l.connection.page.invokedAt, len(content), func() {
+		_ = l.socket.Write(context.Background(), messageType, content) // The reader notices a failure.
+	})
 }
+
+func (l *link) SendDatagram(datagram []byte) { l.path.sendDatagram(datagram) }
+
+// Deliver keeps the content without a copy, because this link never reuses what it passes to the stream.
+func (l *link) Deliver(message pagelink.Message) { l.unread = append(l.unread, message) }
+
+func (*link) AllowsRepeatedRepair() bool { return true }

@@ -18,6 +18,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/gateway/browser"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/netem"
 )
 
@@ -32,10 +33,14 @@ type Config struct {
 	TLS     *tls.Config
 	// AlarmSequence is that of the handset's latest alarm in an earlier page load.
 	AlarmSequence uint64
-	// Transmit returns the outcome of one packet on the handset's link.
+	// OpenPort opens a UDP socket on the handset's link.
+	OpenPort func() (*eventloop.Port, error)
+	// Transmit returns the outcome of one TCP packet on the handset's link.
 	Transmit func(direction netem.Direction, server netip.AddrPort, size int, isRetransmission bool) netem.Delivery
 	OnEvent  func(client.Event)
 	OnFrame  func(client.Frame)
+	// OnError reports a failure of the emulation.
+	OnError func(error)
 }
 
 // Page has the methods of client.InlineHandset that the generator uses. It belongs to the loop's goroutine.

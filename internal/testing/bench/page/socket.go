@@ -10,20 +10,16 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/network/netem"
+	"ringtalk/internal/network/pagelink"
 	"ringtalk/internal/network/wsconn"
 )
-
-type receivedMessage struct {
-	isBinary bool
-	content  []byte
-}
 
 // socketReader is the TCP connection under a WebSocket. The messages that were decoded since its previous Read
 // arrived together, and it passes them to the downlink as one piece of data.
 type socketReader struct {
 	*wsconn.Stream
 	connection *connection
-	messages   []receivedMessage
+	messages   []pagelink.Message
 }
 
 // runSocket dials url and reads until the connection ends. It runs on a goroutine of its own.
@@ -41,11 +37,11 @@ func (c *connection) runSocket(url string) {
 	socket.SetReadLimit(-1)
 	c.post(func() {
 		server := reader.RemoteAddr().(*net.TCPAddr).AddrPort()
-		c.socket = socket
-		c.uplink, c.downlink = newTCPLink(c.page, netem.Uplink, server), newTCPLink(c.page, netem.Downlink, server)
+		c.link.socket = socket
+		c.link.uplink, c.link.downlink = newTCPLink(c.page, netem.Uplink, server), newTCPLink(c.page, netem.Downlink, server)
 	})
 	reader.readMessages(socket)
-	c.post(func() { c.downlink.send(client.Now(), 1, c.close) })
+	c.post(func() { c.link.downlink.send(client.Now(), 1, c.close) })
 }
 
 func (c *connection) post(operation func()) {
@@ -75,7 +71,7 @@ func (r *socketReader) readMessages(socket *websocket.Conn) {
 			return
 		}
 		isBinary := messageType == websocket.MessageBinary
-		r.messages = append(r.messages, receivedMessage{isBinary, bytes.Clone(buffer.Bytes())})
+		r.messages = append(r.messages, pagelink.Message{IsBinary: isBinary, Content: bytes.Clone(buffer.Bytes())})
 	}
 }
 
@@ -83,10 +79,10 @@ func (r *socketReader) Read(buffer []byte) (int, error) {
 	if len(r.messages) > 0 {
 		c, messages, arrivedAt, size := r.connection, r.messages, client.Now(), 1
 		for _, received := range messages {
-			size += len(received.content)
+			size += len(received.Content)
 		}
 		r.messages = nil
-		c.post(func() { c.downlink.send(arrivedAt, size, func() { c.receiveMessages(messages) }) })
+		c.post(func() { c.link.downlink.send(arrivedAt, size, func() { c.link.receiveSocketMessages(messages) }) })
 	}
 	return r.Stream.Read(buffer)
 }

@@ -1,4 +1,6 @@
 import { ClockOffset, getJumpTotal, hasJumpedSince, readClock } from "../base/clock";
+import type { Message } from "../link/format";
+import { Link } from "../link/link";
 import {
   getAlarmKey,
   decodeFrame,
@@ -37,7 +39,6 @@ const CONNECT_TIMEOUT_MS = 5000;
 const MAX_DELAY_ERROR_MS = 2;
 /** A jump of the wall clock shortens leases and the frames' lifetimes until the next pong. A larger one causes a ping. */
 const MAX_UNMEASURED_JUMP_MS = 20;
-const MAX_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
 const UPLOAD_PAUSE_MS = 100;
 const CLOSED_REPLY = {
   error: "The connection closed before the server answered, so the outcome is unknown.",
@@ -45,6 +46,8 @@ const CLOSED_REPLY = {
 const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 
 export interface ConnectionListener {
+  /** Paces the datagrams. Without it, a connection uses only its WebSocket. */
+  readonly audioContext?: AudioContext;
   /** An upload leaves the link to the user's live speech. */
   readonly isButtonDown: boolean;
   /** Why the servers refuse this page, if they do. */
@@ -72,8 +75,9 @@ export class CallError extends Error {
   }
 }
 
-/** One WebSocket to one gateway, which runs a handset on the page's behalf. */
+/** One link to one gateway, which runs a handset on the page's behalf. */
 export class Connection {
+  readonly link: Link;
   readonly offset = new ClockOffset();
   readonly joinedGroups = new Set<string>();
   /** The gateway's latest report of each watched floor, by group, and of each alarm, by getAlarmKey. */
@@ -104,7 +108,6 @@ export class Connection {
   /** The upload whose fragments are being sent. No other upload may start meanwhile. */
   unsentUpload: { group: string; token: string } | undefined;
   private probedRoundTrip = 0;
-  private readonly socket: WebSocket;
   private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
   private unreadProfile: Profile | undefined;
   private watchedGroups: string[] = [];
@@ -127,10 +130,14 @@ export class Connection {
     private readonly listener: ConnectionListener,
     query: string,
   ) {
-    this.socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/browser/socket${query}`);
-    this.socket.binaryType = "arraybuffer";
-    this.socket.onmessage = (event: MessageEvent<string | ArrayBuffer>) => this.receiveData(event.data);
-    this.socket.onclose = () => this.close();
+    this.link = new Link(
+      `${server.url.replace(/^http/, "ws")}/browser/socket${query}`,
+      listener.audioContext,
+      {
+        handleMessage: (data) => this.receiveData(data),
+        handleClose: () => this.close(),
+      },
+    );
   }
 
   get isUsable(): boolean {
@@ -206,6 +213,7 @@ export class Connection {
 
   /** Counts elapsedTime against the timeouts, and sends a ping once per pingInterval. */
   checkLiveness(elapsedTime: number, pingInterval: number): void {
+    this.link.advance();
     if (this.unansweredTime !== undefined) {
       this.unansweredTime += elapsedTime;
       const timeout = this.isCongested ? CONGESTED_RESPONSE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
@@ -229,8 +237,7 @@ export class Connection {
 
   close(): void {
     this.isClosed = true;
-    this.socket.onmessage = this.socket.onclose = null;
-    this.socket.close();
+    this.link.close();
     this.pendingCalls.forEach((settle) => settle(CLOSED_REPLY));
     this.pendingCalls.clear();
   }
@@ -289,9 +296,8 @@ export class Connection {
     return this.probedRoundTrip;
   }
 
-  private sendData(data: string | Uint8Array): void {
-    if (this.socket.bufferedAmount > MAX_SEND_BUFFER_BYTES) this.close();
-    if (this.hasSentHello && !this.isClosed) this.socket.send(data);
+  private sendData(data: Message): void {
+    if (this.hasSentHello && !this.isClosed) this.link.send(data);
   }
 
   private receiveData(data: string | ArrayBuffer): void {

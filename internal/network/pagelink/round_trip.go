@@ -1,0 +1,39 @@
+package pagelink
+
+const (
+	// fixedPointScale keeps the averages in integers, which Go and JavaScript round alike.
+	fixedPointScale = 16
+	// initialDeviation applies until there are several samples.
+	initialDeviation Millis = 10
+	// minTimeoutMargin covers the timers and the polling of both ends on a link without jitter.
+	minTimeoutMargin Millis = 15
+	// A round trip of maxQueueingDelay above the least one shows a queue, which copies would lengthen.
+	maxQueueingDelay Millis = 100
+	// An answer after maxRoundTrip comes from a page that was suspended, and says nothing about the path.
+	maxRoundTrip Millis = 2000
+)
+
+// roundTrip estimates the round trip of the datagram path, without the time for which the peer held its answer.
+type roundTrip struct {
+	hasSample bool
+	// mean and deviation are multiplied by fixedPointScale.
+	mean, deviation Millis
+	least, latest   Millis
+}
+
+func (r *roundTrip) addSample(sample Millis) {
+	scaled := sample * fixedPointScale
+	if !r.hasSample {
+		*r = roundTrip{hasSample: true, mean: scaled, deviation: initialDeviation * fixedPointScale, least: sample}
+	}
+	r.deviation += (max(scaled-r.mean, r.mean-scaled) - r.deviation) / 8
+	r.mean += (scaled - r.mean) / 8
+	r.least, r.latest = min(r.least+1, sample), sample // The increment follows a move to a slower network.
+}
+
+// getTimeout is shorter than that of TCP, because a needless first repair costs only one datagram.
+func (r *roundTrip) getTimeout() Millis {
+	return r.mean/fixedPointScale + max(3*r.deviation/fixedPointScale, minTimeoutMargin)
+}
+
+func (r *roundTrip) isQueueing() bool { return r.latest > r.least+maxQueueingDelay }

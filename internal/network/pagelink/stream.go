@@ -1,0 +1,344 @@
+// Package pagelink is the link between a browser page and its gateway: one ordered, reliable sequence of messages
+// in each direction. They travel as datagrams while that path works, because TCP repairs a loss too late for audio,
+// and otherwise on the WebSocket.
+//
+// Stream is the protocol, without I/O. web/src/core/link is its twin, and both pass testdata/page_vectors.txt.gz.
+// Server and Link run it on a server. journal/page-link.md compares the alternatives.
+package pagelink
+
+import (
+	"math"
+	"time"
+
+	"ringtalk/internal/base/clock"
+)
+
+// Millis is a time or a duration in milliseconds.
+type Millis int64
+
+// Never is the deadline of a stream that needs no Advance.
+const Never Millis = math.MaxInt64
+
+// ConvertToMillis rounds now down.
+func ConvertToMillis(now clock.Time) Millis { return Millis(time.Duration(now).Milliseconds()) }
+
+// ConvertToTime is the inverse of ConvertToMillis. m must not be Never.
+func (m Millis) ConvertToTime() clock.Time { return clock.Time(time.Duration(m) * time.Millisecond) }
+
+const (
+	// maxUnackedBytes bounds the datagram path, which has no congestion control. More goes on the WebSocket.
+	maxUnackedBytes = 16 << 10
+	// An overdue message is repaired in repairRoundCount rounds, because its frames expire before the outcome of the
+	// first is known. If none succeeds, the stream falls back to the WebSocket.
+	repairRoundCount          = 4
+	repairInterval     Millis = 15
+	maxRepairDatagrams        = 3
+	// tailRepeatDelay is the pause in a talker's frames after which its last ones are repeated without new ones.
+	tailRepeatDelay Millis = 30
+	// A path that is down is tested at intervals that double, from the latest message on.
+	minTestInterval Millis = 100
+	maxTestInterval Millis = 3200
+	// socketIdleTimeout keeps a proxy from closing the WebSocket while datagrams carry everything.
+	socketIdleTimeout Millis = 20_000
+)
+
+// Role has the constants in which the two ends differ.
+type Role struct {
+	// ackDelay lets an acknowledgement wait for a message that it can accompany. peerAckDelay is the other end's.
+	ackDelay, peerAckDelay Millis
+	// redundancyWindow is the age up to which each datagram repeats the unacknowledged messages.
+	redundancyWindow Millis
+	// sendsProbes precedes the later repairs with empty datagrams, which outlast a run of lost packets.
+	sendsProbes bool
+}
+
+// The two ends. A delay of a talker's frames leaves all listeners less time for their repairs, so a page repeats
+// its frames without waiting for a timeout.
+var (
+	GatewayRole = Role{ackDelay: 30, sendsProbes: true}
+	PageRole    = Role{peerAckDelay: 30, redundancyWindow: 70}
+)
+
+// Output receives the effects of a Stream. Its methods must not call the stream, nor retain their arguments.
+type Output interface {
+	WriteSocket(message Message)
+	SendDatagram(datagram []byte)
+	Deliver(message Message)
+	// AllowsRepeatedRepair reports whether the sender can afford another round for the same messages.
+	AllowsRepeatedRepair() bool
+}
+
+type pathState uint8
+
+const (
+	pathClosed pathState = iota
+	pathDown             // The WebSocket carries the messages until the peer confirms them with a datagram.
+	pathUp
+)
+
+// entry describes one encoded message in Stream.buffer.
+type entry struct {
+	size     int32
+	isBinary bool
+	sentAt   Millis
+}
+
+// Stream is one end of a link. It is not safe for concurrent use.
+type Stream struct {
+	role   Role
+	output Output
+	state  pathState
+
+	// entries has the unacknowledged messages from firstIndex on, and buffer their encoding. The first flushedCount
+	// may be sent, and the first sentCount have been.
+	entries                 []entry
+	buffer                  []byte
+	firstIndex              int64
+	flushedCount, sentCount int
+	// socketIndex follows the latest message that was written to the WebSocket.
+	socketIndex int64
+	socketUseAt Millis
+
+	roundTrip            roundTrip
+	repairCount          int
+	repairAt, repeatAt   Millis
+	testAt, testInterval Millis
+	receiver             receiver
+	ackAt, echoOffset    Millis
+	datagram             []byte
+}
+
+// NewStream returns a stream that uses only the WebSocket until OpenPath.
+func NewStream(role Role, output Output) *Stream {
+	return &Stream{role: role, output: output, repeatAt: Never, testAt: Never, ackAt: Never}
+}
+
+// UsesDatagrams reports whether the next small message will travel as a datagram.
+func (s *Stream) UsesDatagrams() bool { return s.state == pathUp }
+
+// OpenPath says that Output.SendDatagram can be used.
+func (s *Stream) OpenPath(now Millis) {
+	s.state, s.testAt, s.testInterval, s.socketUseAt = pathDown, now, minTestInterval, now
+}
+
+// Queue adds a copy of message to the next Flush.
+func (s *Stream) Queue(message Message) {
+	offset := len(s.buffer)
+	s.buffer = appendMessage(s.buffer, message)
+	s.entries = append(s.entries, entry{size: int32(len(s.buffer) - offset), isBinary: message.IsBinary})
+}
+
+// Flush writes the queued messages to the WebSocket, or leaves them to the next Advance.
+func (s *Stream) Flush(now Millis) {
+	if s.flushedCount == len(s.entries) {
+		return
+	}
+	fitsDatagrams := s.state == pathUp && len(s.buffer) <= maxUnackedBytes
+	for _, queued := range s.entries[s.flushedCount:] {
+		fitsDatagrams = fitsDatagrams && queued.size <= maxMessageBytes
+	}
+	if s.flushedCount = len(s.entries); !fitsDatagrams {
+		s.FallBack(now)
+	} else if now-s.socketUseAt >= socketIdleTimeout {
+		s.writeSocketIndex(now)
+	}
+}
+
+// FallBack writes the unacknowledged messages to the WebSocket, which carries the next ones too until the datagram
+// path has passed a test. Call it before the WebSocket closes.
+func (s *Stream) FallBack(now Millis) {
+	remainder, discardedCount := s.buffer, 0
+	for position, flushed := range s.entries[:s.flushedCount] {
+		// TCP may stall too, so the messages remain that datagrams could repair.
+		if s.state == pathClosed || flushed.size > maxMessageBytes || len(remainder) > maxUnackedBytes {
+			discardedCount = position + 1
+		}
+		var message Message
+		message, remainder, _ = parseMessage(remainder) // Queue has encoded it.
+		if index := s.firstIndex + int64(position); index >= s.socketIndex {
+			if index > s.socketIndex {
+				s.socketIndex = index
+				s.writeSocketIndex(now)
+			}
+			s.output.WriteSocket(message)
+			s.socketIndex, s.socketUseAt = index+1, now
+		}
+	}
+	if s.discardEntries(discardedCount); s.state != pathClosed {
+		s.state, s.testInterval, s.testAt = pathDown, minTestInterval, min(s.testAt, now+minTestInterval)
+	}
+}
+
+func (s *Stream) writeSocketIndex(now Millis) {
+	s.socketUseAt = now
+	s.output.WriteSocket(Control{Index: &s.socketIndex}.Encode())
+}
+
+func (s *Stream) discardEntries(count int) {
+	s.buffer = s.buffer[:copy(s.buffer, s.buffer[s.computeOffset(count):])]
+	s.entries = s.entries[:copy(s.entries, s.entries[count:])]
+	s.firstIndex += int64(count)
+	s.flushedCount, s.sentCount, s.repairCount = s.flushedCount-count, max(s.sentCount-count, 0), 0
+	if len(s.buffer) == 0 && cap(s.buffer) > maxUnackedBytes/2 {
+		s.buffer, s.entries = nil, nil
+	}
+}
+
+func (s *Stream) computeOffset(position int) (offset int) {
+	for _, earlier := range s.entries[:position] {
+		offset += int(earlier.size)
+	}
+	return offset
+}
+
+// ReceiveSocketMessage handles a message of the WebSocket, and returns it if it is a Control.
+func (s *Stream) ReceiveSocketMessage(message Message) Control {
+	control, isControl := parseControl(message)
+	if control.Index != nil {
+		s.receiver.socketIndex = *control.Index
+	} else if !isControl {
+		s.receiver.socketIndex++
+		s.receiver.addMessage(s.receiver.socketIndex-1, message, s.output)
+	}
+	return control
+}
+
+// ReceiveDatagram ignores a malformed datagram.
+func (s *Stream) ReceiveDatagram(now Millis, datagram []byte) {
+	received, messages, err := parseHeader(datagram)
+	ackedCount := received.receivedCount - s.firstIndex
+	if err != nil || s.state == pathClosed || ackedCount > int64(s.flushedCount) {
+		return
+	}
+	if received.flags&flagNeedsAck != 0 {
+		s.ackAt, s.echoOffset = min(s.ackAt, now+s.role.ackDelay), Millis(received.sentAt)-now
+	}
+	if ackedCount > 0 {
+		s.discardEntries(int(ackedCount))
+	}
+	// The added millisecond covers the rounding of the clock readings.
+	if sample := Millis(uint16(now+1) - received.echo); received.flags&flagHasEcho != 0 && sample <= maxRoundTrip {
+		s.roundTrip.addSample(sample)
+		if s.state == pathDown && ackedCount >= 0 && !s.roundTrip.isQueueing() {
+			s.state, s.testAt, s.sentCount, s.repairCount = pathUp, Never, 0, 0
+		}
+	}
+	for index := received.firstIndex; len(messages) > 0; index++ {
+		var message Message
+		message, messages, _ = parseMessage(messages) // parseHeader has checked it.
+		s.receiver.addMessage(index, message, s.output)
+	}
+}
+
+// NextDeadline returns when Advance is next required, or Never.
+func (s *Stream) NextDeadline() Millis {
+	switch {
+	case s.state != pathUp:
+		return min(s.ackAt, s.testAt)
+	case s.sentCount < s.flushedCount:
+		return 0
+	}
+	return min(s.ackAt, s.repeatAt, s.computeRepairTime())
+}
+
+func (s *Stream) computeRepairTime() Millis {
+	switch {
+	case s.sentCount == 0:
+		return Never
+	case s.repairCount > 0:
+		return s.repairAt
+	}
+	return s.entries[0].sentAt + s.getAckTimeout()
+}
+
+func (s *Stream) getAckTimeout() Millis { return s.roundTrip.getTimeout() + s.role.peerAckDelay }
+
+// Advance sends the datagrams that are due.
+func (s *Stream) Advance(now Millis) {
+	if s.state == pathUp && now >= s.computeRepairTime() {
+		s.repairMessages(now)
+	}
+	if s.state == pathUp && (s.sentCount < s.flushedCount || now >= s.repeatAt) {
+		s.sendRecentMessages(now)
+	}
+	isTestDue := now >= s.testAt
+	if isTestDue {
+		if s.testAt, s.testInterval = now+s.testInterval, 2*s.testInterval; s.testInterval > 2*maxTestInterval {
+			s.testAt = Never
+		}
+	}
+	if isTestDue || now >= s.ackAt {
+		s.sendDatagram(now, 0, 0, 0)
+	}
+}
+
+// sendRecentMessages sends the new messages, after those of the redundancy window that fit into the same datagram.
+func (s *Stream) sendRecentMessages(now Millis) {
+	start, byteCount := s.sentCount, s.computeOffset(s.flushedCount)-s.computeOffset(s.sentCount)
+	for ; start > 0 && !s.roundTrip.isQueueing(); start-- {
+		earlier := s.entries[start-1]
+		if byteCount += int(earlier.size); byteCount > maxMessageBytes || now-earlier.sentAt >= s.role.redundancyWindow {
+			break
+		}
+	}
+	for ; s.sentCount < s.flushedCount; s.sentCount++ {
+		s.entries[s.sentCount].sentAt = now
+	}
+	var flags byte
+	s.repeatAt = Never
+	for _, recent := range s.entries[start:s.sentCount] {
+		if recent.isBinary {
+			flags = flagIsUrgent
+		}
+	}
+	if flags != 0 && s.role.redundancyWindow > 0 {
+		s.repeatAt = now + tailRepeatDelay
+	}
+	s.sendMessages(now, flags, start, math.MaxInt)
+}
+
+func (s *Stream) repairMessages(now Millis) {
+	round := s.repairCount
+	if round == repairRoundCount {
+		s.FallBack(now)
+		s.testAt = now
+		return
+	}
+	if s.repairCount, s.repairAt = round+1, now+repairInterval; s.repairCount == repairRoundCount {
+		s.repairAt = now + s.getAckTimeout()
+	}
+	if round > 0 && (s.roundTrip.isQueueing() || !s.output.AllowsRepeatedRepair()) {
+		return
+	}
+	if round > 0 && s.role.sendsProbes {
+		for range round + 1 {
+			s.sendDatagram(now, 0, 0, 0)
+		}
+	}
+	s.sendMessages(now, flagIsUrgent, 0, maxRepairDatagrams)
+}
+
+// sendMessages packs the entries from start to sentCount into at most datagramCount datagrams.
+func (s *Stream) sendMessages(now Millis, flags byte, start, datagramCount int) {
+	for ; start < s.sentCount && datagramCount > 0; datagramCount-- {
+		end := start
+		for byteCount := int32(0); end < s.sentCount && byteCount+s.entries[end].size <= maxMessageBytes; end++ {
+			byteCount += s.entries[end].size
+		}
+		s.sendDatagram(now, flags|flagNeedsAck|flagHasMessages, start, end)
+		start = end
+	}
+}
+
+// sendDatagram sends the entries from start to end, which may be none.
+func (s *Stream) sendDatagram(now Millis, flags byte, start, end int) {
+	sent := header{flags, uint16(now), 0, s.receiver.receivedCount, s.firstIndex + int64(start)}
+	if s.state == pathDown {
+		sent.flags |= flagNeedsAck
+	}
+	if s.ackAt != Never {
+		sent.flags, sent.echo, s.ackAt = sent.flags|flagHasEcho, uint16(now+s.echoOffset), Never
+	}
+	s.datagram = append(sent.appendTo(s.datagram[:0]), s.buffer[s.computeOffset(start):s.computeOffset(end)]...)
+	s.output.SendDatagram(s.datagram)
+}

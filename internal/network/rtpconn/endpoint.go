@@ -1,0 +1,203 @@
+// Package rtpconn exchanges datagrams with browsers, as the payloads of a WebRTC audio track. It has the parts of
+// WebRTC that a server with a reachable address needs: ICE lite, a DTLS handshake and SRTP.
+//
+// It shares the server's UDP port, and needs no certificate from an operator.
+package rtpconn
+
+import (
+	"crypto/rand"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/pion/stun/v4"
+
+	"ringtalk/internal/base/machine"
+)
+
+const (
+	// maxAddressCount bounds the addresses of one session. A browser tests each of its networks.
+	maxAddressCount = 8
+	// maxHandshakeCount bounds the goroutines and the CPU time of a mass connection. A waiting page uses its WebSocket.
+	maxHandshakeCount = 128
+)
+
+// Offer is what a browser needs to connect to a session.
+type Offer struct {
+	Address     string `json:"address"`
+	Port        uint16 `json:"port"`
+	User        string `json:"user"`
+	Password    string `json:"password"`
+	Fingerprint string `json:"fingerprint"`
+}
+
+// Handler receives the events of a session.
+type Handler struct {
+	// OnOpen says that SendPayload can be used.
+	OnOpen func()
+	// OnPayload must not retain payload.
+	OnPayload func(payload []byte)
+}
+
+// Endpoint has the sessions of one UDP port. It and its sessions belong to one goroutine.
+type Endpoint struct {
+	sender            machine.Sender
+	post              func(operation func()) error
+	certificate       *Certificate
+	sessionsByUser    map[string]*Session
+	sessionsByAddress map[netip.AddrPort]*Session
+	handshakeCount    int
+	request, response stun.Message
+}
+
+// Session is the connection of one browser.
+type Session struct {
+	endpoint                        *Endpoint
+	handler                         Handler
+	user, password, peerFingerprint string
+	// addresses has those from which a valid binding request came, oldest first. The session sends to address.
+	addresses []netip.AddrPort
+	address   netip.AddrPort
+	// handshake is nil before its start and after its success, which sets channel.
+	handshake *Handshake
+	channel   *Channel
+}
+
+// NewEndpoint returns an endpoint without sessions. Other goroutines use post to run an operation on the endpoint's.
+func NewEndpoint(sender machine.Sender, post func(operation func()) error) (*Endpoint, error) {
+	certificate, err := NewCertificate()
+	return &Endpoint{
+		sender: sender, post: post, certificate: certificate,
+		sessionsByUser: map[string]*Session{}, sessionsByAddress: map[netip.AddrPort]*Session{},
+	}, err
+}
+
+// OpenSession returns a session that waits for its peer until Close.
+func (e *Endpoint) OpenSession(handler Handler) *Session {
+	const userLength = 16
+	s := &Session{endpoint: e, handler: handler, user: rand.Text()[:userLength], password: rand.Text()}
+	e.sessionsByUser[s.user] = s
+	return s
+}
+
+// HandleDatagram returns false, and leaves datagram as it is, if that belongs to another protocol of the port.
+func (e *Endpoint) HandleDatagram(source netip.AddrPort, datagram []byte) bool {
+	switch {
+	case len(datagram) == 0:
+		return false
+	case datagram[0] == 0 && stun.IsMessage(datagram):
+		e.answerBindingRequest(source, datagram)
+		return true
+	case datagram[0]&^1 != rtpFirstByte && !IsHandshake(datagram): // The low bit is RTCP's count of reports.
+		return false
+	}
+	s := e.sessionsByAddress[source]
+	switch {
+	case s == nil:
+		return datagram[0] == rtpFirstByte
+	case s.handshake != nil && IsHandshake(datagram):
+		s.address = source
+		s.handshake.HandleDatagram(datagram)
+	case s.channel != nil:
+		if payload := s.channel.Open(datagram); payload != nil {
+			s.address = source
+			s.handler.OnPayload(payload)
+		}
+	}
+	return true
+}
+
+func (e *Endpoint) answerBindingRequest(source netip.AddrPort, datagram []byte) {
+	var username stun.Username
+	if stun.Decode(datagram, &e.request) != nil || e.request.Type != stun.BindingRequest ||
+		username.GetFrom(&e.request) != nil {
+		return
+	}
+	user, _, _ := strings.Cut(username.String(), ":")
+	s := e.sessionsByUser[user]
+	if owner := e.sessionsByAddress[source]; s == nil || owner != nil && owner != s {
+		return
+	}
+	integrity := stun.NewShortTermIntegrity(s.password)
+	if integrity.Check(&e.request) != nil {
+		return
+	}
+	s.addAddress(source)
+	mapped := &stun.XORMappedAddress{IP: source.Addr().AsSlice(), Port: int(source.Port())}
+	transaction := stun.NewTransactionIDSetter(e.request.TransactionID)
+	if e.response.Build(transaction, stun.BindingSuccess, mapped, integrity, stun.Fingerprint) == nil {
+		e.sender.SendDatagram(source, e.response.Raw)
+	}
+	s.startHandshake()
+}
+
+func (s *Session) addAddress(address netip.AddrPort) {
+	if s.channel == nil {
+		s.address = address
+	}
+	s.addresses = append(slices.DeleteFunc(s.addresses, func(old netip.AddrPort) bool { return old == address }), address)
+	s.endpoint.sessionsByAddress[address] = s
+	if len(s.addresses) > maxAddressCount {
+		delete(s.endpoint.sessionsByAddress, s.addresses[0])
+		s.addresses = slices.Delete(s.addresses, 0, 1)
+	}
+}
+
+// BuildOffer returns the offer of a session whose port a browser reaches at address.
+func (s *Session) BuildOffer(address netip.AddrPort) Offer {
+	host := address.Addr().WithZone("").String()
+	return Offer{host, address.Port(), s.user, s.password, s.endpoint.certificate.Fingerprint}
+}
+
+// SetPeerFingerprint names the only certificate that the peer may present.
+func (s *Session) SetPeerFingerprint(fingerprint string) {
+	s.peerFingerprint = fingerprint
+	s.startHandshake()
+}
+
+// startHandshake does nothing until the peer's fingerprint and address are known, nor while too many handshakes
+// run. The peer repeats its binding request. As the DTLS client, the session controls the retransmissions, and need
+// not stay for a lost last flight.
+func (s *Session) startHandshake() {
+	e := s.endpoint
+	isReady := s.peerFingerprint != "" && s.address.IsValid() && e.handshakeCount < maxHandshakeCount
+	if !isReady || s.handshake != nil || s.channel != nil {
+		return
+	}
+	e.handshakeCount++
+	// post fails only when the server stops.
+	s.handshake = StartHandshake(HandshakeConfig{
+		IsClient: true, Certificate: e.certificate, PeerFingerprint: s.peerFingerprint,
+		Send: func(datagram []byte) { _ = e.post(func() { s.sendDatagram(datagram) }) },
+		Done: func(channel *Channel, err error) { _ = e.post(func() { s.finishHandshake(channel, err) }) },
+	})
+}
+
+func (s *Session) finishHandshake(channel *Channel, err error) {
+	if s.endpoint.handshakeCount--; err != nil {
+		s.Close()
+	} else if s.address.IsValid() {
+		s.handshake, s.channel = nil, channel
+		s.handler.OnOpen()
+	}
+}
+
+func (s *Session) sendDatagram(datagram []byte) {
+	if s.address.IsValid() {
+		s.endpoint.sender.SendDatagram(s.address, datagram)
+	}
+}
+
+// SendPayload sends one datagram of an open session.
+func (s *Session) SendPayload(payload []byte) { s.sendDatagram(s.channel.Seal(payload)) }
+
+// Close ends the session without a message. It may be called repeatedly.
+func (s *Session) Close() {
+	delete(s.endpoint.sessionsByUser, s.user)
+	for _, address := range s.addresses {
+		delete(s.endpoint.sessionsByAddress, address)
+	}
+	if s.addresses, s.address = nil, (netip.AddrPort{}); s.handshake != nil {
+		_ = s.handshake.Close() // It always succeeds.
+	}
+}

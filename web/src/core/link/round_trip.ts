@@ -1,0 +1,33 @@
+// The twin of internal/network/pagelink/round_trip.go, which has the reasons for the constants.
+
+const FIXED_POINT_SCALE = 16;
+const INITIAL_DEVIATION_MS = 10;
+const MIN_TIMEOUT_MARGIN_MS = 15;
+const MAX_QUEUEING_DELAY_MS = 100;
+export const MAX_ROUND_TRIP_MS = 2000;
+
+/** Estimates the round trip of the datagram path, without the time for which the peer held its answer. */
+export class RoundTrip {
+  private mean = 0;
+  private deviation = INITIAL_DEVIATION_MS * FIXED_POINT_SCALE;
+  private least = Infinity;
+  private latest = 0;
+
+  get timeout(): number {
+    const margin = Math.max(Math.trunc((3 * this.deviation) / FIXED_POINT_SCALE), MIN_TIMEOUT_MARGIN_MS);
+    return Math.trunc(this.mean / FIXED_POINT_SCALE) + margin;
+  }
+
+  get isQueueing(): boolean {
+    return this.latest > this.least + MAX_QUEUEING_DELAY_MS;
+  }
+
+  addSample(sample: number): void {
+    const scaled = sample * FIXED_POINT_SCALE;
+    if (this.least === Infinity) this.mean = scaled;
+    this.deviation += Math.trunc((Math.abs(scaled - this.mean) - this.deviation) / 8);
+    this.mean += Math.trunc((scaled - this.mean) / 8);
+    this.least = Math.min(this.least + 1, sample);
+    this.latest = sample;
+  }
+}

@@ -1,0 +1,246 @@
+// The page's end of internal/network/pagelink/stream.go, which has the reasons for the constants. Both pass the
+// vectors of stream.test.ts. Times are whole milliseconds.
+import {
+  encodeControl,
+  encodeDatagram,
+  encodeMessage,
+  Flag,
+  MAX_MESSAGE_BYTES,
+  parseControl,
+  parseDatagram,
+  type Bytes,
+  type Control,
+  type Message,
+} from "./format";
+import { MAX_ROUND_TRIP_MS, RoundTrip } from "./round_trip";
+
+const MAX_UNACKED_BYTES = 16 * 1024;
+const REPAIR_ROUND_COUNT = 4;
+const REPAIR_INTERVAL_MS = 15;
+const MAX_REPAIR_DATAGRAMS = 3;
+const TAIL_REPEAT_DELAY_MS = 30;
+const MIN_TEST_INTERVAL_MS = 100;
+const MAX_TEST_INTERVAL_MS = 3200;
+const SOCKET_IDLE_TIMEOUT_MS = 20_000;
+const PEER_ACK_DELAY_MS = 30;
+const REDUNDANCY_WINDOW_MS = 70;
+
+/** Its methods must not call the stream. */
+export interface StreamOutput {
+  writeSocket(message: Message): void;
+  sendDatagram(datagram: Bytes): void;
+  deliver(message: Message): void;
+}
+
+interface Entry {
+  message: Message;
+  encoded: Bytes;
+  sentAt: number;
+}
+
+/** An ordered, reliable sequence of messages in each direction, on datagrams or else on the WebSocket. */
+export class Stream {
+  /** While the path is "down", the WebSocket carries the messages until the peer confirms them with a datagram. */
+  state: "closed" | "down" | "up" = "closed";
+  /** The unacknowledged messages from firstIndex on. The first flushedCount may be sent, and sentCount have been. */
+  private readonly entries: Entry[] = [];
+  private firstIndex = 0;
+  private flushedCount = 0;
+  private sentCount = 0;
+  /** Follows the latest message that was written to the WebSocket. */
+  private socketIndex = 0;
+  private socketUseAt = 0;
+  private readonly roundTrip = new RoundTrip();
+  private repairCount = 0;
+  private repairAt = 0;
+  private repeatAt = Infinity;
+  private testAt = Infinity;
+  private testInterval = 0;
+  /** The peer's clock minus this one at the latest datagram that needs an acknowledgement, until that is sent. */
+  private echoOffset: number | undefined;
+  private receivedCount = 0;
+  private peerSocketIndex = 0;
+  private readonly earlyMessages = new Map<number, Message>();
+
+  constructor(private readonly output: StreamOutput) {}
+
+  openPath(now: number): void {
+    this.state = "down";
+    this.testAt = this.socketUseAt = now;
+    this.testInterval = MIN_TEST_INTERVAL_MS;
+  }
+
+  queue(message: Message): void {
+    this.entries.push({ message, encoded: encodeMessage(message), sentAt: 0 });
+  }
+
+  /** Writes the queued messages to the WebSocket, or leaves them to the next advance. */
+  flush(now: number): void {
+    const queued = this.entries.slice(this.flushedCount);
+    if (queued.length === 0) return;
+    this.flushedCount = this.entries.length;
+    if (this.state !== "up" || countBytes(this.entries) > MAX_UNACKED_BYTES || queued.some(isLarge))
+      this.fallBack(now);
+    else if (now - this.socketUseAt >= SOCKET_IDLE_TIMEOUT_MS) this.writeSocketIndex(now);
+  }
+
+  /** Writes the unacknowledged messages to the WebSocket, which carries the next ones too until a test succeeds. */
+  fallBack(now: number): void {
+    let [remainingBytes, discardedCount] = [countBytes(this.entries), 0];
+    for (const [position, entry] of this.entries.slice(0, this.flushedCount).entries()) {
+      if (this.state === "closed" || isLarge(entry) || remainingBytes > MAX_UNACKED_BYTES)
+        discardedCount = position + 1;
+      remainingBytes -= entry.encoded.length;
+      const index = this.firstIndex + position;
+      if (index < this.socketIndex) continue;
+      if (index > this.socketIndex) {
+        this.socketIndex = index;
+        this.writeSocketIndex(now);
+      }
+      this.output.writeSocket(entry.message);
+      this.socketIndex = index + 1;
+      this.socketUseAt = now;
+    }
+    this.discardEntries(discardedCount);
+    if (this.state === "closed") return;
+    this.state = "down";
+    this.testInterval = MIN_TEST_INTERVAL_MS;
+    this.testAt = Math.min(this.testAt, now + MIN_TEST_INTERVAL_MS);
+  }
+
+  /** Returns message if it is a Control. */
+  receiveSocketMessage(message: Message): Control | undefined {
+    const control = parseControl(message);
+    if (control) this.peerSocketIndex = control.index ?? this.peerSocketIndex;
+    else this.addMessage(this.peerSocketIndex++, message);
+    return control;
+  }
+
+  receiveDatagram(now: number, datagram: Bytes): void {
+    const received = parseDatagram(datagram);
+    if (!received || this.state === "closed") return;
+    const ackedCount = received.receivedCount - this.firstIndex;
+    if (ackedCount > this.flushedCount) return;
+    if (received.flags & Flag.needsAck) this.echoOffset = received.sentAt - now;
+    if (ackedCount > 0) this.discardEntries(ackedCount);
+    const sample = (now + 1 - received.echo) & 0xffff;
+    if (received.flags & Flag.hasEcho && sample <= MAX_ROUND_TRIP_MS) {
+      this.roundTrip.addSample(sample);
+      if (this.state === "down" && ackedCount >= 0 && !this.roundTrip.isQueueing) {
+        this.state = "up";
+        this.testAt = Infinity;
+        this.sentCount = this.repairCount = 0;
+      }
+    }
+    received.messages.forEach((message, position) =>
+      this.addMessage(received.firstIndex + position, message),
+    );
+  }
+
+  /** Sends the datagrams that are due. */
+  advance(now: number): void {
+    if (this.state === "up" && now >= this.computeRepairTime()) this.repairMessages(now);
+    if (this.state === "up" && (this.sentCount < this.flushedCount || now >= this.repeatAt))
+      this.sendRecentMessages(now);
+    const isTestDue = now >= this.testAt;
+    if (isTestDue) {
+      this.testAt = this.testInterval > MAX_TEST_INTERVAL_MS ? Infinity : now + this.testInterval;
+      this.testInterval *= 2;
+    }
+    if (isTestDue || this.echoOffset !== undefined) this.sendDatagram(now, 0, 0, 0);
+  }
+
+  private addMessage(index: number, message: Message): void {
+    if (index >= this.receivedCount) this.earlyMessages.set(index, message);
+    for (let next; (next = this.earlyMessages.get(this.receivedCount)) !== undefined;) {
+      this.earlyMessages.delete(this.receivedCount++);
+      this.output.deliver(next);
+    }
+  }
+
+  private writeSocketIndex(now: number): void {
+    this.socketUseAt = now;
+    this.output.writeSocket(encodeControl({ index: this.socketIndex }));
+  }
+
+  private discardEntries(count: number): void {
+    this.entries.splice(0, count);
+    this.firstIndex += count;
+    this.flushedCount -= count;
+    this.sentCount = Math.max(this.sentCount - count, 0);
+    this.repairCount = 0;
+  }
+
+  private get ackTimeout(): number {
+    return this.roundTrip.timeout + PEER_ACK_DELAY_MS;
+  }
+
+  private computeRepairTime(): number {
+    const [oldest] = this.entries;
+    if (!oldest || this.sentCount === 0) return Infinity;
+    return this.repairCount > 0 ? this.repairAt : oldest.sentAt + this.ackTimeout;
+  }
+
+  /** Sends the new messages, after those of the redundancy window that fit into the same datagram. */
+  private sendRecentMessages(now: number): void {
+    const unsent = this.entries.slice(this.sentCount, this.flushedCount);
+    let [start, byteCount] = [this.sentCount, countBytes(unsent)];
+    for (let earlier; (earlier = this.entries[start - 1]) && !this.roundTrip.isQueueing; start--) {
+      byteCount += earlier.encoded.length;
+      if (byteCount > MAX_MESSAGE_BYTES || now - earlier.sentAt >= REDUNDANCY_WINDOW_MS) break;
+    }
+    for (const entry of unsent) entry.sentAt = now;
+    this.sentCount = this.flushedCount;
+    const hasAudio = this.entries
+      .slice(start, this.sentCount)
+      .some(({ message }) => typeof message !== "string");
+    this.repeatAt = hasAudio ? now + TAIL_REPEAT_DELAY_MS : Infinity;
+    this.sendMessages(now, hasAudio ? Flag.isUrgent : 0, start, Infinity);
+  }
+
+  private repairMessages(now: number): void {
+    if (this.repairCount === REPAIR_ROUND_COUNT) {
+      this.fallBack(now);
+      this.testAt = now;
+      return;
+    }
+    this.repairAt = now + (++this.repairCount === REPAIR_ROUND_COUNT ? this.ackTimeout : REPAIR_INTERVAL_MS);
+    if (this.repairCount === 1 || !this.roundTrip.isQueueing)
+      this.sendMessages(now, Flag.isUrgent, 0, MAX_REPAIR_DATAGRAMS);
+  }
+
+  /** Packs the entries from start to sentCount into at most datagramCount datagrams. */
+  private sendMessages(now: number, flags: number, start: number, datagramCount: number): void {
+    for (; start < this.sentCount && datagramCount > 0; datagramCount--) {
+      let end = start + 1;
+      while (end < this.sentCount && countBytes(this.entries.slice(start, end + 1)) <= MAX_MESSAGE_BYTES)
+        end++;
+      this.sendDatagram(now, flags | Flag.needsAck | Flag.hasMessages, start, end);
+      start = end;
+    }
+  }
+
+  /** Sends the entries from start to end, which may be none. */
+  private sendDatagram(now: number, flags: number, start: number, end: number): void {
+    const { echoOffset, receivedCount } = this;
+    this.echoOffset = undefined;
+    const header = {
+      flags:
+        flags | (this.state === "down" ? Flag.needsAck : 0) | (echoOffset === undefined ? 0 : Flag.hasEcho),
+      sentAt: now & 0xffff,
+      echo: echoOffset === undefined ? 0 : (now + echoOffset) & 0xffff,
+      receivedCount,
+      firstIndex: this.firstIndex + start,
+    };
+    const encodedMessages = this.entries.slice(start, end).map(({ encoded }) => encoded);
+    this.output.sendDatagram(encodeDatagram(header, encodedMessages));
+  }
+}
+
+function countBytes(entries: Entry[]): number {
+  return entries.reduce((byteCount, { encoded }) => byteCount + encoded.length, 0);
+}
+
+function isLarge({ encoded }: Entry): boolean {
+  return encoded.length > MAX_MESSAGE_BYTES;
+}
