@@ -10,12 +10,15 @@ import (
 
 // A server's cost is per datagram, so a talker uses the slack of the deadline for larger batches.
 const (
-	// initialFramesPerDatagram applies to the first initialFrameCount frames of a burst, while the
-	// listeners' playout delay is still short.
-	initialFramesPerDatagram = 3
-	initialFrameCount        = 12
-	steadyFramesPerDatagram  = 4
-	minFramesPerDatagram     = 2
+	steadyFramesPerDatagram = 4
+	minFramesPerDatagram    = 2
+	maxBatchingDelay        = (steadyFramesPerDatagram - 1) * wire.FrameDuration
+	// A burst starts with single frames, which listeners play soonest. Its batches grow by one frame per
+	// rampFrameCount frames, in which a player adds that much delay without a pause.
+	rampFrameCount = 7
+	// The short ramp skips the smallest batches, which cost the most on a busy server or a route with further hops.
+	shortRampFirstSize  = 3
+	shortRampFrameCount = 12
 	// repairReserve covers the jitter of a frame and of its repair, and the time to notice the loss.
 	repairReserve = 120 * time.Millisecond
 	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
@@ -25,6 +28,17 @@ const (
 
 // selectFramesPerDatagram returns the size of the next batch of a burst that has sentCount frames.
 func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
+	frameCount, rampSize := c.selectSteadyFramesPerDatagram(), 1+sentCount/rampFrameCount
+	switch {
+	case c.handset.config.FramesPerDatagram != 0 || c.handset.link.IsStalled():
+		return frameCount
+	case c.uplink.NeedsLargeBatches() || c.handset.config.UseHomeServer:
+		rampSize = shortRampFirstSize + sentCount/shortRampFrameCount
+	}
+	return uint8(min(uint32(frameCount), rampSize))
+}
+
+func (c *call) selectSteadyFramesPerDatagram() uint8 {
 	roundTrip, _ := c.uplink.GetRoundTripRange()
 	switch configured := c.handset.config.FramesPerDatagram; {
 	case configured == 0 && c.handset.link.IsStalled():
@@ -38,9 +52,5 @@ func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
 	}
 	transitTime, repairTime := c.uplink.EstimateWorstListener()
 	slack := subscription.PlayoutDeadline - transitTime - repairTime - repairReserve
-	frameCount := min(max(1+int(slack/wire.FrameDuration), minFramesPerDatagram), steadyFramesPerDatagram)
-	if sentCount < initialFrameCount {
-		frameCount = min(frameCount, initialFramesPerDatagram)
-	}
-	return uint8(frameCount)
+	return uint8(min(max(1+int(slack/wire.FrameDuration), minFramesPerDatagram), steadyFramesPerDatagram))
 }

@@ -25,6 +25,7 @@ const (
 	//   - the tokens of each join in receipts, and the reasons sound_off and suspended. Version 3 ignores both.
 	//   - directory commands of minor version 4, with MemberInputs; prepared requests, and DirectoryQuery.check.
 	//   - SelectionProfile, and is_broadcast of groups and assignments.
+	//   - KindPartialTalk, and SubscribeReply.needs_large_batches.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

@@ -16,6 +16,9 @@ const (
 	deliveryAllowance = 120 * time.Millisecond
 	// batchJitterAllowance is how long the frames wait for a batch that is overdue.
 	batchJitterAllowance = 30 * time.Millisecond
+	// maxRampLoad is the share of a capacity up to which bursts may start with single frames. Those cost three times
+	// what admission reserves, and a surge admits many before the load shows it.
+	maxRampLoad = 0.08
 )
 
 // delivery is a span of frames that is due to the subscribers.
@@ -47,6 +50,12 @@ func (t *stream) coalesceDelivery(now clock.Time, next delivery) delivery {
 		t.deferralTimer.ResetAt(nextBatchAt.Add(batchJitterAllowance))
 	}
 	return next
+}
+
+// needsLargeBatches reports whether a datagram per frame and subscriber might overload this server or its link.
+func (t *stream) needsLargeBatches() bool {
+	linkTime := time.Duration(len(t.subscribers)) * t.service.load.GetLinkInterval()
+	return linkTime.Seconds() > maxRampLoad*wire.FrameDuration.Seconds() || t.service.load.Stats().Load > maxRampLoad
 }
 
 func (t *stream) sendDeferredFrames() {

@@ -70,8 +70,9 @@ type parentReport struct {
 	bootID          uint64
 	observedAddress string
 	// isSelfAssigned says that the reply had a delegated route which lists the parent.
-	isSelfAssigned bool
-	mayBeCutOff    bool
+	isSelfAssigned    bool
+	mayBeCutOff       bool
+	needsLargeBatches bool
 	// isCold says that some listeners may not have subscribed to this replica. It expects them by warmAt.
 	isCold bool
 	warmAt clock.Time

@@ -229,8 +229,8 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	parent.report = parentReport{
 		bootID: reply.BootId, observedAddress: reply.ObservedAddress, mayBeCutOff: reply.MayBeCutOff,
 		isSelfAssigned: reply.Route.GetDelegated() && hasParent(reply.Route, server),
-		isCold:         reply.WarmUpMs > 0,
-		warmAt:         now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond),
+		isCold:         reply.WarmUpMs > 0, needsLargeBatches: reply.NeedsLargeBatches || reply.IsBusy,
+		warmAt: now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond),
 	}
 	parent.ReportHost(time.Duration(reply.StallMs)*time.Millisecond, reply.IsBusy)
 	parent.ReportLink(reply.IsLinkFull)

@@ -205,3 +205,10 @@ func (u Uplink) GetIntensity() (intensity repair.Intensity) {
 	}
 	return intensity
 }
+
+// NeedsLargeBatches reports whether the datagrams of small batches might overload a parent.
+func (u Uplink) NeedsLargeBatches() bool {
+	return slices.ContainsFunc(u.subscription.parents, func(target *parent) bool {
+		return target.report.needsLargeBatches || target.IsLoaded() || target.GetIntensity() == repair.Minimal
+	})
+}

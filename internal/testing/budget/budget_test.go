@@ -33,12 +33,12 @@ type budget map[string]float64
 
 var (
 	datagramsPerPair = budget{
-		"out Frames":            65.4,
+		"out Frames":            70.0,
 		"out LinkProbe":         8.0,
 		"in LinkProbe":          1.3,
 		"between RangeEnvelope": 9.6,
-		"in Talk":               7.3,
-		"out TalkAck":           7.0,
+		"in Talk":               7.8,
+		"out TalkAck":           7.5,
 		"between ArchiveCall":   3.4,
 		"between FragmentAck":   0.5,
 		"in Subscribe":          2.9,

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/checker"
@@ -40,6 +41,7 @@ func startBurstForSixty(t *testing.T, seed uint64) (f *fixture, packetRate float
 
 type fullLoad struct{}
 
+func (fullLoad) Stats() admission.Stats           { return admission.Stats{Load: 1} }
 func (fullLoad) IsBusy() bool                     { return true }
 func (fullLoad) IsSaturated() bool                { return true }
 func (fullLoad) IsCongested() bool                { return true }

@@ -85,7 +85,7 @@ func compareQuality(t *testing.T, seed uint64, lossPercent float64) (lossRate fl
 		burstCount, missedCount = burstCount+site.BurstCount, missedCount+site.MissedBurstCount
 		grantCount, frameCount = grantCount+site.PressToGrant.Count, frameCount+site.FrameDelay.Count
 		failedPressCount += site.FailedPressCount
-		assert.InDelta(t, expected.FrameDelay.P50, site.FrameDelay.P50, 50)
+		assert.InDelta(t, expected.PlayoutDelay.P50+25, site.FrameDelay.P50, 50)
 		if site.PressToGrant.Count > 0 {
 			assert.InDelta(t, expected.PressToGrant.P50+25, site.PressToGrant.P50, 25)
 		}
