@@ -151,6 +151,9 @@ func (c *Client) Upload(group string, token uint64, ticket []byte, firstSequence
 
 func (u *upload) addFrame(payload []byte) {
 	if u.isTooLarge = u.isTooLarge || len(u.audio)+len(payload) > wire.MaxAudioSize; !u.isTooLarge {
+		if len(u.audio)+len(payload) > cap(u.audio) {
+			u.audio = slices.Grow(u.audio, len(u.audio)) // The small steps of append would copy each byte about five times.
+		}
 		u.audio = append(u.audio, payload...)
 		u.frameEnds = append(u.frameEnds, uint32(len(u.audio)))
 	}

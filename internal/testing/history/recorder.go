@@ -18,7 +18,9 @@ type Recorder struct {
 	pressCount int
 	presses    []openPress
 	runs       []openRun
-	groups     []string
+	// play is the buffer of writeRun.
+	play   Record
+	groups []string
 	// awaitedGroups are the groups that no server has answered for since the handset lost its state.
 	awaitedGroups []string
 }

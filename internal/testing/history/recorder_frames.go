@@ -13,6 +13,8 @@ const (
 	MinPause Time = 45_000
 	// maxFrameInterval is the longest time between two frames of one play record.
 	maxFrameInterval Time = 60_000
+	// typicalDelayCount exceeds the number of different delays in most runs.
+	typicalDelayCount = 48
 	// DiscoveryDuration is how long a handset may take to learn of a burst of which it received nothing.
 	// A run with catch-up lasts at least that long after its last burst.
 	DiscoveryDuration = 7 * time.Second
@@ -42,7 +44,9 @@ func (r *Recorder) RecordFrame(now Time, frame handset.Frame, delay time.Duratio
 		if isOpen {
 			r.writeRun(run)
 		}
-		*run = openRun{group: frame.Group, token: frame.Token, startTime: now, firstSequence: frame.Sequence}
+		*run = openRun{
+			group: frame.Group, token: frame.Token, startTime: now, firstSequence: frame.Sequence, delays: run.delays[:0],
+		}
 	} else if now-run.endTime > MinPause {
 		run.pauseCount++
 	}
@@ -70,15 +74,16 @@ func (r *Recorder) findRun(group string) (run *openRun, isOpen bool) {
 			return &r.runs[index], true
 		}
 	}
-	r.runs = append(r.runs, openRun{})
+	r.runs = append(r.runs, openRun{delays: make(DelayCounts, 0, typicalDelayCount)})
 	return &r.runs[len(r.runs)-1], false
 }
 
 func (r *Recorder) writeRun(run *openRun) {
-	r.sink.Add(&Record{
+	r.play = Record{
 		Type: TypePlay, Time: run.startTime, EndTime: run.endTime,
 		Handset: r.handset, Group: run.group, Token: run.token,
 		FirstSequence: run.firstSequence, LastSequence: run.lastSequence, MaxDelay: run.maxDelay,
 		RelayedFrames: run.relayedFrames, Corrupt: run.isCorrupt, Delays: run.delays, PauseCount: run.pauseCount,
-	})
+	}
+	r.sink.Add(&r.play)
 }
