@@ -67,7 +67,10 @@ so a talker can never prove the loss. The page now says "may not all have gone o
 
 Of 7,063 seeds from 4,100,000, six gave a wrong count, where 34,000 seeds had had one failure of P7 before this design.
 In four, a second run had played the rest of a burst, but its join was dated after the burst, so the first run's bound counted as exact.
-A count from another run now prevents that. Two remain (heard-4): in 4106968 the burst is dated an hour late and the first run's count is missing; 4106132 is not traced.
+A count from another run now prevents that. 
+Session 2: in the other two (heard-4), a wrong clock dated the burst an hour late. The join of a restarted handset then seemed to precede the burst, and hid the crashed
+run's. A join now states the token that its first reply showed as granted; if that contradicts the dates, the answer is `unknown`. Only a reply within 5 s counts,
+or every join without coverage would have turned `offline` into `unknown`. A burst that is dated too early has no such check (K16).
 
 Another 22 failed only because the simulator recorded no restriction for a forced recovery, which now ends presses with `restored`.
 

@@ -13,6 +13,8 @@ Session 1.
 - Nothing of the reconciliation could be deleted: stored logs need its apply rules, and two restores in a row still reach the rest.
 - While a server of protocol version 3 is a member, `recover` records neither the wait nor the fork.
 
+Session 2, restore-3: lists refuse while a range waits, and searches count it as unanswered. `restore` itself asks for the other ranges only.
+
 ## No change precedes a restore
 
 An empty range accepted groups and handsets that its restore then had to reconcile, which caused about 14 bugs. Now it stores that

@@ -121,6 +121,9 @@ func (i *StoreInterval) Contains(token uint64) bool {
 // StateDateTolerance is how far apart two servers may date one change of a handset's state.
 const StateDateTolerance = 250 * time.Millisecond
 
+// MaxGrantedTokenDelay is the time after the start of a join within which a parent's reply gives its granted_token.
+const MaxGrantedTokenDelay = 5 * time.Second
+
 // GetEndMillis returns the Unix time of the end of the burst's frames.
 func (b *BurstInfo) GetEndMillis() int64 {
 	return b.StartedAtMs + int64(b.FrameCount)*FrameDuration.Milliseconds()

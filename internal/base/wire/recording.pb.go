@@ -1011,7 +1011,9 @@ type JoinInterval struct {
 	// Zero until the handset knows it. It then repeats RECEIPT_TYPE_JOINED.
 	AfterToken uint64 `protobuf:"varint,3,opt,name=after_token,json=afterToken,proto3" json:"after_token,omitempty"`
 	// It counts only with RECEIPT_TYPE_JOIN_ENDED. Zero if the join played nothing.
-	LastToken     uint64 `protobuf:"varint,4,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
+	LastToken uint64 `protobuf:"varint,4,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
+	// A token that had been granted at most MaxGrantedTokenDelay after the join began, or zero.
+	GrantedToken  uint64 `protobuf:"varint,5,opt,name=granted_token,json=grantedToken,proto3" json:"granted_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1072,13 @@ func (x *JoinInterval) GetAfterToken() uint64 {
 func (x *JoinInterval) GetLastToken() uint64 {
 	if x != nil {
 		return x.LastToken
+	}
+	return 0
+}
+
+func (x *JoinInterval) GetGrantedToken() uint64 {
+	if x != nil {
+		return x.GrantedToken
 	}
 	return 0
 }
@@ -3140,14 +3149,15 @@ const file_recording_proto_rawDesc = "" +
 	"\vchunk_index\x18\x05 \x01(\rR\n" +
 	"chunkIndex\x12\x14\n" +
 	"\x05chunk\x18\x06 \x01(\fR\x05chunk\x12'\n" +
-	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"}\n" +
+	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xa2\x01\n" +
 	"\fJoinInterval\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1f\n" +
 	"\vafter_token\x18\x03 \x01(\x04R\n" +
 	"afterToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x04 \x01(\x04R\tlastToken\"\xf0\x02\n" +
+	"last_token\x18\x04 \x01(\x04R\tlastToken\x12#\n" +
+	"\rgranted_token\x18\x05 \x01(\x04R\fgrantedToken\"\xf0\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.ringtalk.ReceiptTypeR\x04type\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +

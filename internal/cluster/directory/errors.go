@@ -50,8 +50,17 @@ func (e *SourceCheckError) Error() string {
 
 // NewRestoreWaitError refuses a change of a group or handset whose range awaits its restore.
 func NewRestoreWaitError(kind, name string) *apierror.Error {
-	refusal := apierror.New(apierror.CodeConflict, "%s %q belongs to a range that awaits its restore; "+
-		"run 'ringtalk restore FILE', or 'ringtalk restore --empty' if there is no backup", kind, name)
+	return newRestoreWaitError(fmt.Sprintf("%s %q belongs to a range that", kind, name))
+}
+
+// NewIncompleteListError refuses a list that would lack the groups or handsets of a range that awaits its restore.
+func NewIncompleteListError(rangeID uint32) *apierror.Error {
+	return newRestoreWaitError(fmt.Sprintf("the list would be incomplete, because range %d", rangeID))
+}
+
+func newRestoreWaitError(subject string) *apierror.Error {
+	refusal := apierror.New(apierror.CodeConflict, "%s awaits its restore; "+
+		"run 'ringtalk restore FILE', or 'ringtalk restore --empty' if there is no backup", subject)
 	refusal.Reason = apierror.ReasonAwaitsRestore
 	return refusal
 }

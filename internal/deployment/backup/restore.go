@@ -232,8 +232,8 @@ func (b *Backup) checkOperators(ctx context.Context, client *admin.Client, range
 }
 
 func (b *Backup) checkRangesAreEmpty(ctx context.Context, client *admin.Client, ranges []wire.RangeID) error {
-	groups, groupErr := client.ListGroups(ctx)
-	handsets, handsetErr := client.ListHandsets(ctx)
+	groups, groupErr := client.ListRestoredGroups(ctx)
+	handsets, handsetErr := client.ListRestoredHandsets(ctx)
 	if err := errors.Join(groupErr, handsetErr); err != nil {
 		return err
 	}

@@ -93,14 +93,19 @@ func (j *join) getUnplayedToken() uint64 {
 	return j.firstToken - 1
 }
 
-// recordReply takes the latest ended hold according to a parent that has accepted the subscription.
-func (g *groupState) recordReply(endedToken uint64) {
+// recordReply takes the reply of a parent that has accepted the subscription.
+func (g *groupState) recordReply(reply *wire.SubscribeReply) {
 	if g.join == nil {
 		g.beginJoin()
 	}
-	j, now := g.join, g.client.getTime()
+	j, now, endedToken := g.join, g.client.getTime(), reply.GetEndedToken()
 	if j.answeredAt == 0 {
 		j.endedToken, j.answeredAt = endedToken, now
+		if now.Sub(j.receipt.createdAt) <= wire.MaxGrantedTokenDelay {
+			if j.receipt.Join.GrantedToken = endedToken; reply.IsHeld {
+				j.receipt.Join.GrantedToken++
+			}
+		}
 	} else if endedToken <= max(j.lastToken, j.endedToken, j.ownToken) {
 		j.contactAt = now
 	}

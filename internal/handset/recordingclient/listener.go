@@ -188,7 +188,7 @@ func (g *groupState) observeRefresh(reply *wire.SubscribeReply) {
 	if !g.isTracked() {
 		return
 	}
-	g.recordReply(reply.GetEndedToken())
+	g.recordReply(reply)
 	g.endedToken = max(g.endedToken, reply.GetEndedToken())
 	g.advanceTo(reply.GetEndedToken(), reply.GetEndedToken())
 	g.queryEnded(reply.GetEndedToken())

@@ -57,7 +57,15 @@ func newJoinHistory(info *wire.BurstInfo, receipts []*wire.Receipt) joinHistory 
 			return start.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && isSameJoin(start.Join, state.Join)
 		})
 	}
+	h.isComplete = h.isComplete && !slices.ContainsFunc(h.states, h.contradictsDates)
 	return h
+}
+
+// contradictsDates reports whether state is dated before the burst although its join found the burst granted. A clock
+// was wrong then, so the dates may have hidden an earlier join.
+func (h joinHistory) contradictsDates(state *wire.Receipt) bool {
+	latestGrantMillis := state.ChangedAtMs + (wire.MaxGrantedTokenDelay + wire.StateDateTolerance).Milliseconds()
+	return state.Join.GetGrantedToken() >= h.info.Token && latestGrantMillis < h.info.StartedAtMs
 }
 
 // excludesBurst reports whether a receipt of join says that the burst's token is outside of its interval.

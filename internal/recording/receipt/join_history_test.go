@@ -20,6 +20,12 @@ func newStart(offsetMillis int64, runID, afterToken uint64) *wire.Receipt {
 	return newState(wire.ReceiptType_RECEIPT_TYPE_JOINED, offsetMillis, join)
 }
 
+// newInformedStart begins a join of run 2.
+func newInformedStart(offsetMillis int64, grantedToken uint64) *wire.Receipt {
+	join := &wire.JoinInterval{RunId: 2, GrantedToken: grantedToken}
+	return newState(wire.ReceiptType_RECEIPT_TYPE_JOINED, offsetMillis, join)
+}
+
 // newEnd ends the join of run 1.
 func newEnd(offsetMillis int64, lastToken uint64) *wire.Receipt {
 	join := &wire.JoinInterval{RunId: 1, LastToken: lastToken}
@@ -64,6 +70,11 @@ func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
 			OutcomeFramesLost},
 		"another run, whose start is missing, has played": {receipts{joined, newBound(1, 20), newBound(2, 9)},
 			OutcomeUnknown},
+		"the burst is dated after a join that saw it": {receipts{newInformedStart(-60_000, 7), newBound(2, 20)},
+			OutcomeUnknown},
+		"that join saw only the previous token": {receipts{newInformedStart(-60_000, 6), newBound(2, 20)},
+			OutcomeFramesLost},
+		"its reply came after the grant":       {receipts{newInformedStart(-1000, 7), newBound(2, 20)}, OutcomeFramesLost},
 		"the page's reason outranks another's": {receipts{lost, soundOff}, OutcomeSoundOff},
 	} {
 		e := evidence{

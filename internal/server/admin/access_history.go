@@ -49,7 +49,7 @@ func (c *Client) LoadAccessCorrector(
 	a := c.newAccessCorrector()
 	// The listing waits for every recovered range, so the server then knows where the audit log is.
 	var handsets []Handset
-	handsets, a.handsetErr = c.ListHandsets(ctx)
+	handsets, a.handsetErr = c.ListRestoredHandsets(ctx)
 	a.auditErr = c.ScanAudit(ctx, since, func(entries []audit.Entry) error {
 		for _, entry := range entries {
 			a.history.AddAuditEntry(entry)

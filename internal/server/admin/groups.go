@@ -42,7 +42,7 @@ func (h *Handler) listGroups(r *request) (any, error) {
 		return nil, err
 	}
 	return serveListing(r, func(index int) (page[directory.GroupInfo], error) {
-		encoded, err := await(r, func(done func(directoryservice.Page, error)) {
+		encoded, err := awaitPage(r, func(done func(directoryservice.Page, error)) {
 			h.config.Directory.FetchGroupPage(index, withMembers, done)
 		})
 		groups, decodeErr := encoded.DecodeGroups()
@@ -84,6 +84,11 @@ func (c *Client) ListGroups(ctx context.Context) ([]directory.GroupInfo, error) 
 // ListGroupsWithMembers is ListGroups with the members.
 func (c *Client) ListGroupsWithMembers(ctx context.Context) ([]directory.GroupInfo, error) {
 	return fetchListing(ctx, c, groupsPath, url.Values{"members": {"true"}}, getGroupName)
+}
+
+// ListRestoredGroups is ListGroups without the ranges that await their restore.
+func (c *Client) ListRestoredGroups(ctx context.Context) ([]directory.GroupInfo, error) {
+	return fetchListing(ctx, c, groupsPath, url.Values{restoredOnlyParameter: {"true"}}, getGroupName)
 }
 
 // GetGroup returns a group with its members.

@@ -54,7 +54,9 @@ func getHandsetName(handset Handset) string { return handset.Name }
 func (h *Handler) listHandsets(r *request) (any, error) {
 	service, tags := h.config.Directory, r.URL.Query()["tag"]
 	return serveListing(r, func(index int) (page[Handset], error) {
-		encoded, err := await(r, func(done func(directoryservice.Page, error)) { service.FetchHandsetPage(index, tags, done) })
+		encoded, err := awaitPage(r, func(done func(directoryservice.Page, error)) {
+			service.FetchHandsetPage(index, tags, done)
+		})
 		if err != nil {
 			return page[Handset]{}, err
 		}
@@ -148,6 +150,11 @@ func (h *Handler) listDisplayNames(r *request) (any, error) {
 // ListHandsets returns the handsets that have one of the tags, or all, sorted by name.
 func (c *Client) ListHandsets(ctx context.Context, tags ...string) ([]Handset, error) {
 	return fetchListing(ctx, c, handsetsPath, url.Values{"tag": tags}, getHandsetName)
+}
+
+// ListRestoredHandsets is ListHandsets without the ranges that await their restore.
+func (c *Client) ListRestoredHandsets(ctx context.Context) ([]Handset, error) {
+	return fetchListing(ctx, c, handsetsPath, url.Values{restoredOnlyParameter: {"true"}}, getHandsetName)
 }
 
 // GetHandset returns one handset.

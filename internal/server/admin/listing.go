@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"ringtalk/internal/cluster/directory/directoryservice"
 )
 
 // maxListings bounds the listings that a server holds in memory, and the pages that a client requests at once.
@@ -76,6 +78,20 @@ func fetchListing[Item any](
 		return nil, err
 	}
 	return sortByName(append([]Item{}, slices.Concat(pages...)...), getName), nil
+}
+
+// restoredOnlyParameter asks for a listing without the ranges that await their restore, instead of a refusal.
+const restoredOnlyParameter = "restored_only"
+
+// awaitPage is await for a page of a listing.
+func awaitPage(r *request, fetch func(done func(directoryservice.Page, error))) (directoryservice.Page, error) {
+	isRestoredOnly, err := parseParameter(r, restoredOnlyParameter, strconv.ParseBool)
+	if err != nil {
+		return directoryservice.Page{}, err
+	}
+	encoded, err := await(r, fetch)
+	encoded.OmitsAwaitedRanges = isRestoredOnly
+	return encoded, err
 }
 
 func fetchPage[Item any](ctx context.Context, c *Client, path string, query url.Values, index int) (page[Item], error) {

@@ -60,10 +60,16 @@ func TestOverloadSeedsPass(t *testing.T) {
 	require.NoError(t, RunSeeds(t.Context(), FirstOverloadSeed, seedCount, runtime.GOMAXPROCS(0), SeedOptions{}, requirePass))
 }
 
-// The first three seeds showed seeds-6, the next three seeds-7, the next three seeds-9, and the last seeds-10.
 func TestFormerlyFailingSeedsPass(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1207370, 1217122, 1217514, 1100144, 1202987, 1213598, 1400131, 1407883, 1413000, 1416747} {
+	for _, seed := range []uint64{
+		1207370, 1217122, 1217514, // seeds-6
+		1100144, 1202987, 1213598, // seeds-7
+		1400131, 1407883, 1413000, // seeds-9
+		1416747,                            // seeds-10
+		1605354, 1607791, 1502785, 1620869, // seeds-12
+		4106132, 4106968, // heard-4
+	} {
 		assert.NoError(t, RunSeed(seed, SeedOptions{}).Err, "reproduce with: ringtalk sim --seed %d --log", seed)
 	}
 }

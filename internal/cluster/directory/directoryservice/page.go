@@ -16,9 +16,11 @@ import (
 // can decode it outside the event loop.
 type Page struct {
 	// Count is the number of pages of the listing.
-	Count     int
-	answers   map[wire.RangeID][]byte
-	nowMillis int64
+	Count int
+	// OmitsAwaitedRanges lets the page be decoded although one of its ranges awaits its restore.
+	OmitsAwaitedRanges bool
+	answers            map[wire.RangeID][]byte
+	nowMillis          int64
 }
 
 // FetchGroupPage reads the page of the groups with the given index, counted from 0.
@@ -87,6 +89,9 @@ func decodePage[Record, Info any](
 		answer := &wire.DirectoryAnswer{}
 		if err := shard.DecodeResponse(rangeID, encoded, nil, answer); err != nil {
 			return nil, err
+		}
+		if answer.AwaitedRange != nil && !p.OmitsAwaitedRanges {
+			return nil, directory.NewIncompleteListError(*answer.AwaitedRange)
 		}
 		infos = append(infos, sliceutil.ConvertAll(getRecords(answer), describe)...)
 	}

@@ -41,7 +41,7 @@ func (s *Service) Search(query directory.SearchQuery, done func(directory.Search
 
 func (s *Service) searchRanges(request *wire.DirectoryQuery, limit int, done func(directory.SearchResult, error)) {
 	matches := state.NewMatchSet(request.GetSearch())
-	s.FetchAllRanges(request, func(answer *wire.DirectoryAnswer) {
+	s.SearchAllRanges(request, func(answer *wire.DirectoryAnswer) {
 		for _, match := range answer.Search.GetMatches() {
 			matches.Offer(directory.DescribeMatch(match))
 		}

@@ -229,7 +229,7 @@ func (m *Manager) FetchIncident(name string, done func(directory.IncidentInfo, e
 func (m *Manager) ListIncidents(done func(directory.IncidentList)) {
 	query := state.NewGroupQuery(&wire.DirectoryQuery_Groups{SelectsIncidents: true})
 	list := directory.IncidentList{Incidents: []directory.GroupInfo{}}
-	m.FetchAllRanges(query, func(answer *wire.DirectoryAnswer) {
+	m.SearchAllRanges(query, func(answer *wire.DirectoryAnswer) {
 		list.Incidents = append(list.Incidents, sliceutil.ConvertAll(answer.Groups, directory.DescribeGroup)...)
 	}, func(errs shard.RangeErrors) {
 		list.UnansweredRangeCount = len(errs)

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/cluster/directory/directoryservice"
-	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/directorytest"
 	"ringtalk/internal/testing/knownissue"
 )
@@ -25,15 +23,4 @@ func TestMembersKeepTheirBurstsIfTheGroupsNameWasUsedBetweenTwoRestores(t *testi
 	require.Len(t, s.FetchMembers("north"), 2)
 	entitled := s.ListEntitled("north", firstVersion)
 	knownissue.ExpectFailure(t, "substitute-2", func(t knownissue.T) { assert.Equal(t, []string{"ann", "bob"}, entitled) })
-}
-
-func TestListFailsWhileARangeAwaitsItsRestore(t *testing.T) {
-	s, _ := startReplacementOverlay(directorytest.StartSimulation(t, 1, 0))
-	page, err := directorytest.CallNode(s, func(n *node.Node, done func(directoryservice.Page, error)) {
-		n.Directory.FetchHandsetPage(0, nil, done)
-	})
-	if err == nil {
-		_, err = page.DecodeHandsets()
-	}
-	knownissue.ExpectFailure(t, "restore-3", func(t knownissue.T) { assert.ErrorContains(t, err, "its restore") })
 }

@@ -9,7 +9,9 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/directory/restore"
+	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/directorytest"
 )
 
@@ -66,4 +68,27 @@ func TestHandsetThatIsDeletedBeforeItsRestoreStaysRevokedAndWithoutGroups(t *tes
 	restoreRange(directorytest.GetGroupRange("north"))
 	assert.Error(t, s.Servers[1].Node.Directory.Authorize(stolen))
 	assert.Equal(t, []string{"ann"}, fetchMemberNames(s, "north"))
+}
+
+func TestListsAndSearchesSayThatARangeAwaitsItsRestore(t *testing.T) {
+	s, _ := startReplacementOverlay(directorytest.StartSimulation(t, 1, 0))
+	page, err := directorytest.CallNode(s, func(n *node.Node, done func(directoryservice.Page, error)) {
+		n.Directory.FetchHandsetPage(0, nil, done)
+	})
+	require.NoError(t, err)
+	_, err = page.DecodeHandsets()
+	require.ErrorContains(t, err, "awaits its restore")
+	page.OmitsAwaitedRanges = true
+	_, err = page.DecodeHandsets()
+	require.NoError(t, err)
+
+	_, err = directorytest.CallNode(s, func(n *node.Node, done func([]directory.HandsetInfo, error)) {
+		n.Directory.ListHandsets([]string{"contractor"}, done)
+	})
+	require.ErrorContains(t, err, "awaits its restore")
+	result, err := directorytest.CallNode(s, func(n *node.Node, done func(directory.SearchResult, error)) {
+		n.Directory.Search(directory.SearchQuery{Kind: directory.SearchGroups, Text: "north", Limit: 10}, done)
+	})
+	require.NoError(t, err)
+	assert.Positive(t, result.UnansweredRangeCount)
 }

@@ -122,7 +122,7 @@ func (c *Client) FetchHandsetsByName(
 
 // SearchHandsets visits the handsets that have one of the tags, or all if there are no tags.
 func (c *Client) SearchHandsets(tags []string, visit func(*wire.HandsetRecord), done func(RangeErrors)) {
-	c.FetchAllRanges(state.NewHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), func(answer *wire.DirectoryAnswer) {
+	c.SearchAllRanges(state.NewHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), func(answer *wire.DirectoryAnswer) {
 		for _, record := range answer.Handsets {
 			visit(record)
 		}
@@ -161,4 +161,20 @@ func (c *Client) FetchAllRanges(
 	query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(RangeErrors),
 ) {
 	c.FetchRanges(c.ListRanges(), func(wire.RangeID) *wire.DirectoryQuery { return query }, collect, done)
+}
+
+// SearchAllRanges is FetchAllRanges, but a range that awaits its restore has an error too, since its answer lacks
+// what the backup holds.
+func (c *Client) SearchAllRanges(
+	query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(RangeErrors),
+) {
+	awaited := RangeErrors{}
+	c.FetchAllRanges(query, func(answer *wire.DirectoryAnswer) {
+		if collect(answer); answer.AwaitedRange != nil {
+			awaited[wire.RangeID(*answer.AwaitedRange)] = directory.NewIncompleteListError(*answer.AwaitedRange)
+		}
+	}, func(errs RangeErrors) {
+		maps.Copy(errs, awaited)
+		done(errs)
+	})
 }
