@@ -1,16 +1,43 @@
 import { expect, test } from "vitest";
 import { Fixture } from "./fixture";
+import type { User } from "./user";
 
 const fixture = new Fixture(3);
 const { cluster } = fixture;
 
 /** An answer that follows from a handset's joins is given 15 s after the burst. */
 const REPORT_POLLING = { timeout: 40_000, interval: 500 };
+const MAX_BURST_COUNT = 10;
 
 async function waitForAnswer(group: string, token: number, handset: string, expected: RegExp): Promise<void> {
   const fetchAnswer = async () =>
     JSON.stringify(await cluster.runCommand("recording", "heard", group, String(token), handset));
   await expect.poll(fetchAnswer, REPORT_POLLING).toMatch(expected);
+}
+
+/** Returns the token of a burst of which listener has sent a full count. On a loaded machine a page loses frames. */
+async function talkUntilPlayedWhole(group: string, talker: User, listener: User): Promise<number> {
+  const playedCounts = await listener.page.evaluateHandle(() => {
+    const countsByToken: Record<string, number> = {};
+    window.loseMessages((text) => {
+      const message = JSON.parse(text) as { type: string; token: string; frameCount: number };
+      if (message.type === "played") countsByToken[message.token] = message.frameCount;
+      return false;
+    });
+    return countsByToken;
+  });
+  for (let token = 1; token <= MAX_BURST_COUNT; token++) {
+    await talker.talkAndStore(25);
+    const readPlayedCount = async () => (await playedCounts.jsonValue())[token];
+    await expect.poll(readPlayedCount).toBeDefined();
+    const { recordings } = await cluster.runCommand<{ recordings: { frame_count: number }[] }>(
+      "recording",
+      "list",
+      `--group=${group}`,
+    );
+    if ((await readPlayedCount()) === recordings[0]?.frame_count) return token;
+  }
+  throw new Error(`listener played none of ${MAX_BURST_COUNT} bursts whole`);
 }
 
 test("heard says why a muted, frozen, closed or crashed page, or a member without a device, played nothing", async () => {
@@ -33,8 +60,8 @@ test("heard says why a muted, frozen, closed or crashed page, or a member withou
     fixture.signIn("Closed"),
     fixture.signIn("Crashed"),
   ]);
-  await talker.talkAndStore(25);
-  await Promise.all([closed.waitForSilence(), crashed.waitForSilence()]);
+  const playedToken = await talkUntilPlayedWhole("North", talker, closed);
+  await crashed.waitForSilence();
   await frozen.setFrozen(true);
   await muted.page.evaluate(() => window.audioContext?.suspend());
   await closed.page.close({ runBeforeUnload: true });
@@ -46,11 +73,11 @@ test("heard says why a muted, frozen, closed or crashed page, or a member withou
   await expect.poll(showGroup, REPORT_POLLING).toMatch(/"(state|presence)":"suspended"/);
 
   await talker.talkAndStore(25);
-  await waitForAnswer("North", 2, "Spare", /"outcome":"offline".*had not enrolled/);
-  await waitForAnswer("North", 2, "Muted", /"outcome":"sound_off"/);
-  await waitForAnswer("North", 2, "Frozen", /"outcome":"suspended"/);
-  await waitForAnswer("North", 2, "Closed", /"outcome":"offline".*had disconnected/);
-  await waitForAnswer("North", 2, "Crashed", /"outcome":"offline".*not running/);
-  // Five pages on a loaded machine can lose a frame.
-  await waitForAnswer("North", 1, "Closed", /"outcome":"(live|frames_lost)".*"played_frame_count":[1-9]/);
+  const missedToken = playedToken + 1;
+  await waitForAnswer("North", missedToken, "Spare", /"outcome":"offline".*had not enrolled/);
+  await waitForAnswer("North", missedToken, "Muted", /"outcome":"sound_off"/);
+  await waitForAnswer("North", missedToken, "Frozen", /"outcome":"suspended"/);
+  await waitForAnswer("North", missedToken, "Closed", /"outcome":"offline".*had disconnected/);
+  await waitForAnswer("North", missedToken, "Crashed", /"outcome":"offline".*not running/);
+  await waitForAnswer("North", playedToken, "Closed", /"outcome":"live"/);
 });
