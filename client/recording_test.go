@@ -118,6 +118,10 @@ func testRecordingAPI(t *testing.T, cluster *localcluster.Cluster, token uint64,
 		delivery, err := server.Admin.FetchDelivery(t.Context(), scannedGroup, token, "listener")
 		return err == nil && delivery.Outcome == receipt.OutcomeReplayed
 	}, eventTimeout, pollInterval)
+	talkerDelivery, err := server.Admin.FetchDelivery(t.Context(), scannedGroup, token, "scanned talker")
+	require.NoError(t, err)
+	assert.Equal(t, receipt.OutcomeTalker, talkerDelivery.Outcome)
+	assert.False(t, talkerDelivery.IsMembershipUnknown, "the group's range has a majority")
 
 	get := func(role identity.Role, path string) (int, []byte) {
 		credentials, err := cluster.IssueHandset(role.String(), role)

@@ -86,6 +86,7 @@ func (s *Service) FetchDelivery(group string, token uint64, handset string, done
 			return
 		}
 		if delivery := e.judge(handset); delivery.Outcome != OutcomeUnknown && delivery.Since.IsZero() {
+			delivery.IsMembershipUnknown = false // This answer needs no members, so none were requested.
 			done(delivery, nil)
 			return
 		}
