@@ -55,6 +55,8 @@ type fixture struct {
 	*testing.T
 	cluster   *localcluster.Cluster
 	directory string
+	// groups is the YAML list of the radio's groups, without brackets.
+	groups string
 	// speech is a synthesized sentence, in frames.
 	speech [][]int16
 	// voicedLevelDBFS is the level above which a frame counts as speech.
@@ -71,7 +73,7 @@ type fixture struct {
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{T: t, directory: t.TempDir(), heard: &syncBuffer{}, events: make(chan client.Event, 1000)}
-	f.speech, f.voicedLevelDBFS = synthesizeSpeech(t), -35
+	f.speech, f.voicedLevelDBFS, f.groups = synthesizeSpeech(t), -35, "north, south"
 	f.cluster = clustertest.Start(t, localcluster.Config{})
 	for _, group := range []string{"north", "south"} {
 		require.NoError(t, f.cluster.PutGroup(t.Context(), group, "truck", "crew"))
@@ -154,8 +156,8 @@ func (f *fixture) startProcess(command *exec.Cmd) *syncBuffer {
 }
 
 func (f *fixture) launchRadio(config string) {
-	config += fmt.Sprintf("credentials_file: radio.credentials\ngroups: [north, south]\nservers: [%s]\n",
-		strings.Join(f.cluster.ListAddressStrings(), ", "))
+	config += fmt.Sprintf("credentials_file: radio.credentials\ngroups: [%s]\nservers: [%s]\n",
+		f.groups, strings.Join(f.cluster.ListAddressStrings(), ", "))
 	require.NoError(f, os.WriteFile(f.getPath("radio.yaml"), []byte(config), 0o600))
 	f.process, f.played = f.createCommand(clustertest.BuildBinary(f), "radio"), &syncBuffer{}
 	f.process.Stdout = f.played

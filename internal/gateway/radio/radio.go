@@ -51,6 +51,8 @@ type radio struct {
 	isEnding         bool
 	shutdownDeadline time.Time
 	failure          error
+	// speechLoss is the first loss of speech. It is the failure of a pipe that ends with its input.
+	speechLoss error
 
 	// The remaining fields are shared with the goroutines of the devices.
 	devices                     sync.WaitGroup
@@ -96,7 +98,14 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	unsent := r.listSpeech((*floorproxy.Proxy).Close)
 	r.devices.Wait()
 	r.saveSpeech(unsent, r.speechFile.CountBacklogs())
+	if r.shutdownDeadline.IsZero() { // Only the end of a pipe's input sets no deadline.
+		return r.speechLoss
+	}
 	return r.failure
+}
+
+func (r *radio) recordSpeechLoss(group string, reason client.Reason) {
+	r.speechLoss = cmp.Or(r.speechLoss, fmt.Errorf("speech for group %q was lost: %s", group, reason))
 }
 
 func (r *radio) buildHandsetConfig(credentials *client.Credentials) client.Config {
@@ -167,6 +176,7 @@ func (r *radio) getProxy(group string) *floorproxy.Proxy {
 			OnBacklogReturned: func(rest floorproxy.Burst) { r.speechFile.AddBacklog(group, rest) },
 			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
 				r.logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
+				r.recordSpeechLoss(group, reason)
 			},
 		}
 		proxy.SetEndpoint(floorproxy.Endpoint{CanSend: true, CanHear: true, Notifier: floorNotifier{r, proxy}})

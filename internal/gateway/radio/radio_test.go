@@ -36,6 +36,28 @@ func TestPipeScansReplaysAndEndsWithItsInput(t *testing.T) {
 	f.waitForRecordedSpeech("north", 1)
 }
 
+func TestPipeFailsIfItsSpeechIsRefused(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, f.cluster.PutGroup(t.Context(), "west", "crew"))
+	f.groups = "west"
+	f.launchRadio(voiceConfig)
+	f.speakIntoRadio(f.speech)
+	f.microphone.Close()
+	require.EqualError(t, f.process.Wait(), "exit status 2")
+	require.Contains(t, f.log.String(), `speech for group "west" was lost: not_member`)
+}
+
+func TestPipeFailsIfItsSpeechExceedsTalkTimeout(t *testing.T) {
+	f := startFixture(t)
+	f.startRadio(pipeConfig + "talk_timeout: 1s\n")
+	f.writeLine("commands", "talk")
+	f.speakIntoRadio(f.speech)
+	f.waitForText(f.log, "a key is stuck")
+	f.microphone.Close()
+	require.EqualError(t, f.process.Wait(), "exit status 2")
+	require.Contains(t, f.log.String(), `speech for group "north" was lost: talk_timeout`)
+}
+
 func TestLateKeyBehindAnotherTalkerLosesNoSyllable(t *testing.T) {
 	f := startFixture(t)
 	keyboard := f.createFIFO("keyboard")

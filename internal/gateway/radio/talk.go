@@ -127,6 +127,7 @@ func (r *radio) updateTalk() {
 			r.logger.Warn("a key is stuck, and is ignored until its release",
 				"key", source, "talk_timeout", r.config.TalkTimeout)
 			r.output.queueTone(floorproxy.ToneRevoked)
+			r.recordSpeechLoss(r.selectedGroup, "talk_timeout")
 		}
 		if key.isStuck || r.isEnding || key.action == actionCarrier && r.isInputBlocked() {
 			continue
@@ -194,7 +195,17 @@ func (n floorNotifier) NotifyGranted(client.Priority, time.Duration) {
 	n.queueRequestTone(floorproxy.ToneGranted)
 }
 
-func (n floorNotifier) NotifyRefused(client.Reason) { n.radio.output.queueTone(floorproxy.ToneRefused) }
+func (n floorNotifier) NotifyRefused(reason client.Reason) {
+	n.reportEnd(floorproxy.ToneRefused, reason)
+}
+
+// reportEnd announces that a request has ended. The proxy takes no further input of a key that is still held.
+func (n floorNotifier) reportEnd(tone floorproxy.Tone, reason client.Reason) {
+	n.radio.output.queueTone(tone)
+	if n.radio.talk.proxy == n.proxy {
+		n.radio.recordSpeechLoss(n.proxy.Group, reason)
+	}
+}
 
 // NotifyRevoked continues the speech after an outage, and that of a talker who cannot know that the hold has ended.
 // A dispatcher's revocation is final.
@@ -205,7 +216,7 @@ func (n floorNotifier) NotifyRevoked(reason client.Reason) {
 	if t.proxy == n.proxy && (isOutage || isUnaware) {
 		t.needsRequest = true
 	} else {
-		n.radio.output.queueTone(floorproxy.ToneRevoked)
+		n.reportEnd(floorproxy.ToneRevoked, reason)
 	}
 }
 
