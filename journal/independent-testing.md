@@ -1,12 +1,47 @@
 # Independent testing of the fixes for lost data and wrong answers
 
-Session 1. Real processes on loopback, at f29daf88 and, after the two fixes below, at about 07d6530b.
+Session 2, issue 36. Real processes and Chromium at 41965a8c, on three cores of a machine with a load of 15 to 40.
 
-## Untried
+## Open after session 2
 
-- Pages, the console and cached pages; SIP beyond the stored reproductions; the eight reproductions K53 to K95.
-- substitute-1, and every restore with more than a few handsets. `recover` while a server runs dcdc0b6.
-- Wrong clocks, old disks, and a crash inside the commit of a prepared request.
+- heard-4: after 1 of 11 reloads of a page in mid-burst, `heard` said "was on another group and played 126 of 182" of a page that
+  never left the group. By reading, `openLiveRange` gives a burst in progress at the join `other_group` unless `isResumed` is set.
+- If any member has protocol version 3 during `recover`, no fork is recorded. The lost servers' later changes are then discarded
+  without a conflict, and a removed member stays, even if those servers return upgraded (three variations). The command warns that
+  removals are undone, but operations.md promises the replaced state without that condition. No test covers it.
+- A revoked radio logs the rejected handshake once, then `no_quorum` every 2 s. As a pipe it had not exited 15 s after its input.
+- The radio's log counts only the frames that were buffered at a refusal: 4 of an input of 100.
+- A pipe without a voice threshold, key or command ignores its input and exits with 0, since it may be only a listener.
+- A page of dcdc0b6 with its sound off counts as reached, and is `frames_lost`, until it is reloaded.
+- `roster import` of 400,000 handsets ended with "no majority" after 146 s, with three servers and other clusters on three cores.
+  All rows were stored, and the error said how to finish.
+- Untried: K95 (the disk was full during its build), the radio under systemd and with TLS, talker-1, most of section 3's searches,
+  SIP beyond the stored reproductions, wrong clocks, old disks, and a crash inside the commit of a prepared request.
+
+## Fixed in session 2
+
+- A pipe exited with 0 after its speech was refused or exceeded `talk_timeout`.
+- One handset's `heard` set `is_membership_unknown` whenever the receipts sufficed, because the members were never requested.
+- heard.test.ts requires `live` again. Loaded pages do lose frames (39 of 52 played), so it repeats the burst until the page's own
+  count is full.
+
+## Results of session 2
+
+| Test | Result |
+|---|---|
+| Two consoles: simultaneous acknowledgements, a press or a resolution during the other's dialog, an offline acknowledgement, a crash of all servers during a resolution | No later alarm was closed, and the audit log had each action once |
+| `heard` and presence of a muted, frozen, reloaded and offline page; two of three servers killed | Right, except as above. Both warnings showed. A page still counted as listening 5 s after a freeze |
+| Pages and a console of dcdc0b6 through a rolling upgrade | Speech, alarms and an unsent alarm across the reload all arrived |
+| Radio to page and back, each with a crash of the controller | The page received 547 of 547 frames, with an envelope correlation of 0.99. The other direction's loss was not counted |
+| Radio killed without servers, with 4 s of speech and an alarm | The next run stored 200 frames and the alarm |
+| Radio as a relay in a group of 1,018, killed in mid-burst | It served two children, and all six listeners were `live` |
+| 11 odd configurations, a replugged key, a pause of 5 s, junk in the FIFO | Each error named its setting or file, and the key worked again |
+| The Debian package | It builds, and its radio unit names /usr/bin/ringtalk. It was not installed |
+| Restore of 400,000 handsets, with a server killed after 8 s | 63 s, and an identical roster |
+| substitute-1: changes before the restore | All four refused |
+| K53, K54 (two), K55, K72 (two), K89, two at a time | K53 and K55 show, as docs/known-issues.md says; the others pass |
+
+Session 1 follows. It ran real processes on loopback, at f29daf88 and, after the two fixes below, at about 07d6530b.
 
 ## Still open
 

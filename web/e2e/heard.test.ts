@@ -57,7 +57,7 @@ test("heard says why a muted, frozen, closed or crashed page, or a member withou
     fixture.signIn("Talker"),
     fixture.signIn("Muted"),
     fixture.signIn("Frozen"),
-    fixture.signIn("Closed"),
+    fixture.signIn("Closed", { lacksWebRtc: true }),
     fixture.signIn("Crashed"),
   ]);
   const playedToken = await talkUntilPlayedWhole("North", talker, closed);
