@@ -4,8 +4,10 @@
  *
  * Raft is reduced to elections and to replication of one entry at a time; an entry is its term and
  * whether it changes the voters. Any step may be delayed without bound. With a WITH_* macro the leader
- * removes voter 2, as it does when that server has failed and no other can replace it, or adds it
- * again. Other membership changes, and the empty disk that needs one, are left to the simulator.
+ * suspends a voter, which stays a learner, or reinstates one that has missed its suspension. That
+ * voter is replica 2, or replica 0 in the variants that end in OLD_DISK. It may be running all the time,
+ * so no failure detector is trusted. Other membership changes, and the empty disk that needs one, are
+ * left to the simulator. marker.pml shows when a reboot counts as a crash.
  *
  * Checked (P1, P2): a term has one leader, and no committed entry is lost or replaced. These make
  * the log the register that lease.pml assumes.
@@ -15,7 +17,6 @@
 #ifndef MAX_TERM
 #define MAX_TERM 2
 #endif
-#define MAX_LENGTH 3
 
 /* Each change of the voters starts the next phase. In phases 1 and 3 the configuration is joint. */
 #define THREE_VOTERS 0
@@ -28,17 +29,31 @@
 #define CHANGE_FLAG 8
 
 /* Executions with changes need a longer log, and so have only one restart, of replica 0. */
-#if defined(WITH_VOTER_REMOVAL) || defined(WITHOUT_JOINT_CONFIGURATION) || defined(WITHOUT_COMMITTED_REMOVAL)
+#if defined(WITH_SUSPENSION) || defined(WITH_SUSPENSION_OF_OLD_DISK) || \
+    defined(WITHOUT_JOINT_CONFIGURATION) || defined(WITHOUT_COMMITTED_SUSPENSION)
 #define FIRST_PHASE THREE_VOTERS
 #define LAST_PHASE TWO_VOTERS
-#elif defined(WITH_VOTER_ADDITION)
+#elif defined(WITH_REINSTATEMENT) || defined(WITH_REINSTATEMENT_OF_OLD_DISK) || \
+    defined(WITHOUT_NEWEST_CONFIGURATION) || defined(WITHOUT_REINSTATED_WITNESS)
 #define FIRST_PHASE TWO_VOTERS
 #define LAST_PHASE (TWO_VOTERS + 2)
 #else
 #define FIRST_PHASE THREE_VOTERS
 #define LAST_PHASE THREE_VOTERS
 #endif
+#if defined(WITH_SUSPENSION_OF_OLD_DISK) || defined(WITH_REINSTATEMENT_OF_OLD_DISK)
+#define SUSPENDED 0
+#else
+#define SUSPENDED 2
+#endif
+#define REMAINING_VOTERS (7 - (1 << SUSPENDED))
 #define HAS_CHANGES (FIRST_PHASE != LAST_PHASE)
+/* A reinstatement starts with the two entries of the suspension. */
+#if FIRST_PHASE == TWO_VOTERS
+#define MAX_LENGTH 5
+#else
+#define MAX_LENGTH 3
+#endif
 #define LENGTH_LIMIT (HAS_CHANGES -> MAX_LENGTH : 2)
 #ifndef MAX_RESTARTS
 #define MAX_RESTARTS (HAS_CHANGES -> 1 : 2)
@@ -81,7 +96,9 @@ bool has_leader[MAX_TERM + 1];
   (disks[node].length == 0 -> 0 : get_term(node, disks[node].length - 1) * (MAX_LENGTH + 1) + disks[node].length)
 #define count_changes(node, index, length) (index < (length) -> disks[node].entries[index] / CHANGE_FLAG : 0)
 #define get_log_phase(node, length) \
-  (FIRST_PHASE + PHASE_STEP * (count_changes(node, 0, length) + count_changes(node, 1, length) + count_changes(node, 2, length)))
+  (PHASE_STEP * (count_changes(node, 0, length) + count_changes(node, 1, length) + count_changes(node, 2, length) + \
+                 count_changes(node, 3 % MAX_LENGTH, (MAX_LENGTH > 3 -> length : 0)) + \
+                 count_changes(node, 4 % MAX_LENGTH, (MAX_LENGTH > 3 -> length : 0))))
 #define get_minimum(a, b) ((a) < (b) -> (a) : (b))
 #define get_maximum(a, b) ((a) > (b) -> (a) : (b))
 
@@ -92,21 +109,33 @@ bool has_leader[MAX_TERM + 1];
 #endif
 
 /* nodes is a bit set. A majority of a joint configuration is one of two voters. */
-#define is_quorum(nodes, phase) ((phase) % 4 == THREE_VOTERS -> ((nodes) & ((nodes) - 1)) != 0 : ((nodes) & 3) == 3)
+#define is_quorum(nodes, phase) \
+  ((phase) % 4 == THREE_VOTERS -> ((nodes) & ((nodes) - 1)) != 0 : ((nodes) & REMAINING_VOTERS) == REMAINING_VOTERS)
 #define is_quorum_with_peer is_quorum((1 << self) | (1 << peer), disks[self].phase)
 
 #define witnesses_and_self (replicas[self].witnesses | (1 << self))
+#ifdef WITHOUT_NEWEST_CONFIGURATION
+#define newest_phase disks[self].phase
+#else
 #define newest_phase get_maximum(disks[self].phase, replicas[self].reported_phase)
+#endif
 #define may_skip_vote_floor \
   (disks[self].is_continuous && newest_phase - disks[self].phase <= 1 && \
    is_quorum(witnesses_and_self, disks[self].phase) && is_quorum(witnesses_and_self, newest_phase))
 
+/* While a voter is suspended, each of the other two is in every quorum, and so suffices as a witness. */
+#if defined(WITHOUT_COMMITTED_SUSPENSION)
+#define is_suspended true
+#elif defined(WITHOUT_REINSTATED_WITNESS)
+#define is_suspended (newest_phase == TWO_VOTERS || newest_phase == TWO_VOTERS + 1)
+#else
+#define is_suspended (newest_phase == TWO_VOTERS)
+#endif
 #if defined(WITHOUT_SECOND_WITNESS)
 #define has_enough_witnesses (replicas[self].witnesses != 0)
-#elif defined(WITHOUT_COMMITTED_REMOVAL)
-#define has_enough_witnesses (may_skip_vote_floor || witnesses_and_self == 7 || witnesses_and_self == 3 && LAST_PHASE == TWO_VOTERS)
 #else
-#define has_enough_witnesses (may_skip_vote_floor || witnesses_and_self == 7 || witnesses_and_self == 3 && newest_phase == TWO_VOTERS)
+#define has_enough_witnesses \
+  (may_skip_vote_floor || witnesses_and_self == 7 || is_suspended && (replicas[self].witnesses & REMAINING_VOTERS))
 #endif
 
 #ifdef WITHOUT_LINEAGE_RECORD
@@ -259,31 +288,45 @@ proctype run_link(byte self; byte peer) {
 }
 
 proctype replace_disk(byte self) {
-  byte index;
+  byte index, entry_index;
   do
   :: d_step { /* Copy the disk. */
        !has_spare_disk && may_restart ->
        has_spare_disk = true; spare_disk.lineage = MAX_RESTARTS + 1; spare_disk.is_continuous = false;
        spare_disk.term = disks[self].term; spare_disk.has_voted = disks[self].has_voted;
        spare_disk.length = disks[self].length; spare_disk.phase = disks[self].phase;
-       spare_disk.entries[0] = disks[self].entries[0]; spare_disk.entries[1] = disks[self].entries[1];
-       spare_disk.entries[2] = disks[self].entries[2]
+       for (index : 0 .. MAX_LENGTH - 1) { spare_disk.entries[index] = disks[self].entries[index] };
+       index = 0
+     }
+  :: d_step { /* The copy predates the suspension. */
+       !has_spare_disk && may_restart && FIRST_PHASE == TWO_VOTERS ->
+       has_spare_disk = true; spare_disk.lineage = MAX_RESTARTS + 1; spare_disk.is_continuous = false
      }
   :: d_step { /* Restart on the other disk. */
        has_spare_disk && may_restart ->
        swap_values(spare_disk.term, disks[self].term); swap_values(spare_disk.has_voted, disks[self].has_voted);
        swap_values(spare_disk.length, disks[self].length); swap_values(spare_disk.lineage, disks[self].lineage);
-       swap_values(spare_disk.entries[0], disks[self].entries[0]); swap_values(spare_disk.entries[1], disks[self].entries[1]);
-       swap_values(spare_disk.entries[2], disks[self].entries[2]); swap_values(spare_disk.phase, disks[self].phase);
+       for (entry_index : 0 .. MAX_LENGTH - 1) {
+         swap_values(spare_disk.entries[entry_index], disks[self].entries[entry_index])
+       };
+       entry_index = 0; swap_values(spare_disk.phase, disks[self].phase);
        swap_values(spare_disk.is_continuous, disks[self].is_continuous);
        restart_replica()
      }
   od
 }
 
+inline store_suspension(node) {
+  disks[node].entries[0] = CHANGE_FLAG; disks[node].entries[1] = CHANGE_FLAG;
+  disks[node].length = 2; disks[node].phase = TWO_VOTERS
+}
+
 init {
   atomic {
-    disks[0].phase = FIRST_PHASE; disks[1].phase = FIRST_PHASE; disks[2].phase = FIRST_PHASE;
+#if FIRST_PHASE == TWO_VOTERS
+    store_suspension(1); store_suspension(2 - SUSPENDED);
+    committed_entries[0] = CHANGE_FLAG; committed_entries[1] = CHANGE_FLAG; commit_terms[0] = 1; commit_terms[1] = 1;
+#endif
     run run_replica(0); run run_replica(1); run run_replica(2); run replace_disk(0);
     run run_link(0, 1); run run_link(0, 2); run run_link(1, 0); run run_link(1, 2); run run_link(2, 0); run run_link(2, 1)
   }
