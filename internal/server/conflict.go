@@ -4,31 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/storage"
 )
 
-// getMarkerPath returns the lineage marker's file. It requires a RuntimeDirectory.
-func (s *server) getMarkerPath() string {
-	return filepath.Join(s.config.RuntimeDirectory,
-		fmt.Sprintf("%s-%s.marker", s.keys.credentials.OverlayID, s.keys.credentials.Name))
+// getMarker returns the lineage marker of the replicas' store. Its Path is empty if the server has no directory for it.
+func (s *server) getMarker() storage.Marker {
+	name := fmt.Sprintf("%s-%s", s.keys.credentials.OverlayID, s.keys.credentials.Name)
+	switch {
+	case s.config.MarkerDirectory != "":
+		return storage.Marker{Path: filepath.Join(s.config.MarkerDirectory, name+".durable"), IsDurable: true}
+	case s.config.RuntimeDirectory != "":
+		return storage.Marker{Path: filepath.Join(s.config.RuntimeDirectory, name+".marker")}
+	default:
+		return storage.Marker{}
+	}
 }
 
 // watchConflict returns a function that waits until ctx ends or the other servers refuse this process.
 // The loop must not run yet. The marker of an outdated process is as old as its store, and is removed
 // so that the next start does not trust it.
 func (s *server) watchConflict(ctx context.Context) (wait func() error) {
-	conflicts, markerPath := make(chan error, 1), s.getMarkerPath()
+	conflicts, marker := make(chan error, 1), s.getMarker()
 	s.node.Overlay.OnConflict(func(err error) { conflicts <- err })
 	return func() error {
 		select {
 		case <-ctx.Done():
 			return nil
 		case err := <-conflicts:
-			if errors.Is(err, overlay.ErrOutdatedProcess) && s.config.RuntimeDirectory != "" {
-				return errors.Join(err, os.Remove(markerPath))
+			if errors.Is(err, overlay.ErrOutdatedProcess) && marker.Path != "" {
+				return errors.Join(err, marker.Remove())
 			}
 			return err
 		}

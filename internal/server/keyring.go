@@ -39,6 +39,7 @@ func CheckFiles(config serverconfig.Config) error {
 	keys := &keyring{config: config}
 	return errors.Join(keys.reloadCredentials(time.Now()), keys.reloadTLSCertificate(),
 		checkWritable("data_directory", config.DataDirectory),
+		checkWritable("marker_directory", config.MarkerDirectory),
 		checkWritable("recording_directory", config.RecordingDirectory))
 }
 

@@ -16,6 +16,7 @@ const memberSaveDelay = 5 * time.Second
 func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, err error) {
 	config = overlay.Config{
 		Site: s.config.Site, URL: s.config.HTTP.URL, RangeCount: s.config.RangeCount, HoldDown: s.config.HoldDown,
+		HasDurableMarker: s.getMarker().IsDurable,
 	}
 	stored, err := datadirectory.LoadMembers(s.config.DataDirectory)
 	if err != nil {

@@ -24,8 +24,8 @@ const (
 )
 
 func (s *server) openDisk() (*storage.PebbleDisk, error) {
-	runtimeDirectory := cmp.Or(s.config.RuntimeDirectory, s.config.DataDirectory)
-	for _, directory := range []string{s.config.DataDirectory, runtimeDirectory} {
+	markerDirectory := cmp.Or(s.config.MarkerDirectory, s.config.RuntimeDirectory, s.config.DataDirectory)
+	for _, directory := range []string{s.config.DataDirectory, markerDirectory} {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return nil, err
 		}
@@ -33,7 +33,7 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 	// A completion that arrives after the loop has stopped is discarded, as in a crash.
 	postCompletion := func(call func()) { _ = s.port.Post(call) }
 	disk, err := storage.OpenPebble(datadirectory.GetStorePath(s.config.DataDirectory), postCompletion, s.logger)
-	if err != nil || s.config.RuntimeDirectory == "" {
+	if err != nil || s.getMarker().Path == "" {
 		return disk, err
 	}
 	if err := s.prepareMarkers(disk); err != nil {
@@ -44,25 +44,24 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 
 // prepareMarkers gives each store its own marker, since an operator may restore any one directory.
 func (s *server) prepareMarkers(disk *storage.PebbleDisk) (err error) {
-	path := s.getMarkerPath()
-	if err = disk.AttachMarker(storage.Marker{Path: path}); err != nil {
+	if err = disk.AttachMarker(s.getMarker()); err != nil {
 		return err
 	}
-	if s.auditMarker, err = disk.PrepareDependentMarker(path + ".audit"); err != nil {
+	if s.auditMarker, err = disk.PrepareDependentMarker(".audit"); err != nil {
 		return err
 	}
-	if s.confirmationsMarker, err = disk.PrepareDependentMarker(path + ".confirmations"); err != nil {
+	if s.confirmationsMarker, err = disk.PrepareDependentMarker(".confirmations"); err != nil {
 		return err
 	}
 	storedMembers, _ := datadirectory.LoadMembers(s.config.DataDirectory) // loadOverlayConfig reports the error.
 	if err = s.discardOutdatedConfirmations(storedMembers); err != nil {
 		return err
 	}
-	s.recordingMarker, err = disk.PrepareDependentMarker(path + ".recordings")
+	s.recordingMarker, err = disk.PrepareDependentMarker(".recordings")
 	return err
 }
 
-// discardOutdatedConfirmations empties the failed store's confirmations unless storedMembers shows that the previous run had
+// discardOutdatedConfirmations deletes the failed store's confirmations unless storedMembers shows that the previous run had
 // protocol version 3. An earlier release opens the recording store without removing them.
 func (s *server) discardOutdatedConfirmations(storedMembers []datadirectory.Member) error {
 	wasUpgraded := slices.ContainsFunc(storedMembers, func(member datadirectory.Member) bool {
@@ -72,7 +71,7 @@ func (s *server) discardOutdatedConfirmations(storedMembers []datadirectory.Memb
 	if wasUpgraded {
 		return nil
 	}
-	return os.WriteFile(s.confirmationsMarker.Path, nil, 0o600)
+	return s.confirmationsMarker.Remove()
 }
 
 func (s *server) openAlarmDisk() storage.Store {
@@ -116,7 +115,7 @@ func (s *server) newRecordingVolume() *archive.DiskVolume {
 	return archive.NewDiskVolume(archive.DiskConfig{
 		Directory:    cmp.Or(s.config.RecordingDirectory, filepath.Join(s.config.DataDirectory, "recordings")),
 		MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger,
-		Marker: s.recordingMarker, ConfirmationsPath: s.confirmationsMarker.Path,
+		Marker: s.recordingMarker, Confirmations: s.confirmationsMarker,
 		Post: func(call func()) { _ = s.port.Post(call) }, // It fails only at shutdown.
 	})
 }

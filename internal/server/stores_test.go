@@ -20,8 +20,7 @@ func TestRunOfAnEarlierReleaseInvalidatesTheConfirmations(t *testing.T) {
 		require.NoError(t, s.discardOutdatedConfirmations([]datadirectory.Member{
 			{Name: "north-1", BootID: uint64(wire.ProtocolVersion3) << 1}, {Name: "south-1", BootID: uint64(version) << 1},
 		}))
-		content, err := os.ReadFile(s.confirmationsMarker.Path)
-		require.NoError(t, err)
+		content, _ := os.ReadFile(s.confirmationsMarker.Path) // A missing file confirms nothing.
 		require.Equal(t, expected, string(content))
 	}
 }

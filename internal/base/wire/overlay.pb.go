@@ -439,9 +439,11 @@ type OverlayPing struct {
 	// has_fast_peer shows that the sender's own link works well.
 	HasFastPeer bool `protobuf:"varint,10,opt,name=has_fast_peer,json=hasFastPeer,proto3" json:"has_fast_peer,omitempty"`
 	// Protocol version 3 ignores them.
-	Rumors        []*OverlayRumor `protobuf:"bytes,11,rep,name=rumors,proto3" json:"rumors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rumors []*OverlayRumor `protobuf:"bytes,11,rep,name=rumors,proto3" json:"rumors,omitempty"`
+	// has_durable_marker means that the sender's replicas need no more peers after a reboot than after a crash.
+	HasDurableMarker bool `protobuf:"varint,20,opt,name=has_durable_marker,json=hasDurableMarker,proto3" json:"has_durable_marker,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OverlayPing) Reset() {
@@ -549,6 +551,13 @@ func (x *OverlayPing) GetRumors() []*OverlayRumor {
 		return x.Rumors
 	}
 	return nil
+}
+
+func (x *OverlayPing) GetHasDurableMarker() bool {
+	if x != nil {
+		return x.HasDurableMarker
+	}
+	return false
 }
 
 // OverlayRumor says that some server found another to be down age_ms ago.
@@ -711,7 +720,7 @@ const file_overlay_proto_rawDesc = "" +
 	"\troot_hash\x18\x02 \x01(\x06R\brootHash\x12#\n" +
 	"\rbucket_hashes\x18\x03 \x03(\aR\fbucketHashes\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12\x17\n" +
-	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xa9\x03\n" +
+	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xd7\x03\n" +
 	"\vOverlayPing\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12'\n" +
 	"\x0fechoed_sequence\x18\x02 \x01(\x06R\x0eechoedSequence\x12)\n" +
@@ -725,7 +734,8 @@ const file_overlay_proto_rawDesc = "" +
 	"isLinkSlow\x12\"\n" +
 	"\rhas_fast_peer\x18\n" +
 	" \x01(\bR\vhasFastPeer\x12.\n" +
-	"\x06rumors\x18\v \x03(\v2\x16.ringtalk.OverlayRumorR\x06rumors\"=\n" +
+	"\x06rumors\x18\v \x03(\v2\x16.ringtalk.OverlayRumorR\x06rumors\x12,\n" +
+	"\x12has_durable_marker\x18\x14 \x01(\bR\x10hasDurableMarker\"=\n" +
 	"\fOverlayRumor\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\fR\x06server\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"e\n" +

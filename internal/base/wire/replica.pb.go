@@ -37,6 +37,8 @@ const (
 	RangeNotice_RANGE_NOTICE_TAKEOVER_QUERY RangeNotice = 4
 	// The answer of a voter that reaches every server of the placement.
 	RangeNotice_RANGE_NOTICE_TAKEOVER_OFFER RangeNotice = 5
+	// A voter tells its leader that the third voter has been failing for seconds. From protocol version 4.
+	RangeNotice_RANGE_NOTICE_SUSPENSION_CONSENT RangeNotice = 6
 )
 
 // Enum value maps for RangeNotice.
@@ -48,14 +50,16 @@ var (
 		3: "RANGE_NOTICE_REMOVED",
 		4: "RANGE_NOTICE_TAKEOVER_QUERY",
 		5: "RANGE_NOTICE_TAKEOVER_OFFER",
+		6: "RANGE_NOTICE_SUSPENSION_CONSENT",
 	}
 	RangeNotice_value = map[string]int32{
-		"RANGE_NOTICE_UNSPECIFIED":    0,
-		"RANGE_NOTICE_LEADER_QUERY":   1,
-		"RANGE_NOTICE_NOT_LEADER":     2,
-		"RANGE_NOTICE_REMOVED":        3,
-		"RANGE_NOTICE_TAKEOVER_QUERY": 4,
-		"RANGE_NOTICE_TAKEOVER_OFFER": 5,
+		"RANGE_NOTICE_UNSPECIFIED":        0,
+		"RANGE_NOTICE_LEADER_QUERY":       1,
+		"RANGE_NOTICE_NOT_LEADER":         2,
+		"RANGE_NOTICE_REMOVED":            3,
+		"RANGE_NOTICE_TAKEOVER_QUERY":     4,
+		"RANGE_NOTICE_TAKEOVER_OFFER":     5,
+		"RANGE_NOTICE_SUSPENSION_CONSENT": 6,
 	}
 )
 
@@ -1664,14 +1668,15 @@ const file_replica_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x16.ringtalk.RangeOutcomeR\aoutcome\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\fR\x06leader*\xc3\x01\n" +
+	"\x06leader\x18\x04 \x01(\fR\x06leader*\xe8\x01\n" +
 	"\vRangeNotice\x12\x1c\n" +
 	"\x18RANGE_NOTICE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19RANGE_NOTICE_LEADER_QUERY\x10\x01\x12\x1b\n" +
 	"\x17RANGE_NOTICE_NOT_LEADER\x10\x02\x12\x18\n" +
 	"\x14RANGE_NOTICE_REMOVED\x10\x03\x12\x1f\n" +
 	"\x1bRANGE_NOTICE_TAKEOVER_QUERY\x10\x04\x12\x1f\n" +
-	"\x1bRANGE_NOTICE_TAKEOVER_OFFER\x10\x05*\xf3\x01\n" +
+	"\x1bRANGE_NOTICE_TAKEOVER_OFFER\x10\x05\x12#\n" +
+	"\x1fRANGE_NOTICE_SUSPENSION_CONSENT\x10\x06*\xf3\x01\n" +
 	"\x0eRangeOperation\x12\x1f\n" +
 	"\x1bRANGE_OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RANGE_OPERATION_STORE\x10\x01\x12\x19\n" +

@@ -39,6 +39,8 @@ type liveness struct {
 	stallEndedAt clock.Time
 	hasFastPeer  bool
 	isLinkSlow   bool
+	// hasDurableMarker is the peer's Config.HasDurableMarker.
+	hasDurableMarker bool
 	// unhealthySince is when the hold-down period started, or zero.
 	unhealthySince    clock.Time
 	sentSequence      uint64
@@ -103,6 +105,22 @@ func (o *Overlay) IsDiskStalled(id wire.ID) bool {
 	}
 	link := o.links[id]
 	return link != nil && link.isDiskStalled
+}
+
+// MeasureFailure returns how long another server has been down or stalled without interruption, or zero.
+func (o *Overlay) MeasureFailure(id wire.ID) time.Duration {
+	if link := o.links[id]; link != nil && link.unhealthySince != 0 {
+		return o.env.Scheduler.Since(link.unhealthySince)
+	}
+	return 0
+}
+
+// HasDurableMarker returns Config.HasDurableMarker of this server or of a watched one.
+func (o *Overlay) HasDurableMarker(id wire.ID) bool {
+	if id == o.self.ID {
+		return o.config.HasDurableMarker
+	}
+	return o.links[id] != nil && o.links[id].hasDurableMarker
 }
 
 // HasStallEndedWithin reports whether the disk of another server has resumed its writes within period.
@@ -250,7 +268,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 	ping := &wire.OverlayPing{
 		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence, BootId: o.self.BootID,
 		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, HasFastPeer: o.hasFastPeer,
-		IsReplyRequested: isReplyRequested, Rumors: o.takeRumors(link),
+		IsReplyRequested: isReplyRequested, Rumors: o.takeRumors(link), HasDurableMarker: o.config.HasDurableMarker,
 		WallClockMs: o.env.WallClock().UnixMilli(), MonotonicMs: time.Duration(o.env.Scheduler.Now()).Milliseconds(),
 	}
 	if entry := o.members[link.id]; entry != nil {
@@ -273,7 +291,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	if !isLaterSequence(link.receivedSequence, ping.Sequence) {
 		link.receivedSequence = ping.Sequence
 	}
-	link.pingReceivedAt = now
+	link.pingReceivedAt, link.hasDurableMarker = now, ping.HasDurableMarker
 	o.observePeerClock(session, ping)
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
 	if link.awaitedSince != 0 && ping.EchoedSequence == link.awaitedSequence && !ping.IsReplyRequested {

@@ -51,6 +51,8 @@ type Config struct {
 	// HoldDown is how long a server is unreachable or stalled before placement excludes it.
 	// Zero means DefaultHoldDown.
 	HoldDown time.Duration
+	// HasDurableMarker says that the server's stores keep their lineage across a reboot.
+	HasDurableMarker bool
 }
 
 // Stats holds counters since the start of the server.

@@ -32,6 +32,9 @@ type testServer struct {
 	credentials *identity.Credentials
 	memoryDisk  *storage.MemoryDisk
 	diskLatency time.Duration
+	// hasDurableMarker and protocolVersion apply from the next start on.
+	hasDurableMarker bool
+	protocolVersion  wire.ProtocolVersion
 }
 
 // testCluster is a set of servers in three sites on a simulated network.
@@ -103,10 +106,13 @@ func (c *testCluster) startServer(server *testServer) error {
 		addresses = append(addresses, other.computer.Address())
 	}
 	env := server.computer.Boot()
-	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: server.credentials, AcceptInbound: true})
+	endpoint := transport.NewEndpoint(env, transport.Config{
+		Credentials: server.credentials, AcceptInbound: true, ProtocolVersion: server.protocolVersion,
+	})
 	ring, err := overlay.New(env, endpoint, overlay.Config{
 		Name: server.computer.Name(), Site: server.computer.Site(), Address: server.computer.Address(),
 		RangeCount: c.rangeCount, Members: c.founders, Bootstrap: addresses, HoldDown: testHoldDown,
+		HasDurableMarker: server.hasDurableMarker,
 	})
 	require.NoError(c.t, err)
 	server.memoryDisk.Attach(env.Scheduler, func() time.Duration { return env.AddJitter(server.diskLatency) })
@@ -127,11 +133,13 @@ func (c *testCluster) killServers(servers ...*testServer) {
 	}
 }
 
-// powerOffServers ends the processes. Their disks can no longer be told from old copies.
+// powerOffServers ends the processes. Without a durable marker, their disks can no longer be told from old copies.
 func (c *testCluster) powerOffServers(servers ...*testServer) {
 	c.killServers(servers...)
 	for _, server := range servers {
-		server.memoryDisk.ResetLineage()
+		if !server.hasDurableMarker {
+			server.memoryDisk.ResetLineage()
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// maxProbeJitter spreads the probes of the many idle ranges that two servers share.
 	maxProbeJitter = 500 * time.Millisecond
+	// urgentProbeFactor shortens that jitter in a range that survives no failure until the follower votes again.
+	urgentProbeFactor = 4
 	// maxCaughtUpLag is how many committed entries a follower may lack and still count as caught up.
 	maxCaughtUpLag = 256
 	// rollbackRejectionCount is how many consecutive rejections of an acknowledged entry show that
@@ -38,6 +40,8 @@ type follower struct {
 	caughtUpSince    clock.Time
 	snapshotDeadline clock.Time
 	rejectionCount   int
+	// consentedAt is the time of the follower's latest consent to a suspension, or zero.
+	consentedAt clock.Time
 	// lostBootID, unless zero, is the process of the follower's server that no longer has the replica.
 	lostBootID uint64
 }

@@ -50,7 +50,7 @@ func (r *Range) HandoffPhase() HandoffPhase {
 		return PhaseTransfer
 	case r.configuration.isJoint():
 		return PhaseJoint
-	case slices.ContainsFunc(r.configuration.members, member.isLearner):
+	case slices.ContainsFunc(r.configuration.members, func(m member) bool { return m.isLearner() && !r.isSuspended(m) }):
 		return PhaseLearner
 	default:
 		return PhaseStable
@@ -147,7 +147,7 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 		next = current.enterJoint(voters)
 		return next, next.hasQuorum(r.canAcknowledge)
 	}
-	return current, false
+	return r.planSuspension()
 }
 
 // confirmQuorum reports whether a quorum of next has just answered, and otherwise requests answers. The failure
@@ -191,8 +191,9 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
 	if r.isShortageConfirmed(placement) && isPlacementCovered && len(placement) > 0 {
 		dropVoters(len(placement), func(m member) bool { return r.isLost(m) || r.isLeaving(m) })
-		// A voter that reboots waits for every other, which must therefore not include a failed one.
-		dropVoters(overlay.ReplicaCount-1, func(m member) bool { return !r.canAcknowledge(m) })
+		if !r.toleratesReboot(voters) { // Servers of protocol version 3 consent to no suspension.
+			dropVoters(overlay.ReplicaCount-1, func(m member) bool { return !r.canAcknowledge(m) })
+		}
 	}
 	return voters
 }
@@ -211,8 +212,7 @@ func (r *Range) isShortageConfirmed(placement []wire.ID) bool {
 func (r *Range) isPromotable(learner member) bool {
 	period := warmUpPeriod
 	isReplaced := func(m member) bool { return m.server == learner.server && r.isLost(m) }
-	isUnderReplicated := len(r.configuration.listVoters()) < overlay.ReplicaCount
-	if slices.ContainsFunc(r.configuration.members, isReplaced) || isUnderReplicated {
+	if slices.ContainsFunc(r.configuration.members, isReplaced) || r.isUnderReplicated() {
 		period = 0
 	}
 	return r.hasBeenCaughtUp(learner, period) && r.host.canLead(learner.server)

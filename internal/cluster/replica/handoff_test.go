@@ -116,7 +116,10 @@ func TestFailedServerIsReplacedAfterTheHoldDown(t *testing.T) {
 	failed := c.servers[0]
 	c.killServers(failed)
 	c.network.RunFor(testHoldDown - time.Second)
-	require.Zero(t, c.sumCounter(func(stats Stats) uint64 { return stats.ConfigurationChanges }))
+	for rangeID := range wire.RangeID(c.rangeCount) {
+		require.EqualValues(t, overlay.ReplicaCount+1, c.findLeader(rangeID).configuration.nextReplicaID)
+		require.Len(t, c.findLeader(rangeID).configuration.members, overlay.ReplicaCount)
+	}
 	c.network.RunFor(4 * time.Second)
 	c.waitForConvergence(10 * time.Second)
 	for rangeID := range wire.RangeID(c.rangeCount) {

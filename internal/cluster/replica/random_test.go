@@ -198,10 +198,26 @@ func (r *randomRun) injectFault(server *testServer) {
 			}
 		}},
 		{"repair", r.repairFaults},
+		{"await suspension", r.awaitSuspension},
+		{"toggle durable marker", func() {
+			r.killServers(server)
+			server.memoryDisk.ResetLineage()
+			server.hasDurableMarker = !server.hasDurableMarker
+			r.restartServers(server)
+		}},
 	}
 	fault := faults[r.random.IntN(len(faults))]
 	r.t.Log(r.network.Now(), server.computer.Name(), fault.name)
 	fault.inject()
+}
+
+// awaitSuspension lets the present faults last, and may stop within the joint configuration of a suspension.
+func (r *randomRun) awaitSuspension() {
+	stopsWhenJoint := r.random.IntN(2) == 0
+	r.network.RunUntil(func() bool {
+		leader := r.findLeader(0)
+		return stopsWhenJoint && leader != nil && leader.configuration.isJoint()
+	}, toleratedOutage)
 }
 
 var lossyLink = netem.Profile{Jitter: 30 * time.Millisecond, LossPercent: 10, DuplicatePercent: 2}

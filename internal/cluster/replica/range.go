@@ -162,9 +162,14 @@ func (r *Range) handleMemberChange(server wire.ID) {
 		r.expediteRecovery(server)
 	case r.leadership != nil:
 		for _, m := range r.configuration.members {
-			if m.server == server {
-				r.probeFollower(m.id, time.Duration(r.host.env.Random.Int64N(int64(maxProbeJitter))))
+			if m.server != server {
+				continue
 			}
+			jitter := time.Duration(r.host.env.Random.Int64N(int64(maxProbeJitter)))
+			if r.isUnderReplicated() {
+				jitter /= urgentProbeFactor
+			}
+			r.probeFollower(m.id, jitter)
 		}
 		r.scheduleHandoffStep(0)
 	default:

@@ -131,6 +131,10 @@ func (h *Host) CheckRemoval() error {
 			continue
 		}
 		after := r.configuration.leaveJoint().removeMember(r.replicaID)
+		for index, m := range after.members {
+			// The drain waits for a suspended voter, or else leaves the range with one voter.
+			after.members[index].isVoter = m.isVoter || r.isSuspended(m)
+		}
 		voters := after.listVoters()
 		isSuccessor := func(server overlay.Member) bool { return !r.hasReplicaOn(voters, server.ID) && !r.isOutdated(&server) }
 		if index := slices.IndexFunc(activeServers, isSuccessor); index >= 0 {

@@ -124,6 +124,29 @@ func TestLineageContinuesOnlyWithProof(t *testing.T) {
 	}
 }
 
+func TestOnlyADurableMarkerKeepsTheLineageAfterAPowerLoss(t *testing.T) {
+	for _, isDurable := range []bool{false, true} {
+		stores, markers := vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		bootAndCommit := func(store *vfs.MemFS) (lineage uint64, copied *vfs.MemFS) {
+			stores, markers = store.CrashClone(vfs.CrashCloneCfg{}), markers.CrashClone(vfs.CrashCloneCfg{})
+			disk := openTestDisk(t, stores, "store")
+			require.NoError(t, disk.AttachMarker(Marker{Path: "/marker", IsDurable: isDurable, fileSystem: markers}))
+			require.NoError(t, disk.Commit(newPutBatch("a", true)))
+			copied = stores.CrashClone(vfs.CrashCloneCfg{})
+			require.NoError(t, disk.Commit(newPutBatch("b", true)))
+			return disk.Lineage(), copied
+		}
+		first, _ := bootAndCommit(stores)
+		second, lacksOneWrite := bootAndCommit(stores)
+		require.Equal(t, isDurable, first == second)
+		restored, _ := bootAndCommit(lacksOneWrite)
+		require.NotEqual(t, second, restored)
+		require.NoError(t, Marker{Path: "/marker", IsDurable: isDurable, fileSystem: markers}.Remove())
+		unproven, _ := bootAndCommit(stores)
+		require.NotEqual(t, restored, unproven)
+	}
+}
+
 func TestDependentMarkerFollowsTheLineageOfTheRanges(t *testing.T) {
 	fileSystem, path := vfs.NewCrashableMem(), filepath.Join(t.TempDir(), "marker")
 	restartStore := func(name string, marker Marker) *PebbleDisk {
@@ -134,7 +157,7 @@ func TestDependentMarkerFollowsTheLineageOfTheRanges(t *testing.T) {
 	}
 	restartServer := func() (dependentLineage uint64) {
 		ranges := restartStore("ranges", Marker{Path: path})
-		marker, err := ranges.PrepareDependentMarker(path + ".audit")
+		marker, err := ranges.PrepareDependentMarker(".audit")
 		require.NoError(t, err)
 		require.NoError(t, ranges.Commit(newPutBatch("a", true)))
 		dependent := restartStore("audit", marker)

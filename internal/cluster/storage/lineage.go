@@ -2,14 +2,17 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
-	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -18,31 +21,83 @@ const (
 	lineageRecordSize = 16
 )
 
-// Marker is a small file by which a store keeps its lineage across restarts of the process. It must belong to one
-// store and must never be copied or restored with it: use a directory such as /run. The zero value is no marker.
+// durableScope takes the position of the kernel's boot ID in a durable marker.
+const durableScope = "every boot"
+
+// Marker is a small file by which a store keeps its lineage. It must belong to one store and must never be copied
+// or restored with it. The zero value is no marker.
 type Marker struct {
 	Path string
+	// IsDurable syncs every change, so that the marker is valid after a reboot. Otherwise use a directory such as /run.
+	IsDurable bool
+	// fileSystem is nil except in tests.
+	fileSystem vfs.FS
 }
 
-// PrepareDependentMarker returns the marker at path for another store of the server whose ranges are in d. If d has a
-// new lineage, that store gets one too. The call must precede the first write to d.
-func (d *PebbleDisk) PrepareDependentMarker(path string) (Marker, error) {
-	if isNewLineage := d.lineage.syncCount == 0; isNewLineage {
-		return Marker{Path: path}, os.WriteFile(path, nil, 0o600)
+func (m Marker) getFileSystem() vfs.FS { return cmp.Or(m.fileSystem, vfs.Default) }
+
+// Remove deletes the marker, if it exists. Its store then starts a new lineage.
+func (m Marker) Remove() error {
+	if err := m.getFileSystem().Remove(m.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return Marker{Path: path}, nil
+	return m.syncDirectory()
 }
 
-// LineageTracker proves that a store is not an old copy. Every synchronous write increments a
-// counter in the store, and then copies it, with the kernel's boot ID, to a marker file outside the
-// store. A store whose counter has reached the marker's has lost nothing. The marker is never
-// synced: it is valid only until the next reboot, while the page cache is intact.
+// Replace sets the content of a marker that no LineageTracker uses. A crash may leave it empty.
+func (m Marker) Replace(content []byte) error {
+	file, err := m.getFileSystem().Create(m.Path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(content); err == nil && m.IsDurable {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close(), m.syncDirectory())
+}
+
+func (m Marker) syncDirectory() error {
+	if !m.IsDurable {
+		return nil
+	}
+	directory, err := m.getFileSystem().OpenDir(filepath.Dir(m.Path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// readScope returns what the marker's content must end with to be valid now.
+func (m Marker) readScope() ([]byte, error) {
+	if m.IsDurable {
+		return []byte(durableScope), nil
+	}
+	return readKernelBootID()
+}
+
+// PrepareDependentMarker returns the marker for another store of the server whose ranges are in d. Its path is that
+// of d's marker with suffix. If d has a new lineage, that store gets one too. The call must follow AttachMarker, and
+// precede the first write to d.
+func (d *PebbleDisk) PrepareDependentMarker(suffix string) (Marker, error) {
+	dependent := d.lineage.marker
+	dependent.Path += suffix
+	if isNewLineage := d.lineage.syncCount == 0; isNewLineage {
+		return dependent, dependent.Remove()
+	}
+	return dependent, nil
+}
+
+// LineageTracker proves that a store is not an old copy. Every synchronous write increments a counter in the store,
+// and then copies it to a marker file outside the store. A store whose counter has reached the marker's has lost
+// nothing. Unless the marker is durable, it is not synced, and is valid only in the boot of the kernel that wrote it.
+// spec/marker.pml is the model.
 type LineageTracker struct {
 	id        uint64
 	syncCount uint64
-	// marker is nil unless AttachMarker has succeeded.
-	marker       *os.File
-	kernelBootID []byte
+	marker    Marker
+	// markerFile is nil unless AttachMarker has succeeded.
+	markerFile vfs.File
+	scope      []byte
 }
 
 // NewLineageTracker returns a tracker with a new lineage.
@@ -64,19 +119,19 @@ func (t *LineageTracker) AttachMarker(database *pebble.DB, marker Marker) error 
 	if marker.Path == "" {
 		return nil
 	}
-	kernelBootID, err := readKernelBootID()
+	scope, err := marker.readScope()
 	if err != nil {
 		return fmt.Errorf("read the kernel's boot ID: %w", err)
 	}
-	file, err := os.OpenFile(marker.Path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := marker.getFileSystem().OpenReadWrite(marker.Path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("open lineage marker: %w", err)
 	}
 	marked, err := io.ReadAll(file)
-	if err != nil {
+	if err = cmp.Or(err, marker.syncDirectory()); err != nil {
 		return errors.Join(fmt.Errorf("read lineage marker: %w", err), file.Close())
 	}
-	t.marker, t.kernelBootID = file, kernelBootID
+	t.marker, t.markerFile, t.scope = marker, file, scope
 	if stored, closer, err := database.Get([]byte(lineageKey)); err == nil {
 		defer closer.Close()
 		t.continueIfProven(stored, marked)
@@ -85,8 +140,8 @@ func (t *LineageTracker) AttachMarker(database *pebble.DB, marker Marker) error 
 }
 
 func (t *LineageTracker) continueIfProven(stored, marked []byte) {
-	marked, isSameBoot := bytes.CutSuffix(marked, t.kernelBootID)
-	if !isSameBoot || len(marked) != lineageRecordSize || len(stored) != lineageRecordSize {
+	marked, isInScope := bytes.CutSuffix(marked, t.scope)
+	if !isInScope || len(marked) != lineageRecordSize || len(stored) != lineageRecordSize {
 		return
 	}
 	id, syncCount := binary.BigEndian.Uint64(stored), binary.BigEndian.Uint64(stored[8:])
@@ -102,17 +157,20 @@ func (t *LineageTracker) CommitBatch(database *pebble.DB, batch *pebble.Batch) e
 	if err := batch.Set([]byte(lineageKey), record, nil); err != nil {
 		return err
 	}
-	if err := database.Apply(batch, pebble.Sync); err != nil || t.marker == nil {
+	if err := database.Apply(batch, pebble.Sync); err != nil || t.markerFile == nil {
 		return err
 	}
-	_, err := t.marker.WriteAt(append(record, t.kernelBootID...), 0)
-	return err
+	// The two syncs cannot overlap: after a power loss, a marker that is ahead would make the store an old copy.
+	if _, err := t.markerFile.WriteAt(append(record, t.scope...), 0); err != nil || !t.marker.IsDurable {
+		return err
+	}
+	return t.markerFile.SyncData()
 }
 
 // CloseMarker closes the marker's file, if there is one.
 func (t *LineageTracker) CloseMarker() error {
-	if t.marker == nil {
+	if t.markerFile == nil {
 		return nil
 	}
-	return t.marker.Close()
+	return t.markerFile.Close()
 }

@@ -1,8 +1,6 @@
 package archive
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -15,18 +13,18 @@ func mergeIDs(first, second []wire.ID) []wire.ID {
 
 // MergeConfirmedPeers implements Volume. After an error of the file, the peers confirm again.
 func (v *DiskVolume) MergeConfirmedPeers(peers []wire.ID) []wire.ID {
-	encoded, _ := os.ReadFile(v.config.ConfirmationsPath)
+	encoded, _ := os.ReadFile(v.config.Confirmations.Path)
 	stored := decodeIDs(encoded)
 	if peers = mergeIDs(stored, peers); len(peers) > len(stored) {
 		v.areConfirmationsCleared = false
-		_ = os.WriteFile(v.config.ConfirmationsPath, encodeIDs(peers), 0o600)
+		_ = v.config.Confirmations.Replace(encodeIDs(peers))
 	}
 	return peers
 }
 
 func (v *DiskVolume) clearConfirmedPeers() error {
 	if !v.areConfirmationsCleared {
-		if err := os.Remove(v.config.ConfirmationsPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := v.config.Confirmations.Remove(); err != nil {
 			return err
 		}
 	}

@@ -49,8 +49,8 @@ type DiskConfig struct {
 	// MinFreeBytes is the space of the file system that recordings never take. Zero selects the default.
 	MinFreeBytes uint64
 	Marker       storage.Marker
-	// ConfirmationsPath is the file of MergeConfirmedPeers, or empty. A new lineage of the server must truncate it.
-	ConfirmationsPath string
+	// Confirmations is the file of MergeConfirmedPeers, or zero. A new lineage of the server must remove it.
+	Confirmations storage.Marker
 	// Post runs its argument on the machine's goroutine.
 	Post   func(func())
 	Logger *slog.Logger

@@ -28,7 +28,8 @@ func TestOldCopyOfAVolumeHasANewLineage(t *testing.T) {
 }
 
 func TestConfirmedPeersOutlastARestartUntilTheVolumeOpens(t *testing.T) {
-	config := DiskConfig{Directory: t.TempDir(), ConfirmationsPath: filepath.Join(t.TempDir(), "confirmations")}
+	marker := storage.Marker{Path: filepath.Join(t.TempDir(), "confirmations"), IsDurable: true}
+	config := DiskConfig{Directory: t.TempDir(), Confirmations: marker}
 	for _, added := range [][]wire.ID{{partner}, nil} {
 		volume := NewDiskVolume(config)
 		require.Equal(t, []wire.ID{partner}, volume.MergeConfirmedPeers(added))

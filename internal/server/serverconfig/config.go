@@ -35,6 +35,11 @@ type Config struct {
 	// never be backed up or restored. Empty means $RUNTIME_DIRECTORY, which systemd sets; without
 	// either, a restarted replica must consult both of its peers.
 	RuntimeDirectory string `yaml:"runtime_directory,omitempty"`
+	// MarkerDirectory holds that marker instead, synced with every write, so that the proof outlasts a reboot and calls
+	// resume when any majority of the sites has power. It has no default, because a snapshot that turns it back together
+	// with DataDirectory can repeat floor tokens. Set it if the server has a volume that no snapshot or backup includes
+	// (journal/replica-recovery.md).
+	MarkerDirectory string `yaml:"marker_directory,omitempty"`
 	// RecordingDirectory holds the recordings. Empty means the directory recordings in DataDirectory.
 	RecordingDirectory string `yaml:"recording_directory,omitempty"`
 
@@ -104,7 +109,8 @@ func Load(path string) (Config, error) {
 	}
 	config.RuntimeDirectory = cmp.Or(config.RuntimeDirectory, os.Getenv("RUNTIME_DIRECTORY"))
 	inputfile.ResolvePaths(path, &config.CredentialsFile, &config.AuthorityFile, &config.DataDirectory,
-		&config.RuntimeDirectory, &config.RecordingDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile)
+		&config.RuntimeDirectory, &config.MarkerDirectory, &config.RecordingDirectory,
+		&config.HTTP.CertificateFile, &config.HTTP.KeyFile)
 	return config, config.Validate()
 }
 

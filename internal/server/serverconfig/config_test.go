@@ -47,6 +47,8 @@ func TestInvalidConfigurationNamesTheKey(t *testing.T) {
 		{"hold_down: 30s", "min_protocol_version: 99", "min_protocol_version is"},
 		{"hold_down: 30s", "log_level: loud", "log_level is"},
 		{"hold_down: 30s", "runtime_directory: /data/run", "outside data_directory"},
+		{"hold_down: 30s", "marker_directory: /data", "marker_directory is"},
+		{"hold_down: 30s", "marker_directory: /audio/marker\nrecording_directory: /audio", "marker_directory is"},
 		{`7400"}`, `7400", listen: "0.0.0.0:7400"}`, "https on an interface other than loopback"},
 		{"http://127.0.0.1", "http://server.example", "https on an interface other than loopback"},
 		{"http://", "https://", "http.certificate_file"},

@@ -29,7 +29,6 @@ func ValidateLabel(key, value string) error {
 
 // Validate returns one error per invalid key.
 func (c Config) Validate() error {
-	isRuntimeInData := strings.HasPrefix(filepath.Clean(c.RuntimeDirectory)+"/", filepath.Clean(c.DataDirectory)+"/")
 	problems := []error{
 		ValidateLabel("site", c.Site),
 		validateHostPort("address", c.Address),
@@ -40,8 +39,10 @@ func (c Config) Validate() error {
 		checkValue(c.DataDirectory != "", "data_directory", "", "a path"),
 		checkValue(c.CertificateLifetime == 0 || c.CertificateLifetime >= time.Second, "certificate_lifetime",
 			c.CertificateLifetime, "at least 1s"),
-		checkValue(c.RuntimeDirectory == "" || !isRuntimeInData,
+		checkValue(!isInside(c.RuntimeDirectory, c.DataDirectory),
 			"runtime_directory", c.RuntimeDirectory, "a path outside data_directory"),
+		checkValue(!isInside(c.MarkerDirectory, c.DataDirectory) && !isInside(c.MarkerDirectory, c.RecordingDirectory),
+			"marker_directory", c.MarkerDirectory, "a path outside data_directory and recording_directory"),
 		checkValue(c.AuditRetention == 0 || c.AuditRetention >= time.Hour, "audit_retention",
 			c.AuditRetention, "at least 1h"),
 		checkValue(c.HoldDown == 0 || c.HoldDown >= time.Second, "hold_down", c.HoldDown, "at least 1s"),
@@ -63,6 +64,23 @@ func (c Config) Validate() error {
 			"fault_injection.link_packets_per_second", faults.LinkPacketsPerSecond, "0 or more"))
 	}
 	return errors.Join(problems...)
+}
+
+// isInside reports whether path is directory or lies below it. An empty argument names no directory.
+func isInside(path, directory string) bool {
+	return path != "" && directory != "" && strings.HasPrefix(resolveLinks(path)+"/", resolveLinks(directory)+"/")
+}
+
+// resolveLinks follows the symbolic links in the part of path that exists.
+func resolveLinks(path string) string {
+	path = filepath.Clean(path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	}
+	return path
 }
 
 func (h HTTP) validate() error {

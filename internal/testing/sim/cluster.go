@@ -78,6 +78,8 @@ type Config struct {
 	DiskLatency time.Duration
 	// HoldDown is overlay.Config.HoldDown.
 	HoldDown time.Duration
+	// DurableMarkerCount is how many servers, from the first on, have Server.HasDurableMarker.
+	DurableMarkerCount int
 
 	// FrameBytes is the payload size of a frame. Default 60.
 	FrameBytes int

@@ -31,6 +31,9 @@ func (s *Server) applyAction(action workload.Action, targets []*Server) (revert 
 	case workload.ActionKill:
 		return s.replaceDisk(s.Disk)
 	case ActionPowerLoss:
+		if s.HasDurableMarker {
+			return s.replaceDisk(s.Disk)
+		}
 		s.Disk.ResetLineage()
 		s.Recordings.ResetLineage()
 		if s.AuditDisk != nil {

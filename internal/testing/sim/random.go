@@ -47,6 +47,9 @@ func selectKind(seed uint64) scenarioKind {
 	if seed >= FirstOverloadSeed && seed < FirstOverloadSeed+FirstLinkSeed {
 		return kindOverload
 	}
+	if seed >= FirstOutageSeed && seed < FirstOutageSeed+FirstLinkSeed {
+		return kindOutage
+	}
 	if seed >= FirstLinkSeed {
 		return linkKinds[seed%uint64(len(linkKinds))]
 	}
@@ -73,6 +76,8 @@ type scenario struct {
 	pendingOperationCount      int
 	isChanging, hasLowerLimits map[*Group]bool
 	isRecovering               bool
+	// resumptionErr describes a range that has not resumed in time.
+	resumptionErr error
 	// coverage counts the injected faults by kind.
 	coverage map[string]int
 }
@@ -182,6 +187,9 @@ func (s *scenario) runFaultPhase() {
 		s.schedulePlannedChanges()
 	case kindRecovery:
 		s.scheduleRecoveries()
+	case kindOutage:
+		duration = outagePhaseDuration
+		s.repeatRandomly(time.Second, s.startOutage)
 	case kindSiteLink:
 		s.repeatRandomly(time.Second, s.cutSiteLink)
 	case kindDelayStep:

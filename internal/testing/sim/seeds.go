@@ -58,6 +58,8 @@ func runScenario(result *Result, options SeedOptions) error {
 		enlargeRing(&config, random)
 	case kindOverload:
 		shareCores(&config, random)
+	case kindOutage:
+		config.DurableMarkerCount = sampleElement(random, 0, 0, 2, maxServerCount)
 	case kindSiteLink:
 		config.SiteCount = 3
 	case kindDelayStep:
@@ -79,6 +81,7 @@ func runScenario(result *Result, options SeedOptions) error {
 	}
 	run.runFaultPhase()
 	progressErr := run.verifyProgress()
+	progressErr = cmp.Or(run.resumptionErr, progressErr)
 	run.WaitForCatchUp(progressTimeout)
 	if progressErr == nil && kind != kindRecovery { // A recovery follows the loss of two sites.
 		progressErr = run.verifyRecordings()

@@ -51,6 +51,20 @@ func TestLinkSeedsPassAndCoverTheirFaults(t *testing.T) {
 	}
 }
 
+func TestOutageSeedsPassAndCoverTheirFaults(t *testing.T) {
+	const seedCount = 12
+	var totals Totals
+	require.NoError(t, RunSeeds(t.Context(), FirstOutageSeed, seedCount, runtime.GOMAXPROCS(0), SeedOptions{}, func(result Result) {
+		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
+		totals.AddResult(result)
+	}))
+	for _, name := range []string{
+		"reboot_during_outage", "power_loss_in_two_sites", "failure_around_suspension", "rollback_during_outage",
+	} {
+		assert.Contains(t, totals.Coverage, name)
+	}
+}
+
 func TestOverloadSeedsPass(t *testing.T) {
 	const seedCount = 1
 	requirePass := func(result Result) {

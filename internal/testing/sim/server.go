@@ -41,6 +41,8 @@ type Server struct {
 	ProtocolVersion wire.ProtocolVersion
 	// InitialState is announced at each start. The server process takes it from its stored membership table.
 	InitialState overlay.State
+	// HasDurableMarker applies from the next start on. It keeps the lineages across ActionPowerLoss.
+	HasDurableMarker bool
 	// ExtraDiskLatency is added to each write to Disk.
 	ExtraDiskLatency time.Duration
 
@@ -72,6 +74,8 @@ func (c *Cluster) createServer(site int) *Server {
 
 		Recordings:     archive.NewMemoryVolume(),
 		recordingsCopy: archive.NewMemoryVolume(),
+
+		HasDurableMarker: len(c.Servers) < c.config.DurableMarkerCount,
 	}
 	server.SetCapacity(c.config.ServerPacketsPerSecond)
 	if len(c.CPUs) > 0 {
@@ -112,6 +116,7 @@ func (s *Server) startNode() {
 	config := overlay.Config{
 		Name: s.Name(), Site: s.Site(), Address: s.Address(), State: s.InitialState,
 		RangeCount: cluster.config.RangeCount, Members: s.knownMembers, HoldDown: cluster.config.HoldDown,
+		HasDurableMarker: s.HasDurableMarker,
 	}
 	if len(s.knownMembers) <= 1 {
 		config.Bootstrap = cluster.sampleBootstrapAddresses(s)

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/storage"
+)
+
+// toleratedOutage is how long one server must have been down before another may reboot.
+const toleratedOutage = 10 * time.Second
+
+func (c *testCluster) countConfigurationChanges() uint64 {
+	return c.sumCounter(func(stats Stats) uint64 { return stats.ConfigurationChanges })
+}
+
+// reconfigureServers restarts one server after another with the settings that configure applies.
+func (c *testCluster) reconfigureServers(configure func(*testServer), servers ...*testServer) {
+	for _, server := range servers {
+		c.powerOffServers(server)
+		configure(server)
+		c.bootServers(server)
+		c.network.RunFor(time.Second)
+		c.waitForConvergence(20 * time.Second)
+	}
+}
+
+func enableDurableMarker(server *testServer) { server.hasDurableMarker = true }
+
+func TestRebootAfterShortOutageOfAnotherServerResumes(t *testing.T) {
+	for seed := range uint64(12) {
+		c := startCluster(t, seed, 3+3*int(seed%3), 16)
+		failed, rebooted := c.servers[seed%2], c.servers[2]
+		c.network.RunFor(time.Duration(seed) * 90 * time.Millisecond) // It varies the phase of the heartbeats.
+		c.powerOffServers(failed)
+		c.network.RunFor(toleratedOutage)
+		c.powerOffServers(rebooted)
+		c.network.RunFor(3 * time.Second)
+		c.bootServers(rebooted)
+		c.waitUntil(2*time.Second, c.hasAllLeaders)
+		for rangeID := range wire.RangeID(c.rangeCount) {
+			require.EqualValues(t, 1, c.mustStore(rebooted, rangeID))
+		}
+		c.bootServers(failed)
+		c.waitForConvergence(20 * time.Second)
+	}
+}
+
+func TestPauseBeforeSuspensionLetsAnotherVoterCrash(t *testing.T) {
+	c, leader, follower, paused := startRange(t)
+	paused.computer.Pause()
+	c.mustStore(leader, 0)
+	c.network.RunFor(suspensionDelay - time.Second/2)
+	c.killServers(leader)
+	paused.computer.Resume()
+	require.EqualValues(t, 2, c.mustStore(follower, 0))
+	require.Zero(t, c.countConfigurationChanges())
+}
+
+func TestSuspendedVoterVotesAgainSoonAfterItsReturn(t *testing.T) {
+	for _, survivorIndex := range []int{0, 1} {
+		c, leader, follower, paused := startRange(t)
+		replicaID := paused.GetRange(0).replicaID
+		paused.computer.Pause()
+		c.network.RunFor(toleratedOutage)
+		c.mustStore(leader, 0)
+		require.False(t, leader.GetRange(0).configuration.canVote(replicaID))
+		require.Equal(t, PhaseStable, leader.GetRange(0).HandoffPhase())
+		require.ErrorIs(t, follower.CheckRemoval(), ErrUnsafeRemoval)
+		paused.computer.Resume()
+		c.network.RunFor(time.Second)
+		c.killServers([]*testServer{follower, leader}[survivorIndex])
+		require.EqualValues(t, 2, c.mustStore(paused, 0))
+		require.Equal(t, replicaID, paused.GetRange(0).replicaID)
+	}
+}
+
+func TestVoterThatOnePeerReachesIsNotSuspended(t *testing.T) {
+	for peerIndex := range 2 {
+		c, leader, follower, third := startRange(t)
+		c.partitionServer(third, []*testServer{leader, follower}[peerIndex])
+		c.network.RunFor(testHoldDown - time.Second)
+		require.Zero(t, c.countConfigurationChanges())
+	}
+}
+
+func TestNoVoterIsSuspendedBesideAnEarlierRelease(t *testing.T) {
+	c, _, _, failed := startRange(t)
+	c.reconfigureServers(func(server *testServer) { server.protocolVersion = wire.ProtocolVersion3 }, failed)
+	c.killServers(failed)
+	c.network.RunFor(testHoldDown - time.Second)
+	require.Zero(t, c.countConfigurationChanges())
+}
+
+func TestMassFailureSuspendsNoVoter(t *testing.T) {
+	c := startCluster(t, 1, 9, 64)
+	failed := []*testServer{c.servers[0], c.servers[3], c.servers[6], c.servers[1], c.servers[2]}
+	c.killServers(failed...)
+	c.network.RunFor(2 * testHoldDown)
+	// The second site's failed server is no peer of that site's other servers, which count one failure too few.
+	for _, server := range slices.DeleteFunc(c.listRunning(), func(server *testServer) bool {
+		return !server.overlay.IsMassFailureSuspected()
+	}) {
+		require.Zero(t, server.Stats().ConfigurationChanges, server.computer.Name())
+	}
+}
+
+func TestOldDiskOfAnyVoterLosesNothingAfterASuspension(t *testing.T) {
+	for restoredIndex := range 3 {
+		t.Run(fmt.Sprint("rank ", restoredIndex), func(t *testing.T) {
+			c, leader, follower, suspended := startRange(t)
+			restored := []*testServer{leader, follower, suspended}[restoredIndex]
+			intact := []*testServer{follower, leader, leader}[restoredIndex]
+			oldDisk := restored.memoryDisk.Clone()
+			c.killServers(suspended)
+			c.network.RunFor(toleratedOutage)
+			c.mustStore(leader, 0)
+			c.killServers(leader, follower)
+			restored.memoryDisk = oldDisk
+			c.bootServers(slices.DeleteFunc(slices.Clone(c.servers), func(s *testServer) bool { return s == intact })...)
+			c.requireNoLeader()
+			c.bootServers(intact)
+			require.EqualValues(t, 2, c.mustStore(restored, 0))
+		})
+	}
+}
+
+func TestAnyTwoVotersWithDurableMarkersResume(t *testing.T) {
+	for name, fail := range map[string]func(c *testCluster, leader, other *testServer){
+		"two lose power and one returns": func(c *testCluster, leader, other *testServer) {
+			c.powerOffServers(leader, other)
+			c.network.RunFor(2 * testHoldDown)
+			c.bootServers(leader)
+		},
+		"all reboot and one has lost its disk": func(c *testCluster, _, other *testServer) {
+			c.powerOffServers(c.servers...)
+			other.memoryDisk = storage.NewMemoryDisk()
+			c.bootServers(c.servers...)
+		},
+		"one returns after a long outage and replaces another": func(c *testCluster, leader, other *testServer) {
+			c.powerOffServers(other)
+			c.network.RunFor(2 * testHoldDown)
+			c.powerOffServers(leader)
+			c.bootServers(other)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader, follower, other := startRange(t)
+			c.reconfigureServers(enableDurableMarker, c.servers...)
+			c.mustStore(leader, 0)
+			fail(c, leader, other)
+			require.EqualValues(t, 2, c.mustStore(follower, 0))
+		})
+	}
+}
+
+func TestOldDiskWithADurableMarkerElectsNobodyWithALaggingVoter(t *testing.T) {
+	c, restored, intact, lagging := startRange(t)
+	c.reconfigureServers(enableDurableMarker, c.servers...)
+	oldDisk := restored.memoryDisk.Clone()
+	c.killServers(lagging)
+	c.mustStore(restored, 0)
+	c.powerOffServers(intact)
+	c.restartOnDisk(restored, oldDisk)
+	c.bootServers(lagging)
+	c.requireNoLeader()
+}
