@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -16,14 +17,15 @@ import (
 
 func init() {
 	var lostServers []string
-	var discardsReplaced bool
+	var discardsReplaced, removesLost bool
 	command := newAdminCommand(cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the ranges that have permanently lost their majority",
-		Long: "Without --lost, name the ranges and groups that have no majority, and what a recovery may lose.\n" +
-			"With --lost, rebuild each of them from its newest reachable replica. Tokens continue above all earlier ones.\n" +
-			"The lost servers must be stopped: a majority that is only partitioned would go on granting the floor.",
-		Args: cobra.NoArgs,
+		Long: "Rebuild each range without a majority from its newest reachable replica. Tokens continue above all earlier ones.\n" +
+			"The lost servers must be stopped: a majority that is only partitioned would go on granting the floor.\n" +
+			"Without --lost, change nothing, and say what a recovery may lose.",
+		Example: "  ringtalk recover --lost south-1,west-1\n  ringtalk recover --lost south,west --remove",
+		Args:    cobra.NoArgs,
 	}, func(s *adminSession, _ []string) error {
 		if discardsReplaced {
 			discarded, err := s.client.DiscardReplacedStates(s.ctx)
@@ -31,13 +33,22 @@ func init() {
 				fmt.Fprintf(w, "Discarded %d replaced states.\n", len(discarded))
 			})
 		}
+		if removesLost && len(lostServers) == 0 {
+			return errors.New("--remove requires --lost")
+		}
 		recovery, err := s.client.PlanRecovery(s.ctx)
 		if err == nil && len(lostServers) > 0 {
 			recovery, err = s.client.ApplyRecovery(s.ctx, recovery, lostServers)
 		}
+		if err == nil && removesLost && len(recovery.Ranges) > 0 {
+			recovery, err = s.client.RemoveLostServers(s.ctx, recovery, lostServers)
+		}
 		return s.printResponse(err, recovery, func(w io.Writer) { printRecovery(w, recovery) })
 	})
-	command.Flags().StringSliceVar(&lostServers, "lost", nil, "`names` of the servers that you confirm to be stopped and lost")
+	command.Flags().StringSliceVar(&lostServers, "lost", nil,
+		"`names` of the servers, hosts or sites that you confirm to be stopped and lost")
+	command.Flags().BoolVar(&removesLost, "remove", false,
+		"then remove the lost servers and revoke their keys, as remove-server does")
 	command.Flags().BoolVar(&discardsReplaced, "discard-replaced", false,
 		"delete the replaced states that 'status' lists as conflicts; 'backup --replaced' saves them")
 	command.MarkFlagsMutuallyExclusive("lost", "discard-replaced")
@@ -59,12 +70,18 @@ func printRecovery(w io.Writer, recovery admin.Recovery) {
 		}
 		return fmt.Sprintf("range %d continues from entry %d on %s", plan.ID, plan.LastIndex, plan.Survivor)
 	})
-	if recovery.IsApplied {
-		printAccessReport(w, recovery.AccessReport)
-		fmt.Fprintf(w, "\nThe ranges are rebuilt. Next, for the servers that will not return: ringtalk remove-server %s\n", strings.Join(recovery.Lost, " "))
-	} else {
-		fmt.Fprintf(w, "\nNothing was changed. Once these servers are certain to be stopped: ringtalk recover --lost %s\n", strings.Join(recovery.Lost, ","))
+	if !recovery.IsApplied {
+		fmt.Fprintf(w, "\nNothing was changed. Once these servers are certain to be stopped: %s\n",
+			status.FormatRecoveryCommand(recovery.Lost))
+		return
 	}
+	printAccessReport(w, recovery.AccessReport)
+	if len(recovery.Removed) > 0 {
+		fmt.Fprintf(w, "\nThe ranges are rebuilt. Removed, with their keys revoked: %s\n", strings.Join(recovery.Removed, " "))
+		return
+	}
+	fmt.Fprintf(w, "\nThe ranges are rebuilt. Next, for the servers that will not return: ringtalk remove-server %s\n",
+		strings.Join(recovery.Lost, " "))
 }
 
 func printLosses(w io.Writer, losses status.Losses) {

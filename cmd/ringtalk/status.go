@@ -47,6 +47,7 @@ func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
 		fmt.Fprintf(w, "At least %d groups have no majority: no replica reported the groups of %d of those ranges\n",
 			len(clusterStatus.GroupsWithoutMajority), clusterStatus.UnlistedRangeCount)
 	}
+	printWaits(w, clusterStatus)
 	printLosses(w, clusterStatus.Losses)
 	printSection(w, "Groups without a majority", clusterStatus.GroupsWithoutMajority, strings.Clone)
 	printSection(w, "Failed stores", listStoreFaults(clusterStatus.Servers), strings.Clone)
@@ -57,6 +58,23 @@ func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
 	printSection(w, "Handoffs", clusterStatus.Handoffs, formatRange)
 	printQuality(w, clusterStatus.Quality)
 	warnOfMissingShare(w, clusterStatus)
+}
+
+// printWaits prints each reason for the lack of a majority once, with the number of ranges that have it.
+func printWaits(w io.Writer, clusterStatus status.Cluster) {
+	rangeCounts := map[string]int{}
+	for _, unavailable := range clusterStatus.WithoutMajority {
+		if unavailable.Wait != nil { // The previous release omits it.
+			rangeCounts[unavailable.Wait.Explanation]++
+		}
+	}
+	printSection(w, "Why ranges wait", slices.Sorted(maps.Keys(rangeCounts)), func(explanation string) string {
+		return fmt.Sprintf("%d of %d: %s", rangeCounts[explanation], len(clusterStatus.WithoutMajority), explanation)
+	})
+	if clusterStatus.RecoveryCommand != "" {
+		fmt.Fprintf(w, "To resume without those servers, make sure that they are stopped, and run: %s\n",
+			clusterStatus.RecoveryCommand)
+	}
 }
 
 func listStoreFaults(servers []status.Server) (faults []string) {
@@ -114,6 +132,7 @@ func formatRange(rangeStatus status.Range) string {
 		}
 	}
 	appendNames("unhealthy:", rangeStatus.Unhealthy)
+	appendNames("suspended:", rangeStatus.Suspended)
 	appendNames("leaving", rangeStatus.From)
 	appendNames("moving to", rangeStatus.To)
 	return text

@@ -15,9 +15,14 @@ import (
 )
 
 const (
-	// interruptedSilenceLimit replaces sessionpool.SilenceLimit while every group is interrupted.
-	interruptedSilenceLimit = time.Second
-	connectionPollInterval  = time.Second
+	// Once every group is interrupted, some server must answer within interruptionTimeout. If one does, the fault is
+	// not the link's, and sessionpool.SilenceLimit applies again.
+	interruptionTimeout = time.Second
+	// A server whose replica awaits a majority answers no subscription. So after echoDelay of silence, an interrupted
+	// handset requests an echo every echoInterval.
+	echoDelay              = sessionpool.SilenceLimit / 2
+	echoInterval           = 3 * time.Second
+	connectionPollInterval = time.Second
 	// firstAnswerTimeout is how long after its start a handset reports that no server answers.
 	firstAnswerTimeout = 4 * time.Second
 )
@@ -27,6 +32,9 @@ type connectionMonitor struct {
 	timer       *clock.Timer
 	isConnected bool
 	hasReported bool
+	// interruptedAt is when the last joined group was interrupted, or zero.
+	interruptedAt clock.Time
+	nextEchoAt    clock.Time
 	// rejection is the reported reason why servers refuse the handshake, since rejectedAt.
 	rejection  string
 	rejectedAt clock.Time
@@ -81,20 +89,47 @@ func (h *Handset) hasCallInState(state subscription.State) bool {
 	return slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.subscription.State() == state })
 }
 
+// getSilenceDeadline returns when the handset is disconnected unless it receives more.
+func (h *Handset) getSilenceDeadline(lastReceived clock.Time) clock.Time {
+	deadline := lastReceived.Add(sessionpool.SilenceLimit)
+	if lastReceived <= h.connection.interruptedAt {
+		return min(deadline, h.connection.interruptedAt.Add(interruptionTimeout))
+	}
+	return deadline
+}
+
+func (h *Handset) requestEchoIfDue(now, lastReceived clock.Time) {
+	monitor := &h.connection
+	if monitor.interruptedAt == 0 {
+		return
+	}
+	if monitor.nextEchoAt = max(monitor.nextEchoAt, lastReceived.Add(echoDelay)); now >= monitor.nextEchoAt {
+		monitor.nextEchoAt = now.Add(echoInterval)
+		for _, session := range h.pool.ListLiveSessions() {
+			session.RequestEcho()
+		}
+	}
+	monitor.timer.ResetIfEarlier(monitor.nextEchoAt)
+}
+
 func (h *Handset) updateConnection() {
 	if h.isClosed {
 		return
 	}
-	silenceLimit := sessionpool.SilenceLimit
+	now, lastReceived := h.env.Scheduler.Now(), h.pool.LastReceived()
 	if h.hasCallInState(subscription.Interrupted) && !h.hasCallInState(subscription.Joined) {
-		silenceLimit = interruptedSilenceLimit
+		h.connection.interruptedAt = cmp.Or(h.connection.interruptedAt, now)
+	} else {
+		h.connection.interruptedAt = 0
 	}
-	lastReceived := h.pool.LastReceived()
-	isConnected := lastReceived > h.connection.rejectedAt && h.env.Scheduler.Since(lastReceived) < silenceLimit
+	h.pool.SetLatestRetained(h.connection.interruptedAt != 0)
+	deadline := h.getSilenceDeadline(lastReceived)
+	isConnected := lastReceived > h.connection.rejectedAt && now < deadline
 	// A server answers a handshake before it sees the certificate, so that answer ends no rejection.
 	isConnected = isConnected && (h.connection.rejection == "" || h.pool.IsAcceptedAfter(h.connection.rejectedAt))
 	if isConnected {
-		h.connection.timer.ResetAt(lastReceived.Add(silenceLimit))
+		h.connection.timer.ResetAt(deadline)
+		h.requestEchoIfDue(now, lastReceived)
 	} else {
 		h.connection.timer.ResetAfter(connectionPollInterval)
 	}

@@ -125,6 +125,9 @@ test("a group without a majority is shown, refuses presses, and recovers by itse
   await Promise.all(failedServers.map((name) => cluster.stopServer(name, "SIGKILL")));
   await dispatcher.waitForText(".ring", "3 / 5");
   await dispatcher.waitForText(".ring-panel [role=alert]", "Metering");
+  const lostNames = failedServers.toSorted();
+  await dispatcher.waitForText("[aria-label='Why ranges wait']", `No answer from ${lostNames.join(" and ")}`);
+  await dispatcher.waitForText("[aria-label='Why ranges wait']", `ringtalk recover --lost ${lostNames.join()}`);
   await dispatcher.waitForText(".tile", "No majority");
   await dispatcher.waitForText("[aria-label=Members]", "Members unknown");
   await dispatcher.clickButton("Add groups");

@@ -1158,8 +1158,10 @@ type RangeLogReport struct {
 	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Configuration *RangeConfiguration    `protobuf:"bytes,4,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	IsLeader      bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// is_awaiting_peers means that the replica has restarted, and that too few peers answer it to let it vote.
+	IsAwaitingPeers bool `protobuf:"varint,6,opt,name=is_awaiting_peers,json=isAwaitingPeers,proto3" json:"is_awaiting_peers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeLogReport) Reset() {
@@ -1223,6 +1225,13 @@ func (x *RangeLogReport) GetConfiguration() *RangeConfiguration {
 func (x *RangeLogReport) GetIsLeader() bool {
 	if x != nil {
 		return x.IsLeader
+	}
+	return false
+}
+
+func (x *RangeLogReport) GetIsAwaitingPeers() bool {
+	if x != nil {
+		return x.IsAwaitingPeers
 	}
 	return false
 }
@@ -1635,14 +1644,15 @@ const file_replica_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.ringtalk.RangeLogReportR\x06report\x122\n" +
 	"\x15is_lineage_superseded\x18\x03 \x01(\bR\x13isLineageSuperseded\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\x06R\alineage\"\xc1\x01\n" +
+	"\alineage\x18\x04 \x01(\x06R\alineage\"\xed\x01\n" +
 	"\x0eRangeLogReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12B\n" +
 	"\rconfiguration\x18\x04 \x01(\v2\x1c.ringtalk.RangeConfigurationR\rconfiguration\x12\x1b\n" +
-	"\tis_leader\x18\x05 \x01(\bR\bisLeader\"B\n" +
+	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12*\n" +
+	"\x11is_awaiting_peers\x18\x06 \x01(\bR\x0fisAwaitingPeers\"B\n" +
 	"\fRangeRebuild\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -14,6 +14,10 @@ import (
 const (
 	// A range counts as unavailable if no leader confirms a majority within availabilityTimeout.
 	availabilityTimeout = 3 * time.Second
+	// It does so sooner if too few of its voters can vote, and the others have been down for minVoterOutage.
+	// The voters are surveyed for that every surveyInterval.
+	minVoterOutage = time.Second
+	surveyInterval = 250 * time.Millisecond
 	// A replica counts as lost if its server does not describe it within inspectionTimeout.
 	inspectionTimeout = 2 * time.Second
 	// maxRebuildsPerServer bounds the orders that one survivor has from this server. Each occupies its event loop for
@@ -50,75 +54,65 @@ func (h *Host) ForceRecovery(rangeID wire.RangeID, isDryRun bool, done func(Reco
 func (h *Host) ForceRecoveryUnlessAbandoned(
 	rangeID wire.RangeID, isDryRun bool, isAbandoned func() bool, done func(RecoveryReport, error),
 ) {
-	operation := &forcedRecovery{
-		host: h, rangeID: rangeID, isDryRun: isDryRun, isAbandoned: isAbandoned, done: done,
-		reports: map[wire.ID]*wire.RangeLogReport{},
-	}
+	operation := &forcedRecovery{host: h, rangeID: rangeID, isDryRun: isDryRun, isAbandoned: isAbandoned, done: done}
 	ping := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil)
 	h.callLeader(ping, availabilityTimeout, func(_ []byte, err error) {
-		if !errors.Is(err, ErrNoQuorum) {
+		switch {
+		case !operation.decide():
+		case errors.Is(err, ErrNoQuorum):
+			h.surveyReplicas(rangeID, func(wire.ID) bool { return true }, operation.orderRebuild)
+		default:
 			done(RecoveryReport{RangeID: rangeID}, cmp.Or(err, ErrRangeAvailable))
-			return
-		}
-		for _, server := range append(h.listPossibleReplicas(rangeID), h.selfID) {
-			operation.inspectServer(server)
 		}
 	})
+	if h.isValidRange(rangeID) {
+		operation.surveyLiveServers()
+	}
 }
 
 // forcedRecovery is one call of ForceRecovery.
 type forcedRecovery struct {
-	host         *Host
-	rangeID      wire.RangeID
-	isDryRun     bool
-	isAbandoned  func() bool
-	done         func(RecoveryReport, error)
-	inspected    []wire.ID
-	pendingCount int
-	reports      map[wire.ID]*wire.RangeLogReport
+	host        *Host
+	rangeID     wire.RangeID
+	isDryRun    bool
+	isAbandoned func() bool
+	done        func(RecoveryReport, error)
+	isDecided   bool
 }
 
-// inspectServer asks server for its replica, and then the members that this replica names.
-func (f *forcedRecovery) inspectServer(server wire.ID) {
-	if slices.Contains(f.inspected, server) {
+// decide returns true only to its first caller: the ping, or a survey that makes it unnecessary.
+func (f *forcedRecovery) decide() bool {
+	wasDecided := f.isDecided
+	f.isDecided = true
+	return !wasDecided
+}
+
+// surveyLiveServers spares the timeouts of the servers that are known to be down.
+func (f *forcedRecovery) surveyLiveServers() {
+	if f.isDecided {
 		return
 	}
-	f.inspected = append(f.inspected, server)
-	f.pendingCount++
-	request := newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_INSPECT, 0, nil)
-	f.host.callServer(server, request, inspectionTimeout, func(result []byte, _ error) {
-		f.recordReport(server, result)
-		if f.pendingCount--; f.pendingCount == 0 {
-			f.orderRebuild()
+	f.host.surveyReplicas(f.rangeID, f.host.overlay.IsAlive, func(result *survey) {
+		if !result.excludesMajority() {
+			f.host.env.Scheduler.AfterFunc(surveyInterval, f.surveyLiveServers)
+		} else if f.decide() {
+			f.orderRebuild(result)
 		}
 	})
 }
 
-func (f *forcedRecovery) recordReport(server wire.ID, encoded []byte) {
-	report := &wire.RangeLogReport{}
-	if proto.Unmarshal(encoded, report) != nil {
-		return
-	}
-	if reported, isValid := decodeConfiguration(report.Configuration); isValid {
-		f.reports[server] = report
-		for _, m := range reported.members {
-			f.inspectServer(m.server)
-		}
-	}
-}
-
-func (f *forcedRecovery) orderRebuild() {
-	published := f.host.overlay.LocateRange(f.rangeID)
+func (f *forcedRecovery) orderRebuild(result *survey) {
+	reports, published := result.reports, f.host.overlay.LocateRange(f.rangeID)
 	generation, term := published.Generation, published.Term
 	summary := RecoveryReport{RangeID: f.rangeID}
 	summary.Lost = slices.DeleteFunc(published.ListVoters(), func(server wire.ID) bool {
-		return f.reports[server] != nil
+		return reports[server] != nil
 	})
-	for _, server := range wire.SortedIDs(f.reports) {
-		report := f.reports[server]
+	for _, server := range wire.SortedIDs(reports) {
+		report := reports[server]
 		generation, term = max(generation, report.Configuration.Generation), max(term, report.Term)
 		// The terms of a generation exceed those of earlier ones, so positions are comparable.
-		if getReportedPosition(report).compare(getReportedPosition(f.reports[summary.Survivor])) > 0 {
+		if getReportedPosition(report).compare(getReportedPosition(reports[summary.Survivor])) > 0 {
 			summary.Survivor, summary.LastIndex = server, report.LastIndex
 		}
 	}

@@ -132,7 +132,7 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 		return current.leaveJoint(), self.isVoter || len(r.listLeaderCandidates()) == 0
 	}
 	for _, m := range current.members {
-		if m.isLearner() && !r.isPlaced(m, placement) {
+		if m.isLearner() && !r.isPlaced(m, placement) && !r.awaitsReplacement(m, placement) {
 			return current.removeMember(m.id), true
 		}
 	}

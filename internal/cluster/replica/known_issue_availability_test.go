@@ -16,6 +16,9 @@ func (c *testCluster) expectFailedElection(bugID string) {
 	hasLeader, replicas := c.hasAllLeaders(), c.describeReplicas()
 	knownissue.ExpectFailure(c.t, bugID, func(t knownissue.T) { assert.True(t, hasLeader, replicas) })
 }
+
+// With durable markers, these three cases resume: see TestAnyTwoVotersWithDurableMarkersResume.
+
 func TestRebootOfAllServersWithOneLostReplicaResumes(t *testing.T) {
 	c, leader, _, wiped := startRange(t)
 	c.mustStore(leader, 0)
@@ -25,7 +28,7 @@ func TestRebootOfAllServersWithOneLostReplicaResumes(t *testing.T) {
 	c.expectFailedElection("K47")
 }
 
-func TestRebootWithinHoldDownOfAnotherVoterResumes(t *testing.T) {
+func TestRebootBeforeTheSuspensionOfAnotherVoterResumes(t *testing.T) {
 	c, leader, _, failed := startRange(t)
 	c.killServers(failed)
 	c.mustStore(leader, 0)

@@ -18,6 +18,8 @@ const (
 	// soleVoterDelay is how long a restarted sole voter, which has no peer to ask, waits for gossip
 	// that shows its configuration to be outdated.
 	soleVoterDelay = 3 * time.Second
+	// peerAnswerTimeout covers a handshake and the answers of the peers that run.
+	peerAnswerTimeout = time.Second
 	// maxRestrictedCampaigns is how many campaigns, about 3 s of them, may fail below the vote floor
 	// while all voters are healthy.
 	maxRestrictedCampaigns = 6
@@ -26,7 +28,8 @@ const (
 // recovery is the state of a restarted replica that asks its peers what its disk may have lost.
 // Until enough have answered, it has no Raft node, so it neither votes nor acknowledges.
 type recovery struct {
-	nonce uint64
+	nonce     uint64
+	startedAt clock.Time
 	// newest is the newest configuration that this replica or a peer knows to be committed.
 	newest  configuration
 	reports map[uint64]*wire.RangeLogReport
@@ -41,7 +44,7 @@ type recovery struct {
 func (r *Range) startRecovery(delay time.Duration) {
 	r.stopRecovery()
 	r.recovery = &recovery{
-		nonce: r.host.env.Random.Uint64(), newest: r.configuration,
+		nonce: r.host.env.Random.Uint64(), newest: r.configuration, startedAt: r.host.env.Scheduler.Now().Add(delay),
 		reports: map[uint64]*wire.RangeLogReport{}, absences: map[uint64]uint64{}, newLineages: map[uint64]bool{},
 		timer: r.host.env.Scheduler.AfterFunc(delay, r.continueRecovery), retryDelay: minRecoveryRetryDelay,
 	}
@@ -52,6 +55,11 @@ func (r *Range) stopRecovery() {
 		r.recovery.timer.Stop()
 		r.recovery = nil
 	}
+}
+
+// IsAwaitingPeers reports whether the replica has restarted, and cannot vote because a peer does not answer.
+func (r *Range) IsAwaitingPeers() bool {
+	return r.recovery != nil && r.host.env.Scheduler.Since(r.recovery.startedAt) >= peerAnswerTimeout
 }
 
 // isContinuous reports whether the disk proves that it has every synchronous write of the last
@@ -134,7 +142,7 @@ func (r *Range) buildLogReport() *wire.RangeLogReport {
 	last := r.log.getLast()
 	return &wire.RangeLogReport{
 		Term: r.Term(), LastTerm: last.term, LastIndex: last.index,
-		Configuration: r.configuration.encode(), IsLeader: r.leadership != nil,
+		Configuration: r.configuration.encode(), IsLeader: r.leadership != nil, IsAwaitingPeers: r.IsAwaitingPeers(),
 	}
 }
 

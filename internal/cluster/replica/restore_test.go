@@ -106,3 +106,32 @@ func TestSurvivorRebuildsFewRangesAtOnce(t *testing.T) {
 	})
 	c.waitUntil(time.Minute, func() bool { return doneCount == rangeCount })
 }
+
+func TestForcedRecoveryAwaitsNoServerThatIsKnownToBeDown(t *testing.T) {
+	for name, isRebooted := range map[string]bool{"two are down": false, "one is down and one has rebooted": true} {
+		t.Run(name, func(t *testing.T) {
+			c, survivor, second, third := startRange(t)
+			c.mustStore(survivor, 0)
+			if c.powerOffServers(second, third); isRebooted {
+				c.bootServers(second)
+			}
+			c.network.RunFor(3 * time.Second)
+			startedAt := c.network.Now()
+			report, err := c.forceRecovery(survivor, 0, false)
+			require.NoError(t, err)
+			require.Less(t, c.network.Now()-startedAt, 500*time.Millisecond)
+			require.Contains(t, report.Lost, third.id)
+			require.EqualValues(t, 2, c.mustStore(survivor, 0))
+		})
+	}
+}
+
+func TestForcedRecoveryAwaitsAMajorityThatHasJustRestarted(t *testing.T) {
+	c, survivor, restarted, failed := startRange(t)
+	c.killServers(restarted, failed)
+	c.network.RunFor(3 * time.Second)
+	c.bootServers(restarted)
+	_, err := c.forceRecovery(restarted, 0, false)
+	require.ErrorIs(t, err, ErrRangeAvailable)
+	require.Zero(t, survivor.GetRange(0).Generation())
+}

@@ -81,6 +81,14 @@ func (r *Range) isSuspended(m member) bool {
 	return m.isLearner() && !r.canAcknowledge(m) && r.isUnderReplicated()
 }
 
+// awaitsReplacement reports whether m is a suspended voter that the ring can replace. Like a failed voter it stays in
+// the descriptor until then, because the audit log and the recordings expect their data on the listed servers.
+func (r *Range) awaitsReplacement(m member, placement []wire.ID) bool {
+	members := r.configuration.members
+	return r.isSuspended(m) && m == members[slices.IndexFunc(members, member.isLearner)] && !r.isLost(m) &&
+		!r.isShortageConfirmed(placement)
+}
+
 func (r *Range) isUnderReplicated() bool {
 	return len(r.configuration.listVoters()) < overlay.ReplicaCount
 }

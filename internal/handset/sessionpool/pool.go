@@ -56,6 +56,8 @@ type Pool struct {
 	// owners also has the sessions that were replaced after a server changed its address.
 	owners     map[*transport.Session]*pooledSession
 	closeTimer *clock.Timer
+	// retainsLatest is the argument of SetLatestRetained.
+	retainsLatest bool
 	bootstrapState
 	formerSearch formerServerSearch
 }
@@ -137,10 +139,18 @@ func (p *Pool) markUnused(entry *pooledSession) {
 	p.closeTimer.ResetIfEarlier(entry.unusedSince.Add(retention))
 }
 
+// SetLatestRetained says whether the session that was heard last stays open while it is unused. During an outage its
+// server may be the only one that runs.
+func (p *Pool) SetLatestRetained(isRetained bool) { p.retainsLatest = isRetained }
+
 func (p *Pool) closeUnused() {
+	lastReceived := p.LastReceived()
 	p.entries = slices.DeleteFunc(p.entries, func(entry *pooledSession) bool {
 		if entry.userCount > 0 {
 			return false
+		}
+		if p.retainsLatest && entry.session.LastReceived() == lastReceived {
+			p.markUnused(entry)
 		}
 		if closeAt := entry.unusedSince.Add(retention); p.env.Scheduler.Now() < closeAt {
 			p.closeTimer.ResetIfEarlier(closeAt)

@@ -64,6 +64,9 @@ func (s *Session) selectDestination(datagramSize int) netip.AddrPort {
 	return s.address
 }
 
+// RequestEcho makes the peer's transport answer, whatever the state of its other layers. That updates LastReceived.
+func (s *Session) RequestEcho() { s.Send(wire.KindPathChallenge, make([]byte, pathChallengeSize)) }
+
 func (s *Session) handlePathChallenge(challenge []byte) {
 	if len(challenge) != pathChallengeSize {
 		s.endpoint.CountDrop(DropMalformed)

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringtalk/internal/cluster/majority"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/status"
@@ -62,22 +60,20 @@ func (c *Client) isServerRunning(ctx context.Context, server status.Server) bool
 	return isRunning.Load()
 }
 
-// checkStopped refuses if one of lostNames runs, although the server that reported status does not reach it.
-func (c *Client) checkStopped(ctx context.Context, clusterStatus status.Cluster, lostNames []string) error {
-	var group errgroup.Group
-	group.SetLimit(recoveryConcurrency)
-	for _, server := range clusterStatus.Servers {
-		if server.IsReachable || !slices.Contains(lostNames, server.Name) {
-			continue
-		}
-		group.Go(func() error {
-			if c.isServerRunning(ctx, server) {
-				return httpapi.NewError(http.StatusConflict,
-					"nothing was changed: server %s is running, but %s does not reach it; repair the network, or stop %[1]s",
-					server.Name, clusterStatus.ReportedBy)
+// listRunning returns the names of those of servers that run, although the server that described them does not reach
+// them. Calls wait for its result, so its timeout is short.
+func (c *Client) listRunning(ctx context.Context, servers []status.Server) []string {
+	ctx, cancel := context.WithTimeout(ctx, httpapi.PartialViewTimeout)
+	defer cancel()
+	names := make([]string, len(servers))
+	var group sync.WaitGroup
+	for index, server := range servers {
+		group.Go(func() {
+			if !server.IsReachable && c.isServerRunning(ctx, server) {
+				names[index] = server.Name
 			}
-			return ctx.Err()
 		})
 	}
-	return group.Wait()
+	group.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }

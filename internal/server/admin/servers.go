@@ -128,8 +128,11 @@ func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
 }
 
 // GetStatus returns the state of all servers and of the ranges that need attention.
-func (c *Client) GetStatus(ctx context.Context) (status.Cluster, error) {
-	return fetchJSON[status.Cluster](ctx, c, statusPath)
+func (c *Client) GetStatus(ctx context.Context) (cluster status.Cluster, err error) {
+	// Each answer costs a call to every server, and takes about half a second if one of them is down.
+	const hedgeDelay = time.Second
+	err = c.GetHedged(ctx, statusPath, &cluster, httpapi.Hedge{Delay: hedgeDelay})
+	return cluster, err
 }
 
 // GetServerStatus returns the state and the counters of one server.

@@ -56,12 +56,15 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 		}
 	}
 	isUnhealthy := func(id wire.ID) bool { return !reports[id].Server.IsReachable || reports[id].Server.IsDiskStalled }
+	var lostNames []string
 	for index, known := range evidence {
 		rangeID := wire.RangeID(index)
 		description := s.describeRange(rangeID, isUnhealthy)
 		// A report may predate a failure that this round of calls has detected.
 		healthyCount := len(description.Voters) - len(description.Unhealthy)
 		if !known.isAvailable || 2*healthyCount <= len(description.Voters) {
+			description.Wait = s.explainWait(rangeID, reports)
+			lostNames = append(lostNames, description.Wait.Awaited...)
 			status.WithoutMajority = append(status.WithoutMajority, description)
 			status.GroupsWithoutMajority = append(status.GroupsWithoutMajority, known.groups...)
 			if !known.isListed {
@@ -81,9 +84,12 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 			status.Handoffs = append(status.Handoffs, description)
 		}
 	}
-	for _, names := range []*[]string{&status.Sites, &status.GroupsWithoutMajority} {
+	for _, names := range []*[]string{&status.Sites, &status.GroupsWithoutMajority, &lostNames} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
+	}
+	if len(lostNames) > 0 {
+		status.RecoveryCommand = FormatRecoveryCommand(lostNames)
 	}
 	return status
 }
@@ -111,12 +117,16 @@ func (s *Service) describeRange(rangeID wire.RangeID, isUnhealthy func(wire.ID) 
 	descriptor, placement := s.Overlay.LocateRange(rangeID), s.Overlay.PlaceRange(rangeID)
 	voters := descriptor.ListVoters()
 	isNotVoter := func(id wire.ID) bool { return !slices.Contains(voters, id) }
+	isSuspended := func(id wire.ID) bool {
+		return len(voters) < overlay.ReplicaCount && isNotVoter(id) && descriptor.HasReplica(id) && isUnhealthy(id)
+	}
 	return Range{
 		ID: rangeID, Leader: s.Overlay.GetServerName(descriptor.Leader), Term: descriptor.Term,
 		Voters:    s.Overlay.ListServerNames(voters, nil),
 		Learners:  s.Overlay.ListServerNames(descriptor.ListServers(), isNotVoter),
 		Unhealthy: s.Overlay.ListServerNames(voters, isUnhealthy),
 		From:      s.Overlay.ListServerNames(voters, func(id wire.ID) bool { return !slices.Contains(placement, id) }),
-		To:        s.Overlay.ListServerNames(placement, isNotVoter),
+		Suspended: s.Overlay.ListServerNames(descriptor.ListServers(), isSuspended),
+		To:        s.Overlay.ListServerNames(placement, func(id wire.ID) bool { return isNotVoter(id) && !isSuspended(id) }),
 	}
 }

@@ -24,8 +24,10 @@ type report struct {
 	Available []wire.RangeID `json:"available,omitempty"`
 	// UnavailableGroups names the groups of each other local range.
 	UnavailableGroups map[wire.RangeID][]string `json:"unavailable_groups,omitempty"`
-	Quality           quality.Window            `json:"quality,omitempty"`
-	Losses            Losses                    `json:"losses,omitzero"`
+	// AwaitingPeers lists those of them for which replica.Range.IsAwaitingPeers holds.
+	AwaitingPeers []wire.RangeID `json:"awaiting_peers,omitempty"`
+	Quality       quality.Window `json:"quality,omitempty"`
+	Losses        Losses         `json:"losses,omitzero"`
 }
 
 func (s *Service) buildReport(includesRanges bool) (report, error) {
@@ -39,6 +41,9 @@ func (s *Service) buildReport(includesRanges bool) (report, error) {
 		if hasMajority, _ := s.AssessRange(local); hasMajority {
 			result.Available = append(result.Available, local.ID())
 			continue
+		}
+		if local.IsAwaitingPeers() {
+			result.AwaitingPeers = append(result.AwaitingPeers, local.ID())
 		}
 		result.UnavailableGroups[local.ID()] = []string{}
 		for _, group := range s.Directory.ListLocalGroups(local.ID()) {

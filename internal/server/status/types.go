@@ -35,6 +35,8 @@ type Cluster struct {
 	UnderReplicated []Range `json:"under_replicated"`
 	// WithoutMajority lists the ranges that have no leader supported by a majority.
 	WithoutMajority []Range `json:"without_majority"`
+	// RecoveryCommand ends the wait of those ranges, if the servers that they await are stopped and will not return.
+	RecoveryCommand string `json:"recovery_command,omitempty"`
 	// GroupsWithoutMajority names the groups of those ranges, as far as a replica is reachable.
 	GroupsWithoutMajority []string `json:"groups_without_majority"`
 	// UnlistedRangeCount counts the ranges of WithoutMajority whose groups no replica has reported. Unless it is
@@ -108,6 +110,10 @@ type Range struct {
 	Learners []string     `json:"learners,omitempty"`
 	// Unhealthy lists the voters that are unreachable, have a stalled disk, or are behind a working leader.
 	Unhealthy []string `json:"unhealthy,omitempty"`
+	// Suspended lists the failed servers that vote again once they have caught up.
+	Suspended []string `json:"suspended,omitempty"`
+	// Wait is set only in Cluster.WithoutMajority.
+	Wait *Wait `json:"wait,omitempty"`
 	// From lists the voters that the ring no longer selects, and To their replacements.
 	From []string `json:"from,omitempty"`
 	To   []string `json:"to,omitempty"`

@@ -24,6 +24,6 @@ func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
 }
 
 func TestFailedStoreDrainsAfterItRebootedTogetherWithAWipedOne(t *testing.T) {
-	isDrained := drainFailedStoreBesideAWipedOne(t, sim.ActionPowerLoss)
+	isDrained := drainFailedStoreBesideAWipedOne(t, sim.ActionPowerLoss, false)
 	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
 }

@@ -312,8 +312,9 @@ func (f *recordingFixture) storeBurstsAndCloneVolumes(burstCount int) map[*sim.S
 	return snapshots
 }
 
-func drainFailedStoreBesideAWipedOne(t *testing.T, action workload.Action) (isDrained bool) {
+func drainFailedStoreBesideAWipedOne(t *testing.T, action workload.Action, hasDurableMarker bool) (isDrained bool) {
 	f, _, partner, failed := startWithStoredBurst(t)
+	failed.HasDurableMarker = hasDurableMarker
 	f.restartWithLoss(failed, failStore)
 	f.RunFor(time.Minute)
 	outage := f.InjectServerFault(action, failed)
@@ -324,7 +325,22 @@ func drainFailedStoreBesideAWipedOne(t *testing.T, action workload.Action) (isDr
 }
 
 func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
-	require.True(t, drainFailedStoreBesideAWipedOne(t, workload.ActionKill))
+	require.True(t, drainFailedStoreBesideAWipedOne(t, workload.ActionKill, false))
+}
+
+func TestFailedStoreWithADurableMarkerDrainsAfterItRebootedTogetherWithAWipedOne(t *testing.T) {
+	require.True(t, drainFailedStoreBesideAWipedOne(t, sim.ActionPowerLoss, true))
+}
+
+func TestRebootedStoreWithADurableMarkerAwaitsNoServer(t *testing.T) {
+	f, _, store, partner := startWithStoredBurst(t)
+	store.HasDurableMarker = true
+	f.InjectServerFault(sim.ActionPowerLoss, partner)
+	f.InjectServerFault(sim.ActionPowerLoss, store).EndAfter(25 * time.Second)
+	f.RunFor(time.Minute)
+	page, err := f.search(query.Request{})
+	require.NoError(t, err)
+	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
 }
 
 // startWithOldUpgradedVolume returns the two stores of a burst, and an earlier release's copy of store's volume that lacks it.

@@ -57,6 +57,7 @@ function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
         </li>
       </ul>
       <UnavailableGroups cluster={cluster} />
+      <RangeWaits cluster={cluster} />
       {cluster.awaiting_restore && (
         <p class="error">
           Groups and handsets are missing in {formatCount(cluster.awaiting_restore.length, "range")} until an
@@ -67,6 +68,33 @@ function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
         <p class="error">A recovery has replaced confirmed changes. An operator must review them.</p>
       )}
     </>
+  );
+}
+
+/** The reasons differ mostly in their servers, so a few stand for all. */
+const MAX_LISTED_WAITS = 3;
+
+function RangeWaits({ cluster }: { cluster: ClusterStatus }) {
+  const explanations = [...new Set(cluster.without_majority?.flatMap(({ wait }) => wait?.explanation ?? []))];
+  if (explanations.length === 0) return null;
+  const omittedCount = explanations.length - MAX_LISTED_WAITS;
+  return (
+    <section class="section" aria-label="Why ranges wait">
+      {explanations.slice(0, MAX_LISTED_WAITS).map((explanation) => (
+        <p key={explanation}>{explanation}</p>
+      ))}
+      {omittedCount > 0 && (
+        <p class="muted">
+          <code>ringtalk status</code> lists {formatCount(omittedCount, "further reason")}.
+        </p>
+      )}
+      {cluster.recovery_command && (
+        <p>
+          To resume without those servers, an operator makes sure that they are stopped, and runs{" "}
+          <code style={{ overflowWrap: "anywhere" }}>{cluster.recovery_command}</code>
+        </p>
+      )}
+    </section>
   );
 }
 

@@ -60,6 +60,7 @@ export interface ClusterStatus {
   handoffs: RangeStatus[] | null;
   under_replicated: RangeStatus[] | null;
   without_majority: RangeStatus[] | null;
+  recovery_command?: string;
   groups_without_majority: string[] | null;
   unlisted_range_count: number;
   awaiting_restore?: number[];
@@ -233,6 +234,8 @@ export interface RangeStatus {
   voters: string[] | null;
   learners?: string[];
   unhealthy?: string[];
+  suspended?: string[];
+  wait?: Wait;
   from?: string[];
   to?: string[];
 }
@@ -341,4 +344,10 @@ export interface TreeNode {
   relayed_count: number;
   frames_sent: number;
   joins_admitted: number;
+}
+
+export interface Wait {
+  reason: string;
+  explanation: string;
+  awaited?: string[];
 }

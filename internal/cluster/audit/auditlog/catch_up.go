@@ -80,7 +80,7 @@ func newCatchUp(s *Service) *catchUp {
 // isArchivist includes a learner, since the descriptor shows its promotion only later.
 func (s *Service) isArchivist() bool {
 	return s.Host.GetRange(archivistRange) != nil ||
-		slices.Contains(s.Overlay.LocateRange(archivistRange).ListVoters(), s.Overlay.SelfID())
+		slices.Contains(s.listAssignedArchivists(), s.Overlay.SelfID())
 }
 
 // isPending is false for a failed store, which cannot take copies.
@@ -108,7 +108,7 @@ func (c *catchUp) updateHandover() {
 	case c.handoverArrival == 0:
 	case !s.IsHandedOver(c.handoverArrival):
 		s.copyTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(copyDelay))
-	case len(s.listArchivists()) >= max(len(s.Overlay.LocateRange(archivistRange).ListVoters()), 1):
+	case len(s.listArchivists()) >= max(len(s.listAssignedArchivists()), 1):
 		c.handoverArrival = 0
 	}
 }

@@ -111,5 +111,5 @@ func (s *Service) storeEntries(entries []audit.Entry, done func(error)) {
 }
 
 func (s *Service) isArchivistMajority(count int) bool {
-	return 2*count > len(s.Overlay.LocateRange(archivistRange).ListVoters())
+	return 2*count > len(s.listAssignedArchivists())
 }

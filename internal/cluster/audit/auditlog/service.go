@@ -129,8 +129,21 @@ func (s *Service) StoreFault() error { return s.bypass.getFault() }
 // CheckCatchUp returns why the audit log may have too few copies without the other archivists, or nil.
 func (s *Service) CheckCatchUp() error { return s.catchUp.getError() }
 
+// listAssignedArchivists includes a suspended voter, which may have the only copy of an entry that an old disk lacks.
+func (s *Service) listAssignedArchivists() []wire.ID {
+	descriptor := s.Overlay.LocateRange(archivistRange)
+	archivists := descriptor.ListVoters()
+	// Replicas are ordered by age, so the suspended voter precedes its replacement.
+	index := slices.IndexFunc(descriptor.Replicas, func(candidate overlay.Replica) bool { return candidate.IsLearner })
+	if index >= 0 && len(archivists) == overlay.ReplicaCount-1 {
+		archivists = append(archivists, descriptor.Replicas[index].Server)
+	}
+	return archivists
+}
+
+// listArchivists returns those that work.
 func (s *Service) listArchivists() []wire.ID {
-	return slices.DeleteFunc(s.Overlay.LocateRange(archivistRange).ListVoters(), func(id wire.ID) bool {
+	return slices.DeleteFunc(s.listAssignedArchivists(), func(id wire.ID) bool {
 		return !s.Overlay.IsAlive(id) || s.Overlay.IsDiskStalled(id)
 	})
 }
@@ -304,7 +317,7 @@ type archivistCounts struct{ answerCount, wasWholeCount, wholeCount int }
 // majority of the archivists; or those of all archivists, of which a minority may be old copies, as in the recovery of
 // a range; or the archive of every server. The set lacks missingCount of listArchiveHolders.
 func (s *Service) isReadQuorum(counts archivistCounts, missingCount int) bool {
-	voterCount := len(s.Overlay.LocateRange(archivistRange).ListVoters())
+	voterCount := len(s.listAssignedArchivists())
 	return s.Overlay.KnowsRing() && (s.isArchivistMajority(counts.wholeCount) || counts.wasWholeCount >= max(voterCount, 1) ||
 		counts.answerCount >= voterCount && missingCount == 0)
 }
