@@ -83,7 +83,8 @@ func (a *analysis) checkQueueOrder(group *groupHistory) {
 			// The turn of a disconnected requester can pass without a record.
 			mayHaveExpired := other.grantTime == never &&
 				a.mayBeDisconnected(other, interval{other.pressTime, hold.grantTime})
-			mayHaveLostTurn := mayHaveExpired || other.refusalReason == handset.ReasonPreempted
+			mayHaveLostTurn := mayHaveExpired || other.refusalReason == handset.ReasonPreempted ||
+				other.refusalReason == handset.ReasonRestored
 			isOvertaken := !mayHaveLostTurn && a.isAhead(other, hold, group.getPreviousHold(index))
 			if isOvertaken && !a.mayBeRestricted(other, history.ActionRevokeHold) {
 				a.addViolation(ruleQueueOrder, hold.grantTime, "%v (priority %d, pressed at %v) was granted before request %s (priority %d, acknowledged at %v)",

@@ -74,12 +74,21 @@ var reasonCases = []ruleCase{
 	}},
 	{"no restore ended the hold", ruleCallEnded, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 4000, "a", 1).Reason = "restored"
-		b.addRestriction(3000, 5000, history.ActionRevokeHold, selectValue(violates, "a", "")).Group = ""
+		b.addRestriction(3000, 5000, selectValue(violates, history.ActionRevokeHold, history.ActionRestore), "")
+	}},
+	{"a restore excuses no expired lease", ruleCallEnded, buildHoldEndDuringRestore("lease_expired")},
+	{"a restore excuses no revocation", ruleCallEnded, buildHoldEndDuringRestore("revoked")},
+	{"a restore excuses no lost turn of a request that it kept", ruleQueueOrder, func(b *historyBuilder, violates bool) {
+		b.addQueuedPress(0, "a", 1)
+		b.addRestriction(1000, 1500, history.ActionRestore, "")
+		b.addPressedHold(2000, 3000, "b", 1)
+		b.addRecord(history.TypeCancel, 3500, "a")
+		b.addRefusal(3500, selectValue(violates, "cancelled", "restored"))
 	}},
 	{"no restore ended the request", ruleRefusalReason, func(b *historyBuilder, violates bool) {
 		b.addQueuedPress(0, "a", 1)
 		b.addRefusal(500, "restored")
-		b.addRestriction(100, 900, selectValue(violates, history.ActionMute, history.ActionRevokeHold), "").Group = ""
+		b.addRestriction(100, 900, selectValue(violates, history.ActionRevokeHold, history.ActionRestore), "").Group = ""
 	}},
 	{"no emergency pre-empted the hold", ruleCallEnded, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 4000, "a", 1).Reason = "preempted"
@@ -124,6 +133,13 @@ var reasonCases = []ruleCase{
 		b.addPressedHold(0, 4000, "a", 1)
 		b.addRestriction(-9000, selectValue[history.Time](violates, 1000, -200), history.ActionExclude, "a")
 	}},
+}
+
+func buildHoldEndDuringRestore(violatingReason string) func(*historyBuilder, bool) {
+	return func(b *historyBuilder, violates bool) {
+		b.addPressedHold(0, 4000, "a", 1).Reason = selectValue(violates, violatingReason, "restored")
+		b.addRestriction(3000, 5000, history.ActionRestore, "")
+	}
 }
 
 // addFullQueue refuses handset a with queue_full while handset b waits.

@@ -36,10 +36,9 @@ func (a *analysis) mayBeRestricted(request *request, otherActions ...string) boo
 	return slices.ContainsFunc(a.listRestrictions(request.handset, request.group, actions...), period.overlaps)
 }
 
-// mayBeRestored reports whether a restore overlaps the lifetime of request. The history has a restore as an
-// ActionRevokeHold that names no handset and no group.
+// mayBeRestored reports whether a restore of its group overlaps the lifetime of request.
 func (a *analysis) mayBeRestored(request *request) bool {
-	restores := a.listRestrictions(&handsetHistory{}, &groupHistory{}, history.ActionRevokeHold)
+	restores := a.listRestrictions(request.handset, request.group, history.ActionRestore)
 	return slices.ContainsFunc(restores, request.getLifetime().overlaps)
 }
 

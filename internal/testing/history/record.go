@@ -72,6 +72,8 @@ const ActionStallLink = "stall_link"
 const (
 	// ActionRevokeHold may end a hold.
 	ActionRevokeHold = "revoke_hold"
+	// ActionRestore is a restore or a forced recovery. It may end a hold or a request only with the reason restored.
+	ActionRestore = "restore"
 	// ActionMute may also refuse the handset's presses, or lower their priority.
 	ActionMute = "mute"
 	// ActionRemove may also keep the handset from listening.
@@ -186,7 +188,9 @@ func (r *Record) Validate() error {
 	case TypeQuorumLoss:
 		isValid, requirement = len(r.Groups) > 0, "groups"
 	case TypeRestriction:
-		isValid = slices.Contains([]string{ActionRevokeHold, ActionMute, ActionRemove, ActionExclude}, r.Action)
+		isValid = slices.Contains([]string{
+			ActionRevokeHold, ActionRestore, ActionMute, ActionRemove, ActionExclude,
+		}, r.Action)
 		requirement = "the action revoke_hold, mute, remove or exclude"
 	case TypeGroupLimits:
 		isValid, requirement = r.Group != "", "group"

@@ -21,7 +21,7 @@ func TestRestoreThatEndsAHoldCostsAtMostOneSecond(t *testing.T) {
 			f.startTalking(holder)
 			holder.OnEvent = func(event handset.Event) { isRenewed = isRenewed || event.Type == handset.EventLeaseRenewed }
 			f.requireWithin(time.Second, func() bool { return isRenewed })
-			fault, restriction := f.BeginFault("restore", nil), f.BeginRestriction(history.ActionRevokeHold, "", "")
+			fault, restriction := f.BeginFault("restore", nil), f.BeginRestriction(history.ActionRestore, "", "")
 			restore()
 			fault.End()
 			restriction.End()

@@ -40,7 +40,7 @@ func (s *scenario) restoreRange(group *Group) {
 		s.sampleUser().PressButton(group, PressConfig{Duration: 6 * time.Second})
 		s.runAfter(sampleDuration(s.random, 0, 5*time.Second), func() {
 			// A restore ends the holds and empties the queues that the backup does not contain.
-			fault, restriction := s.BeginFault(actionRestore, nil), s.BeginRestriction(history.ActionRevokeHold, "", "")
+			fault, restriction := s.BeginFault(actionRestore, nil), s.BeginRestriction(history.ActionRestore, "", "")
 			s.runOperation(importRange, func() {
 				fault.End()
 				restriction.End()
@@ -62,7 +62,7 @@ func (s *scenario) destroyMajority(group *Group) {
 	s.isRecovering = true
 	loss := s.InjectServerFault(workload.ActionWipe, sampleElements(s.random, replicas, 2)...)
 	// A recovery, like a restore, ends the holds and queued presses that the survivor lacks.
-	restriction := s.BeginRestriction(history.ActionRevokeHold, "", "")
+	restriction := s.BeginRestriction(history.ActionRestore, "", "")
 	pendingCount := s.config.RangeCount
 	for rangeID := range wire.RangeID(s.config.RangeCount) {
 		s.runOperation(func(server *Server, done func(error)) {
