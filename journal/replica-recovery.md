@@ -1,5 +1,12 @@
 # Restart on an old or empty disk
 
+## Still open
+
+- Without `marker_directory`, K47 to K49 remain in a narrower form: a reboot within 10 s of another failure, and a second failure
+  while the first voter is suspended. The second is new for outages between 8 s and the hold-down period, and is the price of the first.
+- Nothing verifies that `marker_directory` is on another volume. A device number would not prove it: a snapshot of a virtual machine covers all its disks.
+- A mass failure is judged from the peers that one server watches, so before the hold-down period a server may undercount it and suspend a voter.
+
 ## Problem
 
 A voter on an old disk and a lagging voter can elect a leader that lacks a committed entry, and repeat a floor
@@ -84,3 +91,40 @@ then returned on an old disk. Either A and a rebooted B may continue without C, 
 
 `recovery.pml` now has the removal and the addition. Without the joint configuration, or if B skips C before the removal is committed, it
 loses a committed entry. All three cases in one search exceeded 2 GB, so they are separate runs.
+
+## Session 2: suspension, and a durable marker
+
+On real processes, one reboot 25 s after another server's failure stopped 13 of 64 ranges until `recover`, and two sites that lost
+power stopped all ranges until both were back.
+
+The last section's dilemma stands: either A and a rebooted B may continue without C, or B and C without A.
+
+| Option | Result |
+|---|---|
+| Shorten the hold-down period | Moves replicas at every short outage, and does nothing for three servers |
+| Suspend C at once | Every pause followed by a crash would stop the range |
+| Suspend C after 7.5 s, by joint consensus; it stays a learner with its ID and log | Chosen. No new log command, so a leader of dcdc0b6 can promote it again |
+| The leader decides alone | Rejected: after a cut of one link, the leader's crash would stop a range that survives today. The other voter must consent |
+| Other servers of the ring as arbiters | Escapes the dilemma from five servers on, but is a second consensus group per range. Not built |
+| A marker that is synced on another volume | Chosen, as an option. It removes the dilemma, so such servers suspend nobody, and no longer shrink to two voters |
+| Sync the marker and the store at once | After a power loss the marker can be ahead, which looks like an old disk (`WITHOUT_STORE_FIRST`). Tolerating one write would accept a real old disk |
+| That marker by default, beside the data | A snapshot of the machine turns both back (`WITHOUT_SEPARATE_VOLUME`) |
+
+Real processes, 300 handsets, 12 presses/s, 15 ms between sites:
+
+| Run | Result |
+|---|---|
+| One of 3 servers is down for 10 s; another loses power for 3 s (twice) | First grant 0.51 and 0.56 s after its start; no later press refused |
+| The same with 9 servers | No press after the start refused |
+| A pause of 3 or 7 s, and a crash of another at its end; a pause of 11 s, and the crash 1 s later | No refusal, no lost frame |
+| Two of three sites lose power, one returns; durable markers | First grant 0.48 s after its start |
+
+**What the suspension broke.** The audit log's archivists were the voters of range 0. With C suspended, A and an old disk of B
+counted as all archivists, and a read that lacked an entry was called complete
+(`TestArchivistWithAnOldDiskDoesNotCountTowardsACompleteRead`). A suspended voter now stays an archivist, and stays in the
+descriptor until its replacement votes.
+
+**Handsets that alternated** between connected and disconnected. I first blamed only the limit of 1 s, but with 12 s and with 22 s some
+still did: a replica that waits answers no subscription, so there was no traffic at all. An interrupted handset now keeps the session
+that it heard last, and asks its transport for an echo after 11 s. A keepalive from the server was rejected, because it would have
+ended the handset's backoff for silent peers.
