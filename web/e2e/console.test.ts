@@ -127,7 +127,10 @@ test("a group without a majority is shown, refuses presses, and recovers by itse
   await dispatcher.waitForText(".ring-panel [role=alert]", "Metering");
   const lostNames = failedServers.toSorted();
   await dispatcher.waitForText("[aria-label='Why ranges wait']", `No answer from ${lostNames.join(" and ")}`);
-  await dispatcher.waitForText("[aria-label='Why ranges wait']", `ringtalk recover --lost ${lostNames.join()}`);
+  await dispatcher.waitForText(
+    "[aria-label='Why ranges wait']",
+    `ringtalk recover --lost ${lostNames.join()}`,
+  );
   await dispatcher.waitForText(".tile", "No majority");
   await dispatcher.waitForText("[aria-label=Members]", "Members unknown");
   await dispatcher.clickButton("Add groups");
