@@ -56,6 +56,18 @@ func (s *ReplacedState) encodeKey() []byte {
 // getRebuildGeneration returns the generation to whose block replicaID belongs.
 func getRebuildGeneration(replicaID uint64) uint64 { return replicaID >> replicaIDBits }
 
+// FetchRebuildGeneration passes to done the generation of the range's latest forced recovery, or zero. It asks a
+// replica of at least minGeneration.
+func (h *Host) FetchRebuildGeneration(rangeID wire.RangeID, minGeneration uint64, done func(uint64, error)) {
+	h.surveyReplicas(rangeID, h.overlay.IsAlive, func(result *survey) {
+		if result.newest.generation < minGeneration {
+			done(0, ErrNoQuorum)
+		} else {
+			done(getRebuildGeneration(result.newest.nextReplicaID), nil)
+		}
+	})
+}
+
 // deleteExcludedReplica is deleteReplica for a replica that a configuration of generation excludes.
 func (h *Host) deleteExcludedReplica(r *Range, generation uint64) {
 	if own := getRebuildGeneration(r.replicaID); generation > own {

@@ -45,13 +45,14 @@ type ReplacedChanges struct {
 	Fork *wire.RestoreState_Fork
 	// Groups and Handsets name those that have changed since, sorted.
 	Groups, Handsets []string
+	// AwaitsUpgrade means that the range has not been told of them, because a server has protocol version 3.
+	AwaitsUpgrade bool
 }
 
 // ReportReplacedState makes a range repeat the removals of a state that a forced recovery has replaced. The audit log
 // must have that state's entries. The result is nil if the range lacks none of its changes.
 func (r *Repairer) ReportReplacedState(kept *replica.ReplacedState, done func(*ReplacedChanges, error)) {
-	r.FetchRestoreState(kept.RangeID, func(current *wire.RestoreState, err error) {
-		fork := state.FindFork(current, kept.RebuildGeneration)
+	r.fetchFork(kept, func(fork *wire.RestoreState_Fork, err error) {
 		if fork == nil {
 			done(nil, err)
 			return
@@ -63,8 +64,35 @@ func (r *Repairer) ReportReplacedState(kept *replica.ReplacedState, done func(*R
 		}
 		fork.ReplacedVersion = replaced.Version
 		changes, command := listChangesSince(replaced, fork), &wire.RestoreCommand{Conflict: fork}
+		if changes.AwaitsUpgrade = r.Overlay.ClusterVersion() < wire.ProtocolVersion4; changes.AwaitsUpgrade {
+			done(changes, nil)
+			return
+		}
 		r.StoreCommand(kept.RangeID, &wire.DirectoryCommand{Restore: command}, func(_ *wire.DirectoryResult, err error) {
 			done(changes, err)
+		})
+	})
+}
+
+// fetchFork passes to done the forced recovery that has replaced kept, or nil if there was none. One during which a
+// server had protocol version 3 is not stored. Its version is then that of the range's rollback, or zero, which
+// precedes every change, if a restore has replaced that rollback.
+func (r *Repairer) fetchFork(kept *replica.ReplacedState, done func(*wire.RestoreState_Fork, error)) {
+	r.FetchAnswer(kept.RangeID, newRollbackQuery(nil), func(answer *wire.DirectoryAnswer, err error) {
+		rollback := answer.Rollback.GetRollback()
+		if fork := state.FindFork(answer.Rollback.GetRestore(), kept.RebuildGeneration); fork != nil || rollback == nil {
+			done(fork, err)
+			return
+		}
+		r.Host.FetchRebuildGeneration(kept.RangeID, rollback.Generation, func(generation uint64, err error) {
+			switch {
+			case generation <= kept.RebuildGeneration:
+				done(nil, err)
+			case generation == rollback.Generation:
+				done(&wire.RestoreState_Fork{Generation: generation, Version: rollback.Version}, nil)
+			default:
+				done(&wire.RestoreState_Fork{Generation: generation}, nil)
+			}
 		})
 	})
 }
@@ -94,5 +122,7 @@ func listChangesSince(replaced *state.State, fork *wire.RestoreState_Fork) *Repl
 			handsets[record.Name] = true
 		}
 	}
-	return &ReplacedChanges{fork, slices.Sorted(maps.Keys(groups)), slices.Sorted(maps.Keys(handsets))}
+	return &ReplacedChanges{
+		Fork: fork, Groups: slices.Sorted(maps.Keys(groups)), Handsets: slices.Sorted(maps.Keys(handsets)),
+	}
 }

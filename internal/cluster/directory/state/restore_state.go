@@ -30,11 +30,13 @@ func EncodeLostState(generation uint64) *wire.RangeModuleState {
 }
 
 // PrepareRebuild implements replica.Rebuilder.
-func (s *State) PrepareRebuild(generation uint64) {
+func (s *State) PrepareRebuild(generation uint64) { s.addFork(generation, s.Version) }
+
+func (s *State) addFork(generation, version uint64) {
 	if s.RestoreState == nil {
 		s.RestoreState = &wire.RestoreState{}
 	}
-	fork := &wire.RestoreState_Fork{Generation: generation, Version: s.Version}
+	fork := &wire.RestoreState_Fork{Generation: generation, Version: version}
 	s.RestoreState.Forks = appendBounded(s.RestoreState.Forks, fork, maxForkCount)
 }
 
@@ -113,6 +115,9 @@ func (t *Transaction) applyRestoreCommand(command *wire.RestoreCommand) {
 
 // reopenRepair makes the leader repeat the removals of a replaced state, which the audit log has by now.
 func (t *Transaction) reopenRepair(conflict *wire.RestoreState_Fork) {
+	if FindFork(t.RestoreState, conflict.Generation-1) == nil { // The recovery preceded protocol version 4.
+		t.addFork(conflict.Generation, conflict.Version)
+	}
 	fork := FindFork(t.RestoreState, conflict.Generation-1)
 	if fork == nil || t.Rollback == nil || conflict.ReplacedVersion <= max(fork.Version, fork.ReplacedVersion) {
 		return
