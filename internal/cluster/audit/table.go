@@ -68,6 +68,9 @@ func (t Transfer) CountBytes() (byteCount int) {
 	return byteCount
 }
 
+// IsFull reports whether the size of a page, not the end of the archive, has probably ended the transfer.
+func (t Transfer) IsFull() bool { return t.CountBytes() > maxPageBytes/2 }
+
 // Describe returns record as an archive would return it.
 func Describe(record *wire.AuditRecord) Entry { return describeRecord(computeKey(record), record) }
 

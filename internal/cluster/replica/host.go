@@ -59,6 +59,8 @@ type Host struct {
 	replacementGeneration uint64
 	rebuildQueues         map[wire.ID]*rebuildQueue
 	replacedStates        []*ReplacedState
+	// snapshotSenders includes every replica whose paced snapshot is in flight.
+	snapshotSenders []*Range
 	// encodeLostState and notifyReplacedState may be nil.
 	notifyReplacedState func()
 	encodeLostState     func(generation uint64) *wire.RangeModuleState

@@ -36,6 +36,9 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot implements raft.Storage. It encodes the state on demand.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if !s.replica.acquireSnapshotPermit() {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	prepared := s.replica.prepareSnapshot()
 	metadata := buildSnapshotMetadata(prepared.last, prepared.configuration)
 	return &raftpb.Snapshot{Data: prepared.encoded, Metadata: metadata}, nil

@@ -37,6 +37,37 @@ func TestAuditLogSurvivesTheReplacementOfEachDiskAsSoonAsAllServersAreReady(t *t
 	assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))
 }
 
+func TestArchivistsThatHaveTheSameRecordsSendThemOnce(t *testing.T) {
+	const entryCount, detailSize = 4000, 1000
+	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 3, RangeCount: 1, SiteDelay: 15 * time.Millisecond})
+	require.NoError(t, err)
+	f, first := auditFixture{cluster, t}, cluster.Servers[0]
+	countBytes := func() (byteCount uint64) {
+		for _, server := range f.Servers {
+			byteCount += server.Node.Endpoint.Stats().BytesReceived
+		}
+		return byteCount
+	}
+	f.RunFor(5 * time.Second)
+	startCount := countBytes()
+	for _, server := range f.Servers {
+		server.Call(func() {
+			for index := range entryCount {
+				entry := audit.Entry{Time: first.Node.Overlay.GetRingTime().Truncate(time.Hour), Target: fmt.Sprint(index)}
+				entry.Detail = strings.Repeat("x", detailSize)
+				server.Node.Audit.Archive.Append(entry.Encode())
+			}
+		})
+	}
+	f.RunFor(time.Minute)
+	// Each of the six copies would otherwise carry every record.
+	assert.Less(t, countBytes()-startCount, uint64(entryCount*detailSize))
+	for _, server := range f.Servers {
+		assert.True(t, server.Node.Audit.IsHandedOver(server.Node.Audit.Archive.LastArrival()))
+	}
+	assert.Len(t, f.listDetails(audit.Filter{}), entryCount)
+}
+
 const founderEntryCount = 10_000
 
 // replaceFounder adds servers until the sole founder has no replica. The copy of its audit log is then in progress.

@@ -27,6 +27,7 @@ const (
 	archivistRange wire.RangeID = 0
 
 	transferMethod method.Name[audit.Transfer, uint64] = "audit_transfer"
+	offerMethod    method.Name[audit.Offer, uint64]    = "audit_offer"
 	pageMethod     method.Name[pageQuery, pageAnswer]  = "audit_page"
 
 	// copyDelay lets records share a transfer.
@@ -38,6 +39,8 @@ const (
 	byteInterval = 200 * time.Nanosecond
 	// syncBytes is what a transfer's fsync counts as in that pace.
 	syncBytes = 16 << 10
+	// minOfferedCount is the size of an offer after one that named a record which the archivist lacked.
+	minOfferedCount = 512
 )
 
 var errNoArchivist = fmt.Errorf("the audit log is on the replicas of range %d, and none of them answers", archivistRange)
@@ -87,6 +90,8 @@ type copyProgress struct {
 	cursor        uint64
 	isCursorKnown bool
 	isInProgress  bool
+	// offeredCount, unless zero, makes the next step an offer of that many records.
+	offeredCount int
 	// isRefused means that the archivist answers, but its audit store has a fault.
 	isRefused bool
 }
@@ -107,6 +112,7 @@ func Open(env machine.Environment, layers Layers, config audit.Config) (s *Servi
 	s.Directory.SetAuditWriter(newCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchPage)
 	registerArchiveMethod(s, transferMethod, s.Archive.AcceptTransfer)
+	registerArchiveMethod(s, offerMethod, s.Archive.AcceptOffer)
 	registerArchiveMethod(s, pageMethod, func(query pageQuery, done func(pageAnswer, error)) {
 		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {
 			done(pageAnswer{LostBootIDs: s.lostBootIDs}, nil)
@@ -206,40 +212,77 @@ func (s *Service) copyArchive() {
 	}
 }
 
+// continueCopy takes the next step. An archivist that is over a transfer behind gets offers between the transfers.
 func (s *Service) continueCopy(archivist wire.ID, progress *copyProgress) {
 	if progress != s.findCopy(archivist) || progress.isInProgress || !s.isArchivistBehind(archivist) {
 		return
 	}
-	send := func(transfer audit.Transfer, err error) {
-		if transfer.Source = s.Overlay.SelfID(); err != nil {
-			progress.isInProgress = false
-			return
+	step := copyStep{service: s, archivist: archivist, progress: progress, startedAt: s.env.Scheduler.Now()}
+	switch progress.isInProgress = true; {
+	case !progress.isCursorKnown:
+		step.sendTransfer(audit.Transfer{}, nil)
+	case progress.offeredCount > 0 && s.Overlay.ClusterVersion() >= wire.ProtocolVersion4:
+		s.Archive.ReadOffer(progress.cursor, progress.offeredCount, step.sendOffer)
+	default:
+		s.Archive.ReadTransfer(progress.cursor, step.sendTransfer)
+	}
+}
+
+// copyStep is one call to an archivist.
+type copyStep struct {
+	service   *Service
+	archivist wire.ID
+	progress  *copyProgress
+	startedAt clock.Time
+}
+
+func (c copyStep) sendTransfer(transfer audit.Transfer, err error) {
+	s := c.service
+	if transfer.Source = s.Overlay.SelfID(); err != nil {
+		c.progress.isInProgress = false
+		return
+	}
+	if transfer.IsFull() {
+		c.progress.offeredCount = minOfferedCount
+	}
+	transferMethod.Call(s.Methods, c.archivist, transfer, func(cursor uint64, err error) {
+		c.finish(transfer.CountBytes(), cursor, err)
+	})
+}
+
+func (c copyStep) sendOffer(offer audit.Offer, err error) {
+	s := c.service
+	if offer.Source, c.progress.offeredCount = s.Overlay.SelfID(), 0; err != nil {
+		c.progress.isInProgress = false
+		return
+	}
+	offerMethod.Call(s.Methods, c.archivist, offer, func(cursor uint64, err error) {
+		if err == nil && cursor > offer.After && cursor == offer.GetLastArrival() {
+			c.progress.offeredCount = audit.MaxOfferedCount
 		}
-		transferMethod.Call(s.Methods, archivist, transfer, func(cursor uint64, err error) {
-			if _, progress.isRefused = errors.AsType[*apierror.Error](err); err != nil {
-				progress.isInProgress = false
-				return
-			}
-			// A cursor beyond the archive counts the records of a disk that this server has lost.
-			if progress.cursor, progress.isCursorKnown = cursor, true; cursor > s.Archive.LastArrival() {
-				progress.cursor = 0
-			}
-			senderCount := s.Overlay.CountMembers()
-			if s.isArchivist() { // It has the whole log, for which a new archivist's readiness waits.
-				senderCount = min(senderCount, overlay.ReplicaCount)
-			}
-			byteCount := (transfer.CountBytes() + syncBytes) * senderCount
-			s.env.Scheduler.AfterFunc(byteInterval*time.Duration(byteCount), func() {
-				progress.isInProgress = false
-				s.continueCopy(archivist, progress)
-			})
-		})
+		c.finish(0, cursor, err) // The event loop does not decode the records of an offer.
+	})
+}
+
+func (c copyStep) finish(byteCount int, cursor uint64, err error) {
+	s, progress := c.service, c.progress
+	if _, progress.isRefused = errors.AsType[*apierror.Error](err); err != nil {
+		progress.isInProgress = false
+		return
 	}
-	if progress.isInProgress = true; progress.isCursorKnown {
-		s.Archive.ReadTransfer(progress.cursor, send)
-	} else {
-		send(audit.Transfer{}, nil)
+	// A cursor beyond the archive counts the records of a disk that this server has lost.
+	if progress.cursor, progress.isCursorKnown = cursor, true; cursor > s.Archive.LastArrival() {
+		progress.cursor = 0
 	}
+	senderCount := s.Overlay.CountMembers()
+	if s.isArchivist() { // It has the whole log, for which a new archivist's readiness waits.
+		senderCount = min(senderCount, overlay.ReplicaCount)
+	}
+	interval := byteInterval * time.Duration((byteCount+syncBytes)*senderCount)
+	s.env.Scheduler.AfterFunc(max(interval-s.env.Scheduler.Since(c.startedAt), 0), func() {
+		progress.isInProgress = false
+		s.continueCopy(c.archivist, progress)
+	})
 }
 
 // FetchPage returns the newest entries that filter selects. It first asks the other servers for
