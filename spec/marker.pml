@@ -4,7 +4,9 @@
  * step, and an operator may then restore an earlier copy of the store.
  *
  * With WITH_MARKER_DIRECTORY the marker is synced, and valid after a reboot. Otherwise it stays in the
- * page cache, and is valid only in the boot that wrote it.
+ * page cache, and is valid only in the boot that wrote it. The operator may also run the store without
+ * this marker for a while. If that is another release or machine, which leaves the marker valid, the
+ * peers' record of the lineage in recovery.pml applies instead.
  *
  * Checked: a store that keeps its lineage has every acknowledged write, which lets recovery.pml treat
  * its start as that after a crash. With the directory, only a restore ends a lineage.
@@ -14,7 +16,7 @@
 #define MAX_WRITES 4
 
 #if defined(WITH_MARKER_DIRECTORY) || defined(WITHOUT_MARKER_SYNC) || defined(WITHOUT_SEPARATE_VOLUME) || \
-    defined(WITHOUT_STORE_FIRST)
+    defined(WITHOUT_STORE_FIRST) || defined(WITHOUT_MARKER_REMOVAL)
 #define IS_DURABLE true
 #else
 #define IS_DURABLE false
@@ -23,6 +25,7 @@
 /* The counters of the store, and of the marker in the page cache and on its disk. */
 byte store, cached_marker, synced_marker;
 bool is_marker_of_this_boot = true;
+bool is_marker_removed;
 /* The counter of the write in progress, or 0. */
 byte pending;
 byte store_copy, marker_copy;
@@ -64,14 +67,22 @@ active proctype run_store() {
      fi;
      if
      :: skip
+     :: store < MAX_WRITES -> /* A run with another marker_directory, or none. */
+#ifndef WITHOUT_MARKER_REMOVAL
+        is_marker_removed = true;
+#endif
+        store++; acknowledged = store
+     fi;
+     if
+     :: skip
      :: store = store_copy; is_restored = true;
 #ifdef WITHOUT_SEPARATE_VOLUME
         cached_marker = marker_copy; synced_marker = marker_copy
 #endif
      fi;
      if
-     :: is_marker_valid && store >= cached_marker -> assert(store >= acknowledged)
-     :: else -> assert(is_restored || !IS_DURABLE); break /* The peers recover the new lineage. */
+     :: is_marker_valid && !is_marker_removed && store >= cached_marker -> assert(store >= acknowledged)
+     :: else -> assert(is_restored || is_marker_removed || !IS_DURABLE); break /* The peers recover the new lineage. */
      fi
   od
 }

@@ -33,8 +33,8 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 	// A completion that arrives after the loop has stopped is discarded, as in a crash.
 	postCompletion := func(call func()) { _ = s.port.Post(call) }
 	disk, err := storage.OpenPebble(datadirectory.GetStorePath(s.config.DataDirectory), postCompletion, s.logger)
-	if err != nil || s.getMarker().Path == "" {
-		return disk, err
+	if err != nil {
+		return nil, err
 	}
 	if err := s.prepareMarkers(disk); err != nil {
 		return nil, errors.Join(err, disk.Close())
@@ -44,7 +44,7 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 
 // prepareMarkers gives each store its own marker, since an operator may restore any one directory.
 func (s *server) prepareMarkers(disk *storage.PebbleDisk) (err error) {
-	if err = disk.AttachMarker(s.getMarker()); err != nil {
+	if err = disk.AttachMarker(s.getMarker()); err != nil || s.getMarker().Path == "" {
 		return err
 	}
 	if s.auditMarker, err = disk.PrepareDependentMarker(".audit"); err != nil {

@@ -147,6 +147,24 @@ func TestOnlyADurableMarkerKeepsTheLineageAfterAPowerLoss(t *testing.T) {
 	}
 }
 
+func TestMarkerThatARunHasNotUpdatedProvesNoEarlierCopy(t *testing.T) {
+	for name, otherPath := range map[string]string{"another marker": filepath.Join(t.TempDir(), "other"), "none": ""} {
+		marker := Marker{Path: filepath.Join(t.TempDir(), "marker"), IsDurable: true}
+		runStore := func(store *vfs.MemFS, marker Marker) (lineage uint64, copied *vfs.MemFS) {
+			store = store.CrashClone(vfs.CrashCloneCfg{})
+			disk := openTestDisk(t, store, "store")
+			require.NoError(t, disk.AttachMarker(marker))
+			require.NoError(t, disk.Commit(newPutBatch("a", true)))
+			require.Equal(t, []string{"a"}, listKeys(t, disk))
+			return disk.Lineage(), store
+		}
+		original, snapshot := runStore(vfs.NewCrashableMem(), marker)
+		runStore(snapshot, Marker{Path: otherPath})
+		restored, _ := runStore(snapshot, marker)
+		require.NotEqual(t, original, restored, name)
+	}
+}
+
 func TestDependentMarkerFollowsTheLineageOfTheRanges(t *testing.T) {
 	fileSystem, path := vfs.NewCrashableMem(), filepath.Join(t.TempDir(), "marker")
 	restartStore := func(name string, marker Marker) *PebbleDisk {

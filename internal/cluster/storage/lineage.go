@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +20,8 @@ const (
 	// lineageKey holds the lineage and the number of synchronous writes in it, both big-endian.
 	lineageKey        = "\xfflineage"
 	lineageRecordSize = 16
+	// markerPathKey holds the path of the marker that the latest synchronous write has updated.
+	markerPathKey = lineageKey + "_marker"
 )
 
 // durableScope takes the position of the kernel's boot ID in a durable marker.
@@ -38,6 +41,9 @@ func (m Marker) getFileSystem() vfs.FS { return cmp.Or(m.fileSystem, vfs.Default
 
 // Remove deletes the marker, if it exists. Its store then starts a new lineage.
 func (m Marker) Remove() error {
+	if m.Path == "" {
+		return nil
+	}
 	if err := m.getFileSystem().Remove(m.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -98,6 +104,8 @@ type LineageTracker struct {
 	// markerFile is nil unless AttachMarker has succeeded.
 	markerFile vfs.File
 	scope      []byte
+	// unstoredPath, unless nil, is the next value of markerPathKey.
+	unstoredPath []byte
 }
 
 // NewLineageTracker returns a tracker with a new lineage.
@@ -106,9 +114,34 @@ func NewLineageTracker() *LineageTracker { return &LineageTracker{id: rand.Uint6
 // Lineage implements Disk. Without AttachMarker, every OpenPebble starts a new lineage.
 func (d *PebbleDisk) Lineage() uint64 { return d.lineage.Lineage() }
 
-// AttachMarker must directly follow OpenPebble.
-func (d *PebbleDisk) AttachMarker(marker Marker) error {
+// AttachMarker must directly follow OpenPebble. It removes the store's previous marker, if that is another. No write
+// would update it, so it would later prove a copy from before this run.
+func (d *PebbleDisk) AttachMarker(marker Marker) (err error) {
+	if marker.Path != "" {
+		if marker.Path, err = filepath.Abs(marker.Path); err != nil {
+			return err
+		}
+	}
+	previous := Marker{IsDurable: true, fileSystem: marker.fileSystem}
+	if stored, closer, err := d.database.Get([]byte(markerPathKey)); err == nil {
+		previous.Path = string(stored)
+		_ = closer.Close() // It only releases the value.
+	}
+	if previous.Path != marker.Path {
+		d.lineage.unstoredPath = append([]byte{}, marker.Path...)
+	}
+	if d.lineage.unstoredPath != nil && !isSameFile(previous.Path, marker.Path) {
+		if err := previous.Remove(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("remove the previous lineage marker: %w", err)
+		}
+	}
 	return d.lineage.AttachMarker(d.database, marker)
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // Lineage is Disk.Lineage.
@@ -157,8 +190,16 @@ func (t *LineageTracker) CommitBatch(database *pebble.DB, batch *pebble.Batch) e
 	if err := batch.Set([]byte(lineageKey), record, nil); err != nil {
 		return err
 	}
-	if err := database.Apply(batch, pebble.Sync); err != nil || t.markerFile == nil {
+	if t.unstoredPath != nil {
+		if err := batch.Set([]byte(markerPathKey), t.unstoredPath, nil); err != nil {
+			return err
+		}
+	}
+	if err := database.Apply(batch, pebble.Sync); err != nil {
 		return err
+	}
+	if t.unstoredPath = nil; t.markerFile == nil {
+		return nil
 	}
 	// The two syncs cannot overlap: after a power loss, a marker that is ahead would make the store an old copy.
 	if _, err := t.markerFile.WriteAt(append(record, t.scope...), 0); err != nil || !t.marker.IsDurable {
