@@ -356,6 +356,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	p.grantedAt = now
 	p.timer.ResetIfEarlier(p.maxBurstEnd)
 	p.call.handset.recordings.StartHold(p.call.name, p.token, status.Ticket, p.firstSequence)
+	p.call.uplink.PreferReplica(wire.ParseID(status.Replica))
 	p.call.startSender(p)
 	p.emitEvent(Event{Type: EventGranted, Lease: leaseEnd.Sub(now), MaxBurst: maxBurst, Ticket: status.Ticket})
 }

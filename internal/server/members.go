@@ -28,8 +28,8 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
-			CertificateIssuedAtS: member.CertificateIssuedAtS,
-			DrainRequest:         overlay.DrainRequest{Version: member.DrainRequestVersion, IsDraining: member.IsDrainRequested},
+			CertificateIssuedAtS: member.CertificateIssuedAtS, Capacity: member.Capacity,
+			DrainRequest: overlay.DrainRequest{Version: member.DrainRequestVersion, IsDraining: member.IsDrainRequested},
 		}
 		// A drain continues after a restart, and a drained server does not rejoin by itself.
 		if member.Name == s.keys.credentials.Name && member.State.IsLeaving() {
@@ -62,9 +62,9 @@ func (s *server) watchMembers() *stateFile {
 // unreachable afterwards. For example, a console needs the URL of a cut-off server to get its alarms.
 type durableRecords map[wire.ID]overlay.Member
 
-// updateRecord reports whether member is new or has changed in more than its version and boot ID.
+// updateRecord reports whether member is new or has changed in more than its version, boot ID and capacity.
 func (r durableRecords) updateRecord(member overlay.Member) (hasChanged bool) {
-	member.Version, member.BootID = 0, 0
+	member.Version, member.BootID, member.Capacity = 0, 0, 0
 	hasChanged, r[member.ID] = r[member.ID] != member, member
 	return hasChanged
 }
@@ -76,8 +76,8 @@ func encodeMembers(members []overlay.Member) []byte {
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
-			CertificateIssuedAtS: member.CertificateIssuedAtS,
-			DrainRequestVersion:  member.DrainRequest.Version, IsDrainRequested: member.DrainRequest.IsDraining,
+			CertificateIssuedAtS: member.CertificateIssuedAtS, Capacity: member.Capacity,
+			DrainRequestVersion: member.DrainRequest.Version, IsDrainRequested: member.DrainRequest.IsDraining,
 		}
 		if member.Address.IsValid() {
 			stored[index].Address = member.Address.String()

@@ -30,7 +30,7 @@ type LoadReport struct {
 	Capacity float64 `protobuf:"fixed64,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The share of the capacity that ordinary presses must leave to a preferred burst that did not fit.
 	Headroom float64 `protobuf:"fixed64,3,opt,name=headroom,proto3" json:"headroom,omitempty"`
-	// The part of load that was promised since the latest sample.
+	// The share of the capacity that the starts of recent bursts need besides load.
 	Startup float64 `protobuf:"fixed64,4,opt,name=startup,proto3" json:"startup,omitempty"`
 	// Some listeners may not have subscribed to this server yet, so talkers should use another replica.
 	IsWarmingUp bool `protobuf:"varint,5,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
@@ -126,7 +126,9 @@ type LoadReservation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	DatagramRate float64                `protobuf:"fixed64,1,opt,name=datagram_rate,json=datagramRate,proto3" json:"datagram_rate,omitempty"`
 	// The burst is a preferred one for which the server had no room.
-	IsWaiting     bool `protobuf:"varint,2,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	IsWaiting bool `protobuf:"varint,2,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	// Since protocol version 4.
+	Group         []byte `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *LoadReservation) GetIsWaiting() bool {
 	return false
 }
 
+func (x *LoadReservation) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -188,11 +197,12 @@ const file_admission_proto_rawDesc = "" +
 	"\astartup\x18\x04 \x01(\x01R\astartup\x12\"\n" +
 	"\ris_warming_up\x18\x05 \x01(\bR\visWarmingUp\x12.\n" +
 	"\x13has_pending_notices\x18\x06 \x01(\bR\x11hasPendingNotices\x12*\n" +
-	"\x11extra_interval_ms\x18\a \x01(\rR\x0fextraIntervalMs\"U\n" +
+	"\x11extra_interval_ms\x18\a \x01(\rR\x0fextraIntervalMs\"k\n" +
 	"\x0fLoadReservation\x12#\n" +
 	"\rdatagram_rate\x18\x01 \x01(\x01R\fdatagramRate\x12\x1d\n" +
 	"\n" +
-	"is_waiting\x18\x02 \x01(\bR\tisWaitingB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"is_waiting\x18\x02 \x01(\bR\tisWaiting\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\fR\x05groupB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once

@@ -407,9 +407,12 @@ type FloorRequest struct {
 	SentAt         int64  `protobuf:"varint,16,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	SentAtHopCount uint32 `protobuf:"varint,17,opt,name=sent_at_hop_count,json=sentAtHopCount,proto3" json:"sent_at_hop_count,omitempty"`
 	// A copy that is not overdue, sent to another server than the first copy was.
-	IsRedundant   bool `protobuf:"varint,30,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRedundant bool `protobuf:"varint,30,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
+	// Until the grant, since protocol version 4: the first four bytes of the ID of each replica that could carry the
+	// burst of a small group alone, in the handset's order of preference. FloorStatus.replica names one of them.
+	UsableReplicas []uint32 `protobuf:"fixed32,31,rep,packed,name=usable_replicas,json=usableReplicas,proto3" json:"usable_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FloorRequest) Reset() {
@@ -568,6 +571,13 @@ func (x *FloorRequest) GetIsRedundant() bool {
 	return false
 }
 
+func (x *FloorRequest) GetUsableReplicas() []uint32 {
+	if x != nil {
+		return x.UsableReplicas
+	}
+	return nil
+}
+
 // FloorStatus is the controller's answer to a FloorRequest. With FLOOR_PHASE_UNKNOWN, a former
 // controller asks the handset to repeat its request to the new one.
 type FloorStatus struct {
@@ -587,7 +597,9 @@ type FloorStatus struct {
 	// In a grant, but not in its renewals: the authenticated definition of the burst, for UploadRequest.
 	Ticket []byte `protobuf:"bytes,11,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With REASON_OVERLOADED: how long the handset must send no further press of this or a lower priority.
-	RetryAfterMs  uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// In a grant, since protocol version 4: the replica that has reserved capacity for the burst. It may be absent.
+	Replica       []byte `protobuf:"bytes,31,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +716,13 @@ func (x *FloorStatus) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *FloorStatus) GetReplica() []byte {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
 }
 
 // FloorCommand is a log entry of the floor state machine.
@@ -1173,7 +1192,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcc\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf5\x04\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1195,7 +1214,8 @@ const file_floor_proto_rawDesc = "" +
 	"issuedAtMs\x12\x17\n" +
 	"\asent_at\x18\x10 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x11sent_at_hop_count\x18\x11 \x01(\rR\x0esentAtHopCount\x12!\n" +
-	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xb9\x03\n" +
+	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\x12'\n" +
+	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\"\xd3\x03\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
@@ -1210,7 +1230,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x1brefuses_unacknowledged_copy\x18\n" +
 	" \x01(\bR\x19refusesUnacknowledgedCopy\x12\x16\n" +
 	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
-	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"\xf1\x04\n" +
+	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x18\n" +
+	"\areplica\x18\x1f \x01(\fR\areplica\"\xf1\x04\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +

@@ -52,6 +52,9 @@ func (id ID) IsZero() bool { return id == ID{} }
 // Bytes returns a copy of id for a Protocol Buffers field.
 func (id ID) Bytes() []byte { return id[:] }
 
+// GetPrefix returns the first four bytes, which tell a few servers apart.
+func (id ID) GetPrefix() uint32 { return binary.BigEndian.Uint32(id[:]) }
+
 // Compare orders IDs by ring position.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 

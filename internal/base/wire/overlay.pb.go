@@ -45,8 +45,10 @@ type OverlayMember struct {
 	// The fields of overlay.DrainRequest, since protocol version 4. They merge independently of the others.
 	DrainRequestVersion uint64 `protobuf:"varint,20,opt,name=drain_request_version,json=drainRequestVersion,proto3" json:"drain_request_version,omitempty"`
 	IsDrainRequested    bool   `protobuf:"varint,21,opt,name=is_drain_requested,json=isDrainRequested,proto3" json:"is_drain_requested,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Since protocol version 4.
+	Capacity      uint32 `protobuf:"varint,13,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OverlayMember) Reset() {
@@ -175,6 +177,13 @@ func (x *OverlayMember) GetIsDrainRequested() bool {
 		return x.IsDrainRequested
 	}
 	return false
+}
+
+func (x *OverlayMember) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
 }
 
 // OverlayRange says where the replicas of one range are.
@@ -680,7 +689,7 @@ var File_overlay_proto protoreflect.FileDescriptor
 
 const file_overlay_proto_rawDesc = "" +
 	"\n" +
-	"\roverlay.proto\x12\bringtalk\"\xeb\x03\n" +
+	"\roverlay.proto\x12\bringtalk\"\x87\x04\n" +
 	"\rOverlayMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -697,7 +706,8 @@ const file_overlay_proto_rawDesc = "" +
 	"\rawaits_copies\x18\v \x01(\bR\fawaitsCopies\x125\n" +
 	"\x17certificate_issued_at_s\x18\f \x01(\x03R\x14certificateIssuedAtS\x122\n" +
 	"\x15drain_request_version\x18\x14 \x01(\x04R\x13drainRequestVersion\x12,\n" +
-	"\x12is_drain_requested\x18\x15 \x01(\bR\x10isDrainRequested\"\xe2\x01\n" +
+	"\x12is_drain_requested\x18\x15 \x01(\bR\x10isDrainRequested\x12\x1a\n" +
+	"\bcapacity\x18\r \x01(\rR\bcapacity\"\xe2\x01\n" +
 	"\fOverlayRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\rR\arangeId\x12\x1e\n" +
 	"\n" +

@@ -26,6 +26,8 @@ const (
 	//   - directory commands of minor version 4, with MemberInputs; prepared requests, and DirectoryQuery.check.
 	//   - SelectionProfile, and is_broadcast of groups and assignments.
 	//   - KindPartialTalk, and SubscribeReply.needs_large_batches.
+	//   - OverlayMember.capacity, and the weights that follow from it.
+	//   - FloorRequest.usable_replicas, FloorStatus.replica and LoadReservation.group. Version 3 ignores them.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

@@ -79,6 +79,9 @@ func (o *Overlay) addNeighbor(candidates []*memberEntry) {
 	}
 }
 
+// ListNeighbors returns the gossip neighbors. The caller must not keep or modify the result.
+func (o *Overlay) ListNeighbors() []wire.ID { return o.neighbors }
+
 // SendToNeighbors sends message to the gossip neighbors. If each server passes it on once, all receive it.
 func (o *Overlay) SendToNeighbors(kind wire.Kind, message proto.Message) {
 	o.selectNeighbors()

@@ -58,6 +58,8 @@ type Member struct {
 	// Protocol version 3 sets it only for StateLeft.
 	CertificateIssuedAtS int64
 	DrainRequest         DrainRequest
+	// Capacity is the datagrams per second that the server can carry, or zero if it has announced none.
+	Capacity uint32
 }
 
 // isPlaceable reports whether the member should hold replicas.
@@ -76,8 +78,8 @@ func encodeMember(entry *memberEntry) *wire.OverlayMember {
 		Name: entry.Name, Site: entry.Site, Url: entry.URL, BootId: entry.BootID,
 		State: uint32(entry.State), Version: entry.Version, IsReportedFailed: entry.isReportedFailed(),
 		LossNumber: entry.LossNumber, RepairedLossNumber: entry.RepairedLossNumber, AwaitsCopies: entry.AwaitsCopies,
-		CertificateIssuedAtS: entry.CertificateIssuedAtS,
-		DrainRequestVersion:  entry.DrainRequest.Version, IsDrainRequested: entry.DrainRequest.IsDraining,
+		CertificateIssuedAtS: entry.CertificateIssuedAtS, Capacity: entry.Capacity,
+		DrainRequestVersion: entry.DrainRequest.Version, IsDrainRequested: entry.DrainRequest.IsDraining,
 	}
 	if entry.Address.IsValid() {
 		record.Address, _ = entry.Address.MarshalBinary() // It never fails.
@@ -90,8 +92,8 @@ func decodeMember(record *wire.OverlayMember) (member Member, isValid bool) {
 		ID: wire.ServerID(record.Name), Name: record.Name, Site: record.Site, URL: record.Url,
 		BootID: record.BootId, State: State(record.State), Version: record.Version,
 		LossNumber: record.LossNumber, RepairedLossNumber: record.RepairedLossNumber, AwaitsCopies: record.AwaitsCopies,
-		CertificateIssuedAtS: record.CertificateIssuedAtS,
-		DrainRequest:         DrainRequest{Version: record.DrainRequestVersion, IsDraining: record.IsDrainRequested},
+		CertificateIssuedAtS: record.CertificateIssuedAtS, Capacity: record.Capacity,
+		DrainRequest: DrainRequest{Version: record.DrainRequestVersion, IsDraining: record.IsDrainRequested},
 	}
 	if len(record.Address) > 0 && member.Address.UnmarshalBinary(record.Address) != nil {
 		return Member{}, false

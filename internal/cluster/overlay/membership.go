@@ -23,11 +23,14 @@ type memberEntry struct {
 	isQueued          bool
 	// previousProcess is the last known record with another boot ID, or nil. Only protocol version 3 needs it.
 	previousProcess *memberEntry
+	// notifiedWeight is the weight that the observers know.
+	notifiedWeight float64
 }
 
 func (e *memberEntry) isReportedFailed() bool { return e.failureReportedAt != 0 }
 
 type membership struct {
+	weights
 	self    *memberEntry
 	members map[wire.ID]*memberEntry
 	// ring holds the values of members, ordered by ID.
@@ -49,6 +52,7 @@ type membership struct {
 func (o *Overlay) initializeMembership() {
 	o.members = make(map[wire.ID]*memberEntry, len(o.config.Members)+1)
 	o.notificationTimer = o.env.Scheduler.NewTimer(o.notifyObservers)
+	o.reweighTimer = o.env.Scheduler.NewTimer(o.updateWeights)
 	o.self = o.insertMember(wire.ServerID(o.config.Name))
 	// The wall clock only makes it likely that the first record supersedes that of the previous
 	// start. If it does not, a peer reports the higher version and refuteIfRequired exceeds it.
@@ -222,7 +226,7 @@ func (o *Overlay) mergeRecord(member Member, isReportedFailed bool) *memberEntry
 		entry.previousProcess = &memberEntry{Member: previous}
 	}
 	o.updateLink(previous, entry)
-	previous.Version = member.Version
+	previous.Version, previous.Capacity = member.Version, member.Capacity
 	if previous != member {
 		o.queueNotification(member.ID)
 	}
@@ -230,7 +234,7 @@ func (o *Overlay) mergeRecord(member Member, isReportedFailed bool) *memberEntry
 }
 
 func (o *Overlay) insertMember(id wire.ID) *memberEntry {
-	entry := &memberEntry{Member: Member{ID: id, State: StateLeft}}
+	entry := &memberEntry{Member: Member{ID: id, State: StateLeft}, notifiedWeight: 1}
 	o.members[id] = entry
 	o.ring = slices.Insert(o.ring, o.ring.findIndex(id), entry)
 	return entry
@@ -242,6 +246,9 @@ func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFaile
 	}
 	if entry.isPlaceable() != member.isPlaceable() || entry.Site != member.Site || entry.Address != member.Address {
 		o.invalidatePlacement()
+	}
+	if entry.Capacity != 0 || member.Capacity != 0 {
+		o.reweighTimer.ResetIfEarlier(o.env.Scheduler.Now().Add(reweighDelay))
 	}
 	entry.Member, entry.failureReportedAt = member, 0
 	o.areNeighborsStale, o.clusterVersion, o.isMassFailure = true, 0, nil
@@ -266,6 +273,7 @@ func (o *Overlay) confirmFailures() {
 		if entry.isReportedFailed() && !entry.IsFailed && isRefutationOver {
 			o.env.Logger.Warn("server failed for the hold-down period; placement excludes it", "peer", entry.Name)
 			entry.IsFailed = true
+			o.reweighTimer.ResetAfter(0)
 			o.invalidatePlacement()
 			o.queueNotification(entry.ID)
 		}

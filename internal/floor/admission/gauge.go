@@ -15,10 +15,6 @@ const (
 	windowSize = 13
 	// sustainedSampleCount consecutive samples outlast the queue after a collection or a stall.
 	sustainedSampleCount = 3
-	// datagramsPerStream is about what one listener stream costs per second. The overhead corrects any error.
-	datagramsPerStream = 20
-	// endingShare of the streams end between two samples, since a typical burst lasts 5 s.
-	endingShare = 0.05
 	// minNominalShare is the least share of the nominal rate that counts as capacity. A server that is
 	// busy at a lower rate is busy with something else than calls, and refusing presses would not help.
 	minNominalShare = 0.2
@@ -31,9 +27,9 @@ const (
 	maxPacketsPerDatagram = 10
 	// maxRunQueueDelay is the wait for a processor that frames can afford at each server.
 	maxRunQueueDelay = 40 * time.Millisecond
-	// A burst's request, its grant and the acknowledgements of its first frames cost about twice what its frames do in
-	// one sample. Part of that falls into the next sample, and a surge from idle saturates a server that ignores it.
-	freshStartupShare, laterStartupShare = 1.33, 0.67
+	// startupShare is what a burst costs beyond its rate during startSampleCount samples. The overhead contains the
+	// usual rate of starts, so only those above it count.
+	startupShare = 1.5
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
@@ -44,11 +40,9 @@ type sample struct {
 	elapsed      time.Duration
 	datagramRate float64
 	// bulkRate is the part of datagramRate that is no load, since refusing a press would not reduce it.
-	bulkRate float64
-	// streamCount is the mean number of listeners to which the server sent audio.
-	streamCount float64
-	// isDisturbed means that frames may have been lost on their way, so that streamCount is too low.
-	isDisturbed bool
+	bulkRate       float64
+	hasLinkBacklog bool
+	Usage
 }
 
 // window holds the latest values of a measurement. The zero value is empty.
@@ -74,8 +68,8 @@ func (w *window) add(value float64) {
 // getLevel follows a sustained rise at once, and a fall only with the median.
 func (w *window) getLevel() float64 { return max(w.median, w.sustained) }
 
-// gauge keeps this server's budget. It counts the listener streams at once, and takes everything else
-// as a median, so that only a sustained change moves the budget.
+// gauge keeps this server's budget. It counts the bursts at once, and takes everything else as a median, so that only
+// a sustained change moves the budget.
 type gauge struct {
 	latest sample
 	// overhead is the datagram rate that the streams do not explain.
@@ -84,17 +78,15 @@ type gauge struct {
 	lateness window
 	// packetsPerDatagram is the link's packet rate over the datagram rate. TCP and other servers of the host raise it.
 	packetsPerDatagram window
-	// streamRate is the part of the budget that streams use, and measuredStreamRate what the samples show.
-	streamRate         float64
-	measuredStreamRate window
+	bursts             ledger
+	// usualStartingRate has the values of bursts.startingRate during the samples of overhead.
+	usualStartingRate window
 	// linkCapacity is zero unless the link is known to have a limit.
 	linkCapacity float64
 	// linkInterval is the time that such a link needs per datagram of the current traffic, without any margin.
 	linkInterval time.Duration
-	// A reserved rate is in freshRate until the next sample, and in startingRate until the one after
-	// that, which counts its streams.
-	freshRate, startingRate float64
 
+	// Ordinary presses leave room for the headroomRate of a preferred burst that did not fit.
 	headroomRate  float64
 	headroomUntil clock.Time
 }
@@ -110,15 +102,15 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 	if next.SharesOnlyCore {
 		capacity *= usableSharedCoreShare
 	}
-	g.countStreams(next)
+	g.bursts.addSample(next.Streams, next.hasLinkBacklog)
 	g.latest = next
 	g.processorCapacity.add(capacity)
 	if next.elapsed > sampleInterval*3/2 { // A server that falls behind takes fewer samples.
 		g.processorCapacity.add(capacity)
 	}
 	g.utilization.add(next.Utilization)
-	g.overhead.add(next.datagramRate - next.bulkRate - g.streamRate)
-	g.startingRate, g.freshRate = max(g.freshRate-endingShare*g.streamRate, 0), 0
+	g.overhead.add(next.datagramRate - next.bulkRate - float64(g.bursts.rate))
+	g.usualStartingRate.add(float64(g.bursts.startingRate))
 	if now >= g.headroomUntil {
 		g.headroomRate = 0
 	}
@@ -129,18 +121,6 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 // handshakes but not the capacity: one such server would refuse the presses of every group that it carries.
 func (g *gauge) getRunQueueLoad() float64 {
 	return min(g.lateness.sustained/maxRunQueueDelay.Seconds(), 1)
-}
-
-// countStreams follows a rise at once only as far as reservations explain it. After any delay, talkers
-// briefly send through a second server as well.
-func (g *gauge) countStreams(next sample) {
-	measured := next.streamCount * datagramsPerStream
-	g.measuredStreamRate.add(measured)
-	if next.isDisturbed {
-		measured = max(measured, g.streamRate*(1-endingShare))
-	}
-	explained := g.streamRate + g.startingRate + g.freshRate/2
-	g.streamRate = max(min(measured, explained), g.measuredStreamRate.sustained)
 }
 
 // selectLimit returns the lower of two limits, where zero means none.
@@ -181,9 +161,10 @@ func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 	g.headroomRate, g.headroomUntil = max(g.headroomRate, datagramRate), now.Add(headroomDuration)
 }
 
-// getCommittedRate returns the datagram rate that is in use or reserved.
+// getCommittedRate returns the datagram rate that is in use or reserved. The overhead is negative after streams that
+// cost less than datagramsPerStream.
 func (g *gauge) getCommittedRate() float64 {
-	return g.streamRate + g.overhead.getLevel() + g.freshRate + g.startingRate
+	return max(float64(g.bursts.rate)+g.overhead.getLevel(), 0)
 }
 
 func (g *gauge) getLoadEstimate() loadEstimate {
@@ -194,7 +175,7 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 	return loadEstimate{
 		load:     g.getCommittedRate() / capacity,
 		capacity: capacity,
-		startup:  (freshStartupShare*g.freshRate + laterStartupShare*g.startingRate) / capacity,
-		headroom: g.headroomRate / capacity,
+		startup:  startupShare * max(float64(g.bursts.startingRate)-g.usualStartingRate.median, 0) / capacity,
+		headroom: max(g.latest.IncidentRate, g.headroomRate) / capacity,
 	}
 }

@@ -8,16 +8,25 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
 )
 
 const nominalRate = 50_000
 
+const (
+	listenersPerGroup = 10
+	burstRate         = listenersPerGroup * datagramsPerStream
+)
+
+func buildGroupID(index int) wire.ID { return wire.ID{1, byte(index), byte(index >> 8)} }
+
 // buildSample describes a server whose listener streams cause four fifths of datagramRate.
 func buildSample(utilization, datagramRate float64) sample {
-	return sample{
-		Load:         machine.Load{Utilization: utilization, NominalDatagramRate: nominalRate},
-		datagramRate: datagramRate, streamCount: 0.8 * datagramRate / datagramsPerStream,
+	built := sample{Load: machine.Load{Utilization: utilization, NominalDatagramRate: nominalRate}, datagramRate: datagramRate}
+	for index := range int(0.8 * datagramRate / burstRate) {
+		built.Streams = append(built.Streams, Stream{Group: buildGroupID(index), ListenerCount: listenersPerGroup, IsMeasured: true})
 	}
+	return built
 }
 
 func (g *gauge) addSamples(duration time.Duration, repeated sample) {
@@ -51,8 +60,56 @@ func TestServerThatIsBusyWithoutDatagramsAdmits(t *testing.T) {
 // 500 datagrams per second that take 5% of the time would suggest a capacity of 10,000.
 func TestIdleServerAdmitsManySimultaneousPresses(t *testing.T) {
 	idle := buildSettledGauge(0.05, 500)
-	idle.freshRate = 80 * 200
+	for index := range 80 {
+		idle.bursts.reserve(buildGroupID(1000+index), burstRate)
+	}
 	require.True(t, idle.getLoadEstimate().canFit(200, ClassOrdinary))
+}
+
+// The overhead contains the starts of a steady load, but not yet those of a surge.
+func TestStartsCountOnlyAboveTheirUsualRate(t *testing.T) {
+	const startCount = 20
+	started, nextIndex := buildSettledGauge(0.6, 30_000), 1000
+	startBursts := func() loadEstimate {
+		next := buildSample(0.6, 30_000)
+		for range startCount {
+			nextIndex++
+			started.bursts.reserve(buildGroupID(nextIndex), burstRate)
+			next.Streams = append(next.Streams, Stream{Group: buildGroupID(nextIndex)},
+				Stream{Group: buildGroupID(nextIndex - startCount), HasEnded: true})
+		}
+		started.addSample(0, next)
+		return started.getLoadEstimate()
+	}
+	onset := startBursts()
+	require.InDelta(t, startupShare*startCount*burstRate, onset.startup*onset.capacity, 1)
+	require.False(t, onset.canFit(0.11*onset.capacity, ClassOrdinary))
+	for range windowSize {
+		startBursts()
+	}
+	steady := startBursts()
+	require.Zero(t, steady.startup)
+	require.True(t, steady.canFit(0.11*steady.capacity, ClassOrdinary))
+}
+
+func TestOrdinaryPressesLeaveRoomForASilentIncident(t *testing.T) {
+	busy, next := buildSettledGauge(0.7, 70_000), buildSample(0.7, 70_000)
+	next.IncidentRate = 25_000
+	busy.addSample(0, next)
+	require.False(t, busy.admitsOrdinaryPress())
+}
+
+// A negative load would make the controllers discard the report, and keep the previous one.
+func TestLoadIsNotNegativeAfterCheapStreams(t *testing.T) {
+	cheap, ended := buildSample(0.5, 50_000), buildSample(0, 0)
+	cheap.datagramRate = 25_000
+	for _, stream := range cheap.Streams {
+		ended.Streams = append(ended.Streams, Stream{Group: stream.Group, HasEnded: true})
+	}
+	var idle gauge
+	idle.addSamples(5*time.Second, cheap)
+	idle.addSample(0, ended)
+	require.Zero(t, idle.getLoadEstimate().load)
 }
 
 func TestOrdinaryPressesLeaveRoomForAWaitingPreferredBurst(t *testing.T) {
@@ -87,7 +144,6 @@ func TestBriefRepairsAndFailoversSaturateButRefuseNothing(t *testing.T) {
 
 func TestLostFramesFreeNoBudget(t *testing.T) {
 	full, stalled := buildSettledGauge(0.88, 88_000), buildSample(0.3, 30_000)
-	stalled.isDisturbed = true
 	full.addSample(0, stalled)
 	require.False(t, full.admitsOrdinaryPress())
 }

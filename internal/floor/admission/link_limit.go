@@ -15,6 +15,9 @@ const (
 	minGain = 1.25
 	// limitDuration is how long a limit outlasts its congestion, or the train that was due to confirm it.
 	limitDuration = 30 * time.Second
+	// A congestion within relapseWindow of a train's gain shows a link that allows bursts above its limit. Each such
+	// relapse doubles the time without trains, from retestInterval to limitDuration.
+	relapseWindow = 10 * time.Second
 )
 
 // linkLimit estimates the packet rate of the server's link from its traffic and from trains.
@@ -27,6 +30,10 @@ type linkLimit struct {
 	earlier          *linkEstimate
 	congestedRate    float64
 	uncongestedRates window
+	// raisedAt is when a train last raised a conclusive limit, or zero if a congestion has followed.
+	raisedAt clock.Time
+	// retestDelay is zero unless the latest such congestion was a relapse.
+	retestDelay time.Duration
 }
 
 type linkEstimate struct {
@@ -34,7 +41,7 @@ type linkEstimate struct {
 	rate      float64
 	evidence  int
 	expiresAt clock.Time
-	// No train follows a lasting congestion before testableAt, since a link may allow short bursts.
+	// No train is sent before testableAt.
 	testableAt clock.Time
 }
 
@@ -88,10 +95,23 @@ func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested b
 	if l.evidence < conclusiveEvidence || rate < l.rate {
 		l.rate = rate
 	}
-	l.evidence, l.expiresAt = l.evidence+1, now.Add(limitDuration)
-	if l.evidence >= conclusiveEvidence {
-		l.testableAt, l.expiresAt = l.expiresAt, l.expiresAt.Add(limitDuration)
+	l.updateRetestDelay(now)
+	l.evidence, l.testableAt, l.expiresAt = l.evidence+1, now.Add(l.retestDelay), now.Add(limitDuration)
+	if l.isConclusive() {
+		l.expiresAt = l.expiresAt.Add(limitDuration)
 	}
+}
+
+// updateRetestDelay runs for each sample of a sustained congestion.
+func (l *linkLimit) updateRetestDelay(now clock.Time) {
+	switch {
+	case l.raisedAt == 0:
+	case now.Sub(l.raisedAt) < relapseWindow:
+		l.retestDelay = min(max(2*l.retestDelay, retestInterval), limitDuration)
+	default:
+		l.retestDelay = 0
+	}
+	l.raisedAt = 0
 }
 
 // addLongTrain records that length datagrams, planned for longTrainDuration, took lateness.

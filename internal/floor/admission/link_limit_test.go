@@ -80,3 +80,16 @@ func TestLimitOfAShortCongestionEndsWithIt(t *testing.T) {
 	link.addSamples(&now, sampleInterval, transport.Stats{})
 	assert.Zero(t, link.getLimit(neededRate))
 }
+
+func TestOnlyARelapsePostponesTheRetestOfALimit(t *testing.T) {
+	var link linkLimit
+	var now clock.Time
+	for _, step := range []struct{ healthyDuration, expectedDelay time.Duration }{
+		{time.Minute, 0}, {time.Second, retestInterval}, {time.Second, 2 * retestInterval}, {time.Minute, 0},
+	} {
+		link.addSamples(&now, step.healthyDuration, transport.Stats{})
+		link.addSamples(&now, 2*time.Second, queueStats)
+		assert.Equal(t, step.expectedDelay, link.testableAt.Sub(now))
+		link.raisedAt = now
+	}
+}

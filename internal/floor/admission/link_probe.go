@@ -23,7 +23,10 @@ const (
 	eagerTrainCount  = 6
 	minTrainInterval = 2 * time.Second
 	maxTrainInterval = 10 * time.Minute
-	retestInterval   = 5 * time.Second
+	// retestInterval follows a congestion, and applies while the limit makes the server shed its listeners. If it has
+	// to keep them, each train delays their frames, and busyRetestInterval applies.
+	retestInterval     = 2 * time.Second
+	busyRetestInterval = 5 * time.Second
 	// Jitter makes trains late too. While a limit is doubtful, a train is repeated only after
 	// minPromptEchoCount consecutive echoes without a train were on time.
 	minPromptEchoCount = 6
@@ -67,9 +70,9 @@ func newLinkProbe(env machine.Environment, endpoint *transport.Endpoint, limit *
 }
 
 // endBackoff brings the next attempt forward while the limit restricts calls, so that a false one ends soon.
-func (p *linkProbe) endBackoff() {
-	if now := p.env.Scheduler.Now(); p.nextAttemptAt.Sub(now) > 2*retestInterval {
-		p.nextAttemptAt = now.Add(p.env.AddJitter(retestInterval))
+func (p *linkProbe) endBackoff(interval time.Duration) {
+	if now := p.env.Scheduler.Now(); p.nextAttemptAt.Sub(now) > 2*interval {
+		p.nextAttemptAt = now.Add(p.env.AddJitter(interval))
 	}
 }
 
@@ -128,7 +131,7 @@ func (p *linkProbe) scheduleNextAttempt() {
 }
 
 func (p *linkProbe) addResult(lateness time.Duration) {
-	var isGain bool
+	isGain, wasConclusive := false, p.limit.isConclusive()
 	if p.plannedDuration == longTrainDuration {
 		isGain = p.limit.addLongTrain(p.trainLength, lateness)
 	} else {
@@ -136,5 +139,8 @@ func (p *linkProbe) addResult(lateness time.Duration) {
 	}
 	if isGain {
 		p.trainCount, p.nextAttemptAt = 0, 0
+	}
+	if isGain && wasConclusive {
+		p.limit.raisedAt = p.env.Scheduler.Now()
 	}
 }

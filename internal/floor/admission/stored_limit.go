@@ -3,6 +3,7 @@ package admission
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 // A stored limit is its version, and then the rate[4] in packets per second, big-endian. Zero means no limit.
@@ -10,6 +11,9 @@ const (
 	storedLimitVersion = 1
 	storedLimitSize    = 5
 )
+
+// storedLimitTestDelay outlasts the queue in the first round trips of a session, which would make a train seem fast.
+const storedLimitTestDelay = 5 * time.Second
 
 // ExportLinkLimit returns what RestoreLinkLimit needs after a restart.
 func (s *Service) ExportLinkLimit() []byte {
@@ -28,9 +32,9 @@ func (s *Service) RestoreLinkLimit(stored []byte) error {
 	}
 	if rate := float64(binary.BigEndian.Uint32(stored[1:])); rate >= s.link.rate {
 		now := s.env.Scheduler.Now()
-		// The first round trips of a session may include a queue, which would make a train seem fast.
 		s.link.linkEstimate = linkEstimate{
-			rate: rate, evidence: conclusiveEvidence, testableAt: now.Add(retestInterval), expiresAt: now.Add(limitDuration),
+			rate: rate, evidence: conclusiveEvidence, testableAt: now.Add(storedLimitTestDelay),
+			expiresAt: now.Add(limitDuration),
 		}
 	}
 	return nil

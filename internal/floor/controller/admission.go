@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/floor/admission"
@@ -47,15 +48,12 @@ func (a *arbiter) classifyPress(requestedPriority, allowedPriority uint32) admis
 // tryAdmitPress reports whether a new press may enter the log, and otherwise refuses it. The refusal
 // needs no majority, because a handset ignores it for a request that has been acknowledged.
 func (a *arbiter) tryAdmitPress(request transmission, requestedPriority uint32, startsNow bool) bool {
+	isHeadBeingGranted := a.nextProposalAt == clock.Never && len(a.getState().GetQueue()) > 0
+	startsNow = startsNow && a.pendingGrantCount == 0 && !isHeadBeingGranted
 	s, key := a.floors.service, proxyKey{getRequester(request.Entry), a.group}
 	if refused, isFound := s.refusals.find(key); !isFound || refused != request.Entry.Request {
-		class := a.classifyPress(requestedPriority, request.Entry.Priority)
-		talker := wire.HandsetID(request.Entry.Handset)
-		if startsNow && s.admission.TryStartBurst(a.group, talker, class) {
-			a.reportImminentGrant()
-			return true
-		}
-		if !startsNow && s.admission.CanQueue(a.group, talker, class) {
+		burst := a.describeBurst(request.Entry, a.classifyPress(requestedPriority, request.Entry.Priority))
+		if startsNow && a.tryStartBurst(burst) || !startsNow && s.admission.CanQueue(burst) {
 			return true
 		}
 		s.refusals.store(a.getTime(), refusalRetention, key, request.Entry.Request)
@@ -70,11 +68,28 @@ func (a *arbiter) tryAdmitPress(request transmission, requestedPriority uint32, 
 	return false
 }
 
+func (a *arbiter) describeBurst(entry *wire.FloorEntry, class admission.Class) admission.Burst {
+	burst := admission.Burst{Group: a.group, Talker: wire.HandsetID(entry.Handset), Class: class}
+	if talker := a.contacts[getRequester(entry)]; talker != nil {
+		burst.UsableReplicas = talker.latest.GetUsableReplicas()
+	}
+	return burst
+}
+
+// tryStartBurst reserves the capacity for the next grant, and reports whether there is any.
+func (a *arbiter) tryStartBurst(burst admission.Burst) bool {
+	replica, isAdmitted := a.floors.service.admission.TryStartBurst(burst)
+	if isAdmitted {
+		a.reservedReplica = replica
+		a.reportImminentGrant()
+	}
+	return isAdmitted
+}
+
 // tryStartQueuedBurst reports whether head may have the floor now, and otherwise arms the timer.
 func (a *arbiter) tryStartQueuedBurst(head *wire.FloorEntry) bool {
 	class := max(a.classifyPress(head.Priority, head.Priority), admission.ClassPreferred)
-	if a.floors.service.admission.TryStartBurst(a.group, wire.HandsetID(head.Handset), class) {
-		a.reportImminentGrant()
+	if a.tryStartBurst(a.describeBurst(head, class)) {
 		return true
 	}
 	// The radios may be asleep again by the time of the grant.

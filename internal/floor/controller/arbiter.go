@@ -63,6 +63,8 @@ type leaderState struct {
 	notice            notice
 	// imminentToken is one more than the latest token at the last report of an imminent grant.
 	imminentToken uint64
+	// reservedReplica has reserved capacity for the latest admitted burst. It may be zero.
+	reservedReplica wire.ID
 	// ticket is that of the burst with ticketToken.
 	ticket      []byte
 	ticketToken uint64

@@ -158,6 +158,9 @@ func (a *arbiter) sendGrant(confirmed transmission) {
 	}
 	if !confirmed.Holding {
 		status.Ticket = a.getTicket()
+		if !a.reservedReplica.IsZero() {
+			status.Replica = a.reservedReplica.Bytes()
+		}
 	}
 	a.floors.service.sendStatus(confirmed, status)
 }

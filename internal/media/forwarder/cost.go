@@ -2,7 +2,6 @@ package forwarder
 
 import (
 	"slices"
-	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor/admission"
@@ -22,36 +21,55 @@ const (
 // minReportedGrowth is the number of new subscribers whose cost is negligible.
 const minReportedGrowth = 12
 
-// EstimateBurstCosts implements admission.Topology.
-func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.Cost) {
-	t := s.getOrCreateStream(group)
+// EstimateDemand implements admission.Topology.
+func (s *Service) EstimateDemand(burst admission.Burst) (demand admission.Demand) {
+	t := s.getOrCreateStream(burst.Group)
 	// Any server can have listeners of any group on its pages.
 	listenerCounts := t.countListenersByServer()
 	for _, server := range wire.SortedIDs(listenerCounts) {
-		rate := datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCounts[server])
-		costs = append(costs, admission.Cost{Server: server, DatagramRate: rate})
+		cost := admission.Cost{Server: server, DatagramRate: estimateFanoutRate(listenerCounts[server])}
+		demand.FanoutServers = append(demand.FanoutServers, cost)
 	}
 	if len(t.layout.fanoutServers) > 0 {
-		return costs
+		return demand
 	}
-	// Every listener subscribes to every replica, but only the one nearest to the talker forwards.
-	source := s.ring.SelfID()
-	isTalker := func(child *subscriber) bool { return child.id == talker && child.mode != subscription.ModeStandby }
-	if index := slices.IndexFunc(t.subscribers, isTalker); index >= 0 {
-		if replicas := t.listReplicas(t.subscribers[index].site); len(replicas) > 0 {
-			source = replicas[0].ID
-		}
-	}
-	index := slices.IndexFunc(costs, func(cost admission.Cost) bool { return cost.Server == source })
-	if index < 0 {
-		index, costs = len(costs), append(costs, admission.Cost{Server: source, DatagramRate: datagramsPerSource})
-	}
+	// Every listener subscribes to every replica, but only the one that the talker uses forwards.
+	var rate float64
 	for _, child := range t.subscribers {
 		if !child.isLocal() && child.mode != subscription.ModeStandby {
-			costs[index].DatagramRate += datagramsPerListener
+			rate += datagramsPerListener
 		}
 	}
-	return costs
+	for _, replica := range t.listUsableReplicas(burst) {
+		cost := admission.Cost{Server: replica, DatagramRate: rate + estimateFanoutRate(listenerCounts[replica])}
+		demand.Replicas = append(demand.Replicas, cost)
+	}
+	return demand
+}
+
+func estimateFanoutRate(listenerCount int) float64 {
+	return datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCount)
+}
+
+// listUsableReplicas returns those that the talker has offered and that have their listeners. Without any, it returns
+// the one that the talker's route names first.
+func (t *stream) listUsableReplicas(burst admission.Burst) (usable []wire.ID) {
+	for _, prefix := range burst.UsableReplicas[:min(len(burst.UsableReplicas), len(t.service.replicaBuffer))] {
+		for _, replica := range t.layout.replicas[:t.layout.liveCount] {
+			if replica.ID.GetPrefix() == prefix && !t.service.load.IsWarmingUp(replica.ID) {
+				usable = append(usable, replica.ID)
+			}
+		}
+	}
+	if len(usable) > 0 {
+		return usable
+	}
+	for _, child := range t.subscribers {
+		if child.id == burst.Talker && child.mode != subscription.ModeStandby && len(t.layout.replicas) > 0 {
+			return []wire.ID{t.listReplicas(child.site)[0].ID}
+		}
+	}
+	return []wire.ID{t.service.ring.SelfID()}
 }
 
 // countListenersByServer returns how many handsets each server sends every batch, whichever replica accepts it. It has
@@ -117,11 +135,6 @@ func (s *Service) ListControllers() []wire.ID {
 	}
 	delete(servers, s.ring.SelfID())
 	return wire.SortedIDs(servers)
-}
-
-// GetSentAudio implements admission.Topology.
-func (s *Service) GetSentAudio() time.Duration {
-	return time.Duration(s.stats.FramesSent) * wire.FrameDuration
 }
 
 // HasPendingNotices implements admission.Topology. The warm-up of a new replica covers a short delay.

@@ -33,11 +33,13 @@ type layout struct {
 	// fanoutServers is empty unless the group is delegated.
 	fanoutServers []overlay.Member
 	usesRelays    bool
+	// shedWeight is the sum of what the weights of fanoutServers lack to 1.
+	shedWeight float64
 }
 
 func (l layout) isEqual(other layout) bool {
 	return !l.descriptor.Supersedes(other.descriptor) && !other.descriptor.Supersedes(l.descriptor) &&
-		l.liveCount == other.liveCount && l.usesRelays == other.usesRelays &&
+		l.liveCount == other.liveCount && l.usesRelays == other.usesRelays && l.shedWeight == other.shedWeight &&
 		slices.Equal(l.replicas, other.replicas) && slices.Equal(l.fanoutServers, other.fanoutServers)
 }
 
@@ -92,7 +94,7 @@ func (l layout) getRedundancy() redundancy {
 }
 
 // ListFanoutServers returns the servers to which a group of memberCount members is delegated: in
-// each site that is not cut off, the successors of a position derived from the group's ID.
+// each site that is not cut off, the weighted successors of a position derived from the group's ID.
 func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Member {
 	sites := s.ring.Sites()
 	if memberCount <= delegationThreshold || len(sites) == 0 {
@@ -100,14 +102,15 @@ func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Me
 	}
 	serverCount := min((memberCount+membersPerServer-1)/membersPerServer, maxFanoutServerCount)
 	position := wire.HashID("fanout", string(group[:]))
+	countPerSite := (serverCount + len(sites) - 1) / len(sites)
 	var servers []overlay.Member
 	for _, site := range sites {
 		if !s.ring.IsSiteCutOff(site) {
-			servers = append(servers, s.ring.ListSuccessors(position, site, (serverCount+len(sites)-1)/len(sites))...)
+			servers = append(servers, s.ring.ListWeightedSuccessors(position, site, countPerSite)...)
 		}
 	}
 	if len(servers) == 1 { // No other site has a standby.
-		return s.ring.ListSuccessors(position, servers[0].Site, serverCount)
+		return s.ring.ListWeightedSuccessors(position, servers[0].Site, serverCount)
 	}
 	return servers
 }
@@ -147,6 +150,9 @@ func (t *stream) computeLayout() layout {
 	}
 	result.usesRelays = len(result.fanoutServers) > 0 &&
 		(t.definition.isIncident || t.definition.memberCount >= relayThreshold)
+	for _, server := range result.fanoutServers {
+		result.shedWeight += 1 - ring.GetWeight(server.Capacity)
+	}
 	return result
 }
 
@@ -156,7 +162,7 @@ func (t *stream) computeLayout() layout {
 // give them a standby, or one in another site, is the exception.
 func (t *stream) isUrgentChange(current layout) bool {
 	previous, ring := t.layout, t.service.ring
-	return len(current.replicas) != len(previous.replicas) ||
+	return len(current.replicas) != len(previous.replicas) || current.shedWeight > previous.shedWeight ||
 		len(current.fanoutServers) > 0 && current.mayBeCutOff && !previous.mayBeCutOff ||
 		current.getRedundancy() > previous.getRedundancy() || current.usesRelays != previous.usesRelays ||
 		(len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
@@ -165,7 +171,8 @@ func (t *stream) isUrgentChange(current layout) bool {
 		}) ||
 		slices.ContainsFunc(previous.fanoutServers, func(server overlay.Member) bool {
 			latest, _ := ring.GetMember(server.ID)
-			return latest != server || !ring.IsAlive(server.ID)
+			return latest != server || !ring.IsAlive(server.ID) ||
+				ring.GetWeight(latest.Capacity) < 1 && !slices.Contains(current.fanoutServers, latest)
 		})
 }
 
@@ -185,21 +192,17 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 	if child.useHomeServer {
 		candidates = t.service.ListFanoutServers(child.id, delegationThreshold+1)
 	}
-	primary, isFound := selectServer(candidates, child.id, wire.ID{}, func(site string) bool {
-		return site == child.site
-	})
+	primary, isFound := t.service.selectPrimary(candidates, child.id, child.site)
 	if !isFound {
 		return nil
 	}
-	standby, isFound := selectServer(candidates, child.id, primary.ID, func(site string) bool {
-		return site != primary.Site
-	})
+	standby, isFound := t.service.selectStandby(candidates, child.id, primary, primary.Site)
 	if !isFound {
 		return []overlay.Member{primary}
 	}
 	// During a silence only a parent can reach a handset, so one must remain after failures in two sites.
-	isThirdSite := func(site string) bool { return site != primary.Site && site != standby.Site }
-	if spare, _ := selectServer(candidates, child.id, primary.ID, isThirdSite); isThirdSite(spare.Site) {
+	spare, _ := t.service.selectStandby(candidates, child.id, primary, standby.Site)
+	if spare.Site != primary.Site && spare.Site != standby.Site {
 		return []overlay.Member{primary, standby, spare}
 	}
 	parents := []overlay.Member{primary, standby}
@@ -215,7 +218,7 @@ func (t *stream) appendSpare(parents, candidates []overlay.Member, child *subscr
 		unassigned := slices.DeleteFunc(slices.Clone(servers), func(server overlay.Member) bool {
 			return slices.ContainsFunc(parents, func(parent overlay.Member) bool { return parent.ID == server.ID })
 		})
-		if spare, isFound := selectServer(unassigned, child.id, wire.ID{}, func(site string) bool { return site == child.site }); isFound {
+		if spare, isFound := t.service.selectPrimary(unassigned, child.id, child.site); isFound {
 			return append(parents, spare)
 		}
 	}
@@ -248,22 +251,44 @@ func (t *stream) listReplicas(site string) []overlay.Member {
 	return replicas
 }
 
-// selectServer picks a candidate other than excluded by rendezvous hashing, in a preferred site if
-// there is one. A change of the candidates therefore moves only the handsets that it must.
+// selectPrimary picks a candidate that accepts subscriber, and among those one in its site, if there is any.
+func (s *Service) selectPrimary(candidates []overlay.Member, subscriber wire.ID, site string) (overlay.Member, bool) {
+	return selectServer(candidates, subscriber, wire.ID{}, func(candidate *overlay.Member) (bool, bool) {
+		return s.ring.AcceptsKey(candidate, subscriber), candidate.Site == site
+	})
+}
+
+// selectStandby picks a candidate outside the site of primary and excludedSite, and among those one that accepts
+// subscriber, if there is any. A standby carries little, so its site matters more than its weight.
+func (s *Service) selectStandby(
+	candidates []overlay.Member, subscriber wire.ID, primary overlay.Member, excludedSite string,
+) (overlay.Member, bool) {
+	return selectServer(candidates, subscriber, primary.ID, func(candidate *overlay.Member) (bool, bool) {
+		return candidate.Site != primary.Site && candidate.Site != excludedSite, s.ring.AcceptsKey(candidate, subscriber)
+	})
+}
+
+// selectServer picks a candidate other than excluded by the two results of rate, and then by rendezvous hashing.
+// A change of the candidates therefore moves only the subscribers that it must.
 func selectServer(
-	candidates []overlay.Member, handset, excluded wire.ID, isPreferred func(site string) bool,
+	candidates []overlay.Member, subscriber, excluded wire.ID, rate func(*overlay.Member) (isSuitable, isPreferred bool),
 ) (selected overlay.Member, isFound bool) {
 	var key [2 * wire.IDSize]byte
-	copy(key[:], handset[:])
+	copy(key[:], subscriber[:])
 	var bestScore uint64
-	for _, candidate := range candidates {
+	for index := range candidates {
+		candidate := &candidates[index]
 		copy(key[wire.IDSize:], candidate.ID[:])
-		score := xxhash.Sum64(key[:]) >> 1
-		if isPreferred(candidate.Site) {
+		score := xxhash.Sum64(key[:]) >> 2
+		isSuitable, isPreferred := rate(candidate)
+		if isSuitable {
 			score |= 1 << 63
 		}
+		if isPreferred {
+			score |= 1 << 62
+		}
 		if candidate.ID != excluded && score >= bestScore {
-			selected, bestScore, isFound = candidate, score, true
+			selected, bestScore, isFound = *candidate, score, true
 		}
 	}
 	return selected, isFound

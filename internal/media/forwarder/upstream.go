@@ -161,10 +161,8 @@ func (t *stream) selectFanoutParents() []overlay.Member {
 		slices.ContainsFunc(t.layout.replicas, t.service.isSelf) ||
 		slices.ContainsFunc(t.subscribers, func(child *subscriber) bool { return child.isEntry })
 	self := t.service.ring.Self()
-	primary, _ := selectServer(candidates, self.ID, wire.ID{}, func(site string) bool { return site == self.Site })
-	standby, hasStandby := selectServer(candidates, self.ID, primary.ID, func(site string) bool {
-		return site != primary.Site
-	})
+	primary, _ := t.service.selectPrimary(candidates, self.ID, self.Site)
+	standby, hasStandby := t.service.selectStandby(candidates, self.ID, primary, primary.Site)
 	if t.requiresReplicas || !hasStandby {
 		return nil
 	}

@@ -43,6 +43,24 @@ func (c Candidate) computeRank(leastStall time.Duration) int {
 // best first, or all of them if there are not enough. candidates is in order of preference, and is
 // sorted in place.
 func Select(candidates []Candidate, requiredCount int) []Candidate {
+	sortByRank(candidates)
+	for index := range len(candidates) - 1 {
+		if !candidates[index].needsSubstitute(candidates[index+1]) {
+			if requiredCount--; requiredCount == 0 {
+				return candidates[:index+1]
+			}
+		}
+	}
+	return candidates
+}
+
+// ListEquivalent returns the candidates that Select would return alone if they were the first. It modifies candidates.
+func ListEquivalent(candidates []Candidate) []Candidate {
+	sortByRank(candidates)
+	return slices.DeleteFunc(candidates, func(c Candidate) bool { return c.rank > 0 || c.IsPartial })
+}
+
+func sortByRank(candidates []Candidate) {
 	// Short stalls are the only warning of the long ones of a contended host.
 	leastStall := time.Duration(math.MaxInt64)
 	for _, candidate := range candidates {
@@ -54,14 +72,6 @@ func Select(candidates []Candidate, requiredCount int) []Candidate {
 		candidates[index].rank = candidates[index].computeRank(leastStall)
 	}
 	slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.rank, b.rank) })
-	for index := range len(candidates) - 1 {
-		if !candidates[index].needsSubstitute(candidates[index+1]) {
-			if requiredCount--; requiredCount == 0 {
-				return candidates[:index+1]
-			}
-		}
-	}
-	return candidates
 }
 
 // needsSubstitute reports whether a message on this path should take that of substitute too. While both

@@ -93,6 +93,8 @@ type Subscription struct {
 	// takeoverUntil is retirementDelay after the route has lost a replica that was delivering a burst.
 	takeoverUntil clock.Time
 	isPassive     bool
+	// preferredReplica precedes the route's order for a talker's frames, unless it is zero.
+	preferredReplica wire.ID
 	// candidates is the buffer of listCandidates.
 	candidates []path.Candidate
 

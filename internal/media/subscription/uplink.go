@@ -101,24 +101,58 @@ func (u Uplink) suspectSlowerLink() time.Duration {
 	return min(newest.PredictRoundTripTime()+ProxyAllowance, transport.MaxLiveRoundTrip)
 }
 
+// PreferReplica makes replica the first choice of SelectTalkPaths. Zero restores the order of the route. A grant names
+// only a replica that has its listeners.
+func (u Uplink) PreferReplica(replica wire.ID) {
+	u.subscription.preferredReplica = replica
+	if parent := u.subscription.findParent(replica); parent != nil {
+		parent.report.isCold = false
+	}
+}
+
 // SelectTalkPaths returns the paths that must carry a talker's frames, so that requiredCount of them
 // acknowledge on time and have all their listeners. Audio therefore moves to another replica without
 // a failure detector or an election. The result is valid until the next call of any method.
 func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 	s := u.subscription
-	candidates := s.listCandidates((*parent).hasSession)
-	for index := range candidates {
-		now, parent := s.env.Scheduler.Now(), s.findParent(candidates[index].Peer())
-		isCold := !s.route.GetDelegated() && parent.report.isCold
-		if isCold && now >= parent.report.warmAt {
+	for _, parent := range s.parents {
+		if parent.hasSession() && !s.route.GetDelegated() && parent.report.isCold && s.env.Scheduler.Now() >= parent.report.warmAt {
 			// If its listeners are late, the route of the reply names the replica last.
 			parent.report.warmAt = clock.Never
 			s.RefreshParent(parent.Peer())
 		}
+	}
+	candidates := u.listTalkCandidates()
+	for index, candidate := range candidates {
+		if candidate.Peer() == s.preferredReplica && !candidate.IsPartial {
+			copy(candidates[1:], candidates[:index])
+			candidates[0] = candidate
+		}
+	}
+	return path.Select(candidates, requiredCount)
+}
+
+// ListUsableReplicas returns wire.FloorRequest.UsableReplicas.
+func (u Uplink) ListUsableReplicas() (prefixes []uint32) {
+	if !u.subscription.route.GetDelegated() {
+		for _, candidate := range path.ListEquivalent(u.listTalkCandidates()) {
+			prefixes = append(prefixes, candidate.Peer().GetPrefix())
+		}
+	}
+	return prefixes
+}
+
+// listTalkCandidates counts a cold replica as partial only until it expects its listeners.
+func (u Uplink) listTalkCandidates() []path.Candidate {
+	s := u.subscription
+	candidates := s.listCandidates((*parent).hasSession)
+	for index := range candidates {
+		now, parent := s.env.Scheduler.Now(), s.findParent(candidates[index].Peer())
+		isCold := !s.route.GetDelegated() && parent.report.isCold && now < parent.report.warmAt
 		isRetiring := !parent.isAssigned && s.route != nil // Its listeners leave it.
 		candidates[index].IsPartial = candidates[index].IsPartial || isCold || isRetiring || now < parent.isolatedUntil
 	}
-	return path.Select(candidates, requiredCount)
+	return candidates
 }
 
 // IsHealthyReplica reports whether server is a healthy parent that accepts frames itself.

@@ -39,6 +39,7 @@ type Member struct {
 	CertificateIssuedAtS int64  `json:"certificate_issued_at_s,omitempty"`
 	DrainRequestVersion  uint64 `json:"drain_request_version,omitempty"`
 	IsDrainRequested     bool   `json:"is_drain_requested,omitempty"`
+	Capacity             uint32 `json:"capacity,omitempty"`
 }
 
 type membersFile struct {

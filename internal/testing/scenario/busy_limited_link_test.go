@@ -11,7 +11,6 @@ import (
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -72,7 +71,7 @@ func TestReturnOfARestartedServerOnBusyLimitedLinksCausesNoLongGap(t *testing.T)
 
 // Without its limit, a server admits more bursts than its link carries, and those prevent a new measurement.
 func TestEveryServerKeepsItsLinkLimitDuringARollingRestart(t *testing.T) {
-	lostShares := measureSeeds(t, 6, func(t *testing.T, seed uint64) float64 {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
 		f, runCalls := startBusyLimitedLinks(t, seed, 1200, 25*time.Millisecond)
 		runCalls(1)
 		for _, restarted := range f.Servers {
@@ -85,11 +84,8 @@ func TestEveryServerKeepsItsLinkLimitDuringARollingRestart(t *testing.T) {
 		}
 		f.RunFor(6 * time.Second)
 		report := f.checkHistory()
-		return float64(report.LostFrames) / float64(report.ExpectedFrames)
+		assert.Less(t, report.LostFrames, report.ExpectedFrames/100)
 	})
-	assert.Less(t, computeMean(lostShares), 0.01, lostShares)
-	// With about one seed in six, a server admits a burst just before it takes over the streams of one that stops.
-	knownissue.ExpectFailure(t, "fix-131", func(t knownissue.T) { assert.Less(t, slices.Max(lostShares), 0.01) })
 }
 
 func TestRestartOnAFasterLinkEndsTheStoredLimit(t *testing.T) {

@@ -19,12 +19,6 @@ func TestFallingLinkLimitDuringASurgeBreaksNoPromise(t *testing.T) {
 	knownissue.ExpectFailure(t, "K52", func(t knownissue.T) { assert.Zero(t, report.CountViolations()) })
 }
 
-// About 1 seed in 70 fails, and a change of the execution can select others.
-func TestServerFailureDuringASurgeGivesNoPressNoQuorum(t *testing.T) {
-	report := runFaultDuringSurge(t, 90, killSecondServer)
-	knownissue.ExpectFailure(t, "surge-1", func(t knownissue.T) { assert.Zero(t, report.Violations["P2"]) })
-}
-
 func expectListenersToWaitForHandshakes(t *testing.T, report *checker.Report) {
 	knownissue.ExpectFailure(t, "K55", func(t knownissue.T) { assert.Zero(t, report.Violations["P3"]) })
 }

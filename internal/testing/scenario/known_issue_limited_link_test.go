@@ -24,6 +24,7 @@ func TestStopOfAServerOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
 	longestMs := 0.0
 	for seed := uint64(1); seed <= 30 && longestMs <= 200; seed++ {
 		longestMs = measureGapOfRollingRestartOnLimitedLinks(t, seed, 1200, 3*time.Second)
+		t.Logf("seed %d: the longest gap is %.0f ms", seed, longestMs)
 	}
 	knownissue.ExpectFailure(t, "fix-131", func(t knownissue.T) { assert.LessOrEqual(t, longestMs, 200.0) })
 }

@@ -29,6 +29,11 @@ func TestServerFailureDuringASurgeOnLimitedLinksBreaksNoPromise(t *testing.T) {
 	})
 }
 
+// This seed failed while the links had no room for the streams of a failed replica.
+func TestServerFailureDuringASurgeGivesNoPressNoQuorum(t *testing.T) {
+	require.Zero(t, runFaultDuringSurge(t, 90, killSecondServer).Violations["P2"])
+}
+
 func TestRollingRestartOnNearlyFullLinksBreaksNoPromise(t *testing.T) {
 	report := runRollingRestart(t, 1, `"server_link_packets_per_s": 6000`)
 	require.Zero(t, report.CountViolations(), report.FormatSummary())

@@ -8,11 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
 
-// One burst of 40 listeners takes over half of a link. The queued request needs the server of another group's burst.
+// One burst of 40 listeners takes over half of a link. The queued talker's nearest replica carries another group.
 func TestQueuedRequestOnLimitedLinksWaitsAtAnIdleFloorForAtMostOneLease(t *testing.T) {
 	f := startConfiguredCluster(t, sim.Config{ServerCount: 3, ServerLinkPacketsPerSecond: 1500})
 	otherMembers := f.AddHandsets(40, handset.RelayConfig{})
@@ -26,6 +25,7 @@ func TestQueuedRequestOnLimitedLinksWaitsAtAnIdleFloorForAtMostOneLease(t *testi
 	f.RunFor(2 * time.Second)
 	queued := f.enqueuePress(f.findMemberInSite(otherMembers[0].Site()))
 	hold.ReleaseButton()
-	isGranted := f.WaitUntil(queued.IsGranted, 4*time.Second)
-	knownissue.ExpectFailure(t, "queue-1", func(t knownissue.T) { assert.True(t, isGranted) })
+	f.requireWithin(4*time.Second, queued.IsGranted)
+	f.RunFor(2 * time.Second)
+	assert.Zero(t, f.checkHistory().LostFrames)
 }

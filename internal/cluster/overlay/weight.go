@@ -1,0 +1,93 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+)
+
+// A server's weight rises linearly from 0 to 1 between these shares of the median capacity.
+const (
+	// Up to zeroWeightShare, the replicas and one large burst can fill the server, and it would add little capacity.
+	zeroWeightShare = 0.125
+	// From fullWeightShare on, the error of the estimates can explain the difference.
+	fullWeightShare = 0.5
+)
+
+// reweighDelay combines the capacities that many servers announce together.
+const reweighDelay = 20 * time.Millisecond
+
+// weights derives the servers' shares of the media streams from their capacities.
+type weights struct {
+	// medianCapacity is that of the placeable servers that have announced one, or zero.
+	medianCapacity  uint32
+	reweighTimer    *clock.Timer
+	weightObservers []func(wire.ID)
+}
+
+// AnnounceCapacity sets this server's Capacity, or clears it while some server would discard the field.
+func (o *Overlay) AnnounceCapacity(capacity uint32) {
+	if o.ClusterVersion() < wire.ProtocolVersion4 {
+		capacity = 0
+	}
+	// A new version of the record would refute a report of the stalled disk, or supersede that of another process.
+	if member := o.self.Member; capacity != member.Capacity && o.isJoined && !o.isDiskStalled && o.conflict == nil {
+		member.Capacity = capacity
+		o.announceSelf(member)
+	}
+}
+
+// OnWeightChange adds an observer of the servers whose weight has changed.
+func (o *Overlay) OnWeightChange(observer func(id wire.ID)) {
+	o.weightObservers = append(o.weightObservers, observer)
+}
+
+// GetWeight returns the share, from 0 to 1, of its keys that a server with capacity accepts. It is 1 for zero.
+func (o *Overlay) GetWeight(capacity uint32) float64 {
+	if capacity == 0 || o.medianCapacity == 0 {
+		return 1
+	}
+	share := float64(capacity) / float64(o.medianCapacity)
+	return min(max((share-zeroWeightShare)/(fullWeightShare-zeroWeightShare), 0), 1)
+}
+
+// AcceptsKey reports whether member should carry the streams of a group or a handset. Rendezvous hashing among the
+// servers that accept key is weighted, and a change of one weight moves only keys to or from that server.
+func (o *Overlay) AcceptsKey(member *Member, key wire.ID) bool {
+	weight := o.GetWeight(member.Capacity)
+	return weight == 1 || float64(hashValues(getPosition(&member.ID), getPosition(&key))) < weight*(1<<64)
+}
+
+// ListWeightedSuccessors is ListSuccessors, but those that do not accept position come last.
+func (o *Overlay) ListWeightedSuccessors(position wire.ID, site string, count int) []Member {
+	list := func(isAccepted bool, count int) []Member {
+		return o.ListSuccessorsWhere(position, site, count, func(id wire.ID) bool {
+			return o.AcceptsKey(&o.members[id].Member, position) == isAccepted && o.IsAlive(id)
+		})
+	}
+	members := list(true, count)
+	return append(members, list(false, count-len(members))...)
+}
+
+func (o *Overlay) updateWeights() {
+	var capacities []uint32
+	for _, entry := range o.ring {
+		if entry.Capacity != 0 && entry.isPlaceable() {
+			capacities = append(capacities, entry.Capacity)
+		}
+	}
+	if o.medianCapacity = 0; len(capacities) > 0 {
+		slices.Sort(capacities)
+		o.medianCapacity = capacities[len(capacities)/2]
+	}
+	for _, entry := range o.ring {
+		if weight := o.GetWeight(entry.Capacity); weight != entry.notifiedWeight {
+			entry.notifiedWeight = weight
+			for _, observer := range o.weightObservers {
+				observer(entry.ID)
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package overlay
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+)
+
+func (r *testRing) announceCapacities(capacities ...uint32) {
+	for index, capacity := range capacities {
+		server := r.servers[index]
+		server.host.Call(func() { server.AnnounceCapacity(capacity) })
+	}
+	r.network.RunFor(time.Second)
+}
+
+func (r *testRing) listWeights(viewer *testServer) (weights []float64) {
+	for _, server := range r.servers {
+		member, _ := viewer.GetMember(server.SelfID())
+		weights = append(weights, viewer.GetWeight(member.Capacity))
+	}
+	return weights
+}
+
+func TestAllServersDeriveTheSameWeightsFromRandomCapacities(t *testing.T) {
+	ring, random := startRing(t, newTestNetwork(), 9, 16), rand.New(rand.NewPCG(1, 2))
+	var notified []wire.ID
+	ring.servers[0].OnWeightChange(func(id wire.ID) { notified = append(notified, id) })
+	for range 30 {
+		previous, capacities := ring.listWeights(ring.servers[0]), make([]uint32, len(ring.servers))
+		for index := range capacities {
+			capacities[index] = 1000 << random.IntN(7)
+		}
+		notified = nil
+		ring.announceCapacities(capacities...)
+		median := slices.Sorted(slices.Values(capacities))[len(capacities)/2]
+		var expected []float64
+		for index, capacity := range capacities {
+			expected = append(expected, map[uint32]float64{0: 1, 1: 1, 2: 1, 4: 1.0 / 3}[median/capacity])
+			if expected[index] != previous[index] {
+				require.Contains(t, notified, ring.servers[index].SelfID())
+			}
+		}
+		for _, server := range ring.servers {
+			require.InDeltaSlice(t, expected, ring.listWeights(server), 1e-9)
+		}
+	}
+}
+
+func TestSuccessorsFollowTheWeightsAndOtherKeysStay(t *testing.T) {
+	const keyCount = 6000
+	ring := startRing(t, newTestNetwork(), 5, 16)
+	ring.announceCapacities(40_000, 40_000, 40_000, 10_000, 2000)
+	viewer, counts := ring.servers[0], map[wire.ID]float64{}
+	for index := range keyCount {
+		key := wire.GroupID(fmt.Sprint("group-", index))
+		weighted := viewer.ListWeightedSuccessors(key, "", len(ring.servers))
+		require.Len(t, weighted, len(ring.servers), "a server without weight is still the last choice")
+		if unweighted := viewer.ListSuccessors(key, "", 1)[0]; unweighted.Capacity == 40_000 {
+			require.Equal(t, unweighted, weighted[0])
+		}
+		counts[weighted[0].ID]++
+	}
+	for index, expectedShare := range []float64{0.3, 0.3, 0.3, 0.1, 0} {
+		assert.InDelta(t, expectedShare, counts[ring.servers[index].SelfID()]/keyCount, 0.03)
+	}
+}
+
+func TestWeightsAreEqualWhileAServerHasThePreviousVersion(t *testing.T) {
+	ring := startRing(t, newTestNetwork(), 3, 16)
+	ring.announceCapacities(40_000, 40_000, 2000)
+	require.Equal(t, []float64{1, 1, 0}, ring.listWeights(ring.servers[0]))
+	outdated := ring.addHost()
+	outdated.protocolVersion = wire.ProtocolVersion3
+	ring.joinServer(outdated)
+	ring.network.RunFor(2 * time.Second)
+	ring.announceCapacities(40_000, 40_000, 2000)
+	for _, server := range ring.servers {
+		require.Equal(t, []float64{1, 1, 1, 1}, ring.listWeights(server))
+	}
+}

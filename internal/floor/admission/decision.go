@@ -1,0 +1,120 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
+
+// queueClosureTime is how long after a refusal no ordinary press is queued for the same server.
+const queueClosureTime = 500 * time.Millisecond
+
+// Cost is what one burst adds to one server.
+type Cost struct {
+	Server wire.ID
+	// DatagramRate is in datagrams per second, sent plus received.
+	DatagramRate float64
+}
+
+// Burst describes one that asks for admission.
+type Burst struct {
+	Group, Talker wire.ID
+	Class         Class
+	// UsableReplicas is the field of the talker's latest wire.FloorRequest.
+	UsableReplicas []uint32
+}
+
+// Demand is what one burst needs.
+type Demand struct {
+	// Replicas has those of a small group that the talker can use, in its order. One of them carries the burst.
+	// Its cost replaces the one in FanoutServers.
+	Replicas []Cost
+	// FanoutServers each carry a part of the burst.
+	FanoutServers []Cost
+}
+
+// TryStartBurst reserves capacity for a burst that would start now, and reports whether there is any. replica is the
+// one to which the talker should send, or zero if it may choose. If a preferred burst finds no capacity, ordinary
+// presses are refused until it would.
+func (s *Service) TryStartBurst(burst Burst) (replica wire.ID, isAdmitted bool) {
+	demand, class := s.topology.EstimateDemand(burst), burst.Class
+	canFit := func(cost Cost) bool { return s.getLoadEstimate(cost.Server).canFit(cost.DatagramRate, class) }
+	costs := s.selectServers(demand, canFit)
+	if lacking := slices.DeleteFunc(slices.Clone(costs), canFit); len(lacking) > 0 {
+		for _, cost := range slices.Concat(lacking, slices.DeleteFunc(demand.Replicas, canFit)) {
+			s.refusedAt[cost.Server] = s.env.Scheduler.Now()
+		}
+		for _, cost := range lacking {
+			if class == ClassPreferred {
+				s.reserve(burst.Group, cost, true)
+			}
+		}
+		return wire.ID{}, false
+	}
+	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad }
+	if slices.ContainsFunc(demand.Replicas, isPressed) && slices.Contains(burst.UsableReplicas, costs[0].Server.GetPrefix()) {
+		replica = costs[0].Server
+	}
+	for _, cost := range costs {
+		s.reserve(burst.Group, cost, false)
+	}
+	return replica, true
+}
+
+// CanQueue reports whether a press may wait for the burst in progress, whose capacity it will take over.
+// Ordinary presses may not while others are refused, or their backlog would outlast the overload.
+func (s *Service) CanQueue(burst Burst) bool {
+	class := burst.Class
+	isOpen := func(cost Cost) bool {
+		refusedAt, hasRefused := s.refusedAt[cost.Server]
+		isRefusing := hasRefused && s.env.Scheduler.Since(refusedAt) < queueClosureTime
+		estimate := s.getLoadEstimate(cost.Server)
+		estimate.startup = 0 // It will be over by the press's turn.
+		return (!isRefusing || class != ClassOrdinary) && estimate.canFit(0, class)
+	}
+	return len(slices.DeleteFunc(s.selectServers(s.topology.EstimateDemand(burst), isOpen), isOpen)) == 0
+}
+
+// selectServers returns the costs that decide on demand: first that of the best replica, which satisfies hasRoom if any
+// does, and then those of the fan-out servers. A delegated group's listeners leave a server that sheds until it is no
+// busier than the others, so it is omitted unless all shed.
+func (s *Service) selectServers(demand Demand, hasRoom func(Cost) bool) []Cost {
+	if len(demand.Replicas) == 0 {
+		return filterIfAny(demand.FanoutServers, func(cost Cost) bool { return !s.isShedding(cost.Server) })
+	}
+	best := slices.MinFunc(filterIfAny(demand.Replicas, hasRoom), func(a, b Cost) int {
+		return cmp.Compare(s.predictPressure(a), s.predictPressure(b))
+	})
+	isBest := func(cost Cost) bool { return cost.Server == best.Server }
+	return append([]Cost{best}, slices.DeleteFunc(demand.FanoutServers, isBest)...)
+}
+
+// filterIfAny returns the costs that satisfy isKept, or all costs if none does.
+func filterIfAny(costs []Cost, isKept func(Cost) bool) []Cost {
+	if !slices.ContainsFunc(costs, isKept) {
+		return costs
+	}
+	return slices.DeleteFunc(slices.Clone(costs), func(cost Cost) bool { return !isKept(cost) })
+}
+
+// predictPressure returns the load that cost would cause, with the headroom. Loads below nearCapacityLoad are equal, so
+// that the nearest replica is chosen while it has ample room. So are those that a server does not report.
+func (s *Service) predictPressure(cost Cost) float64 {
+	estimate := s.getLoadEstimate(cost.Server)
+	if estimate.getPeakLoad() < busyLoad {
+		member, _ := s.ring.GetMember(cost.Server)
+		estimate = loadEstimate{capacity: float64(member.Capacity)}
+	}
+	share := cost.DatagramRate / cmp.Or(estimate.capacity, math.Inf(1))
+	return max(estimate.getPeakLoad()+estimate.headroom+share, nearCapacityLoad)
+}
+
+// isShedding reports whether the weight of server is below 1. Its load report can precede its record.
+func (s *Service) isShedding(server wire.ID) bool {
+	member, _ := s.ring.GetMember(server)
+	capacity := selectLimit(float64(member.Capacity), capacityStep*s.getLoadEstimate(server).capacity)
+	return s.ring.GetWeight(uint32(min(capacity, math.MaxUint32))) < 1
+}

@@ -1,0 +1,103 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/sim"
+)
+
+const (
+	fullPacketRate = 50_000
+	slowPacketRate = 2500
+	// maxMissedShare of the pairs may be missed with a tenth of the servers slow.
+	maxMissedShare = 0.001
+)
+
+// runIncidentBesideSlowServer runs an incident and small groups on nine servers. makeSlow gets a fan-out server of the
+// incident, 3 s before the load starts.
+func runIncidentBesideSlowServer(t *testing.T, makeSlow func(*sim.Cluster, *sim.Server)) *checker.Report {
+	definition := parseWorkload(t, `{"name": "slow_server", "seed": %d, "duration_s": 12, "finish_s": 3, "servers": 9,
+		"sites": 3, "handsets": 400, "server_packets_per_s": %d,
+		"groups": {"count": 40, "size_zipf": 0.6, "min_size": 3, "max_size": 90, "per_handset": 1},
+		"talk": {"requests_per_s": 5, "activity_zipf": 0.55, "burst_ms_median": 2000, "burst_ms_p99": 6000},
+		"network": {"handset_delay_ms": 32, "handset_jitter_ms": 18, "site_delay_ms": 17},
+		"incidents": [{"at_s": 1, "members": 300, "join_window_s": 3, "requests_per_s": 0.5}]}`,
+		*defaultSeed, fullPacketRate)
+	return runWorkload(t, definition, func(cluster *sim.Cluster, phase sim.Phase) {
+		if phase == sim.PhaseIdle {
+			slow := cluster.Servers[0].Node.Forwarder.ListFanoutServers(wire.GroupID("incident-1"), 300)[0]
+			index := slices.IndexFunc(cluster.Servers, func(server *sim.Server) bool { return server.ID == slow.ID })
+			makeSlow(cluster, cluster.Servers[index])
+		}
+	})
+}
+
+func TestSlowServerRefusesNoPress(t *testing.T) {
+	for name, makeSlow := range map[string]func(*sim.Cluster, *sim.Server){
+		"processor": func(_ *sim.Cluster, server *sim.Server) { server.SetCapacity(slowPacketRate) },
+		"stalls": func(cluster *sim.Cluster, server *sim.Server) {
+			cluster.StallServers(func(string) *netem.Outages { return netem.NewOutages(80*time.Millisecond, 0.15, 1) }, server)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := runIncidentBesideSlowServer(t, makeSlow)
+			require.Positive(t, report.Incident.Grants)
+			assert.Zero(t, report.Refusals["overloaded"])
+			assert.LessOrEqual(t, report.MissedBurstRate, maxMissedShare, report.FormatSummary())
+			assert.Zero(t, report.CountViolations(), report.FormatSummary())
+		})
+	}
+}
+
+// startCongestedBurst returns a fan-out server whose link has just become too slow for the burst in progress.
+func startCongestedBurst(t *testing.T) (f *fixture, congested *sim.Server, press *sim.Press) {
+	f = startConfiguredCluster(t, sim.Config{
+		ServerCount: 6, ServerPacketsPerSecond: fullPacketRate, FramesPerDatagram: 1,
+		Acceleration: sim.Acceleration{StubsCryptography: true},
+	})
+	f.createGroup(true, f.AddHandsets(190, handset.RelayConfig{}))
+	f.RunFor(10 * time.Second)
+	press, congested = f.startTalking(f.members[0]), f.findFanoutServer()
+	f.RunFor(time.Second)
+	congested.PacketLimit.PacketsPerSecond = slowPacketRate
+	return f, congested, press
+}
+
+// The burst that reveals a new limit loses audio, and the later ones must not.
+func TestListenersLeaveALimitedLinkAndStayAway(t *testing.T) {
+	f, congested, press := startCongestedBurst(t)
+	f.requireWithin(5*time.Second, func() bool { return f.describeGroup(congested).ListenerCount == 0 })
+	press.ReleaseButton()
+	for _, talker := range f.members[1:9] {
+		f.RunFor(10 * time.Second)
+		press := f.startTalking(talker)
+		f.RunFor(200 * time.Millisecond)
+		press.ReleaseButton()
+		require.Zero(t, f.describeGroup(congested).ListenerCount)
+	}
+}
+
+func TestCapacityReturnsWithinFiveSecondsOfACongestion(t *testing.T) {
+	for _, duration := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			f, congested, press := startCongestedBurst(t)
+			f.RunFor(3 * time.Second)
+			press.ReleaseButton()
+			f.RunFor(duration - 3*time.Second)
+			require.Less(t, int(congested.Node.Overlay.Self().Capacity), 2*slowPacketRate)
+			congested.PacketLimit.PacketsPerSecond = 0
+			f.RunFor(5 * time.Second)
+			require.InEpsilon(t, fullPacketRate, congested.Node.Admission.Stats().Capacity, 0.01)
+			f.requireWithin(20*time.Second, func() bool { return f.describeGroup(congested).ListenerCount > 0 })
+		})
+	}
+}
