@@ -31,7 +31,7 @@ var keepaliveMessage = []byte(`{"type":"keepalive"}`)
 // sendProbes sends small TCP segments. The first that arrives makes TCP retransmit the lost ones before it, which
 // would otherwise wait for further audio or for a timeout of over 200 ms.
 func (p *page) sendProbes() {
-	if p.isProbing.Swap(true) {
+	if p.socket.UsesDatagrams() || p.isProbing.Swap(true) {
 		return
 	}
 	go func() {

@@ -48,15 +48,20 @@ type Role struct {
 	ackDelay, peerAckDelay Millis
 	// redundancyWindow is the age up to which each datagram repeats the unacknowledged messages.
 	redundancyWindow Millis
+	// cleanAckCount is the number of acknowledgements without a repair after which that redundancy stops.
+	cleanAckCount int
+	// repeatsTail repeats audio within the redundancy window also if no further message follows.
+	repeatsTail bool
 	// sendsProbes precedes the later repairs with empty datagrams, which outlast a run of lost packets.
 	sendsProbes bool
 }
 
-// The two ends. A delay of a talker's frames leaves all listeners less time for their repairs, so a page repeats
-// its frames without waiting for a timeout.
+// The two ends. A gateway repeats the previous batch, until about 30 s of audio have shown that the link is clean.
+// A delay of a talker's frames leaves all listeners less time for their repairs, so a page always sends each five
+// times. With four, the runs of lost packets that outlast them cause most of the misses at 2% loss.
 var (
-	GatewayRole = Role{ackDelay: 30, sendsProbes: true}
-	PageRole    = Role{peerAckDelay: 30, redundancyWindow: 70}
+	GatewayRole = Role{ackDelay: 30, redundancyWindow: 110, cleanAckCount: 400, sendsProbes: true}
+	PageRole    = Role{peerAckDelay: 30, redundancyWindow: 90, cleanAckCount: math.MaxInt, repeatsTail: true}
 )
 
 // Output receives the effects of a Stream. Its methods must not call the stream, nor retain their arguments.
@@ -100,6 +105,7 @@ type Stream struct {
 	socketUseAt Millis
 
 	roundTrip            roundTrip
+	cleanAckCount        int
 	repairCount          int
 	repairAt, repeatAt   Millis
 	testAt, testInterval Millis
@@ -215,6 +221,7 @@ func (s *Stream) ReceiveDatagram(now Millis, datagram []byte) {
 	}
 	if ackedCount > 0 {
 		s.discardEntries(int(ackedCount))
+		s.cleanAckCount++
 	}
 	// The added millisecond covers the rounding of the clock readings.
 	if sample := Millis(uint16(now+1) - received.echo); received.flags&flagHasEcho != 0 && sample <= maxRoundTrip {
@@ -275,7 +282,7 @@ func (s *Stream) Advance(now Millis) {
 // sendRecentMessages sends the new messages, after those of the redundancy window that fit into the same datagram.
 func (s *Stream) sendRecentMessages(now Millis) {
 	start, byteCount := s.sentCount, s.computeOffset(s.flushedCount)-s.computeOffset(s.sentCount)
-	for ; start > 0 && !s.roundTrip.isQueueing(); start-- {
+	for ; start > 0 && s.cleanAckCount < s.role.cleanAckCount && !s.roundTrip.isQueueing(); start-- {
 		earlier := s.entries[start-1]
 		if byteCount += int(earlier.size); byteCount > maxMessageBytes || now-earlier.sentAt >= s.role.redundancyWindow {
 			break
@@ -291,7 +298,7 @@ func (s *Stream) sendRecentMessages(now Millis) {
 			flags = flagIsUrgent
 		}
 	}
-	if flags != 0 && s.role.redundancyWindow > 0 {
+	if flags != 0 && s.role.repeatsTail {
 		s.repeatAt = now + tailRepeatDelay
 	}
 	s.sendMessages(now, flags, start, math.MaxInt)
@@ -299,6 +306,7 @@ func (s *Stream) sendRecentMessages(now Millis) {
 
 func (s *Stream) repairMessages(now Millis) {
 	round := s.repairCount
+	s.cleanAckCount = 0
 	if round == repairRoundCount {
 		s.FallBack(now)
 		s.testAt = now

@@ -23,7 +23,7 @@ const MIN_TEST_INTERVAL_MS = 100;
 const MAX_TEST_INTERVAL_MS = 3200;
 const SOCKET_IDLE_TIMEOUT_MS = 20_000;
 const PEER_ACK_DELAY_MS = 30;
-const REDUNDANCY_WINDOW_MS = 70;
+const REDUNDANCY_WINDOW_MS = 90;
 
 /** Its methods must not call the stream. */
 export interface StreamOutput {
