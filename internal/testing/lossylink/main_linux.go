@@ -1,15 +1,17 @@
 // Command lossylink impairs the real packets between a browser and servers on one host. It needs CAP_NET_ADMIN, and
-// belongs in a network namespace of its own.
+// a network namespace that has only the loopback interface, as after `unshare --net`.
 //
-// It creates a TUN device with the address 10.77.0.1/24, and returns each packet with its addresses swapped. A
+// It creates a TUN device with the address 192.0.2.1/24, and returns each packet with its addresses swapped. A
 // connection to any other address of that network thus reaches this host. Each such address has its own link.
 package main
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -45,6 +47,9 @@ func main() {
 }
 
 func openDevice() (*os.File, error) {
+	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) != 1 {
+		return nil, errors.Join(fmt.Errorf("this network namespace has %d interfaces, expected only loopback", len(interfaces)), err)
+	}
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
@@ -56,7 +61,7 @@ func openDevice() (*os.File, error) {
 	}
 	// Without a default route, a browser offers no address for WebRTC until it may use the microphone.
 	for _, arguments := range [][]string{
-		{"address", "add", "10.77.0.1/24"}, {"link", "set", "up", "txqueuelen", "10000"}, {"route", "add", "default"},
+		{"address", "add", "192.0.2.1/24"}, {"link", "set", "up", "txqueuelen", "10000"}, {"route", "add", "default"},
 	} {
 		if output, err := exec.Command("ip", append(arguments, "dev", deviceName)...).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("ip %v: %w: %s", arguments, err, output)
