@@ -33,6 +33,8 @@ const (
 	repairRoundCount          = 4
 	repairInterval     Millis = 15
 	maxRepairDatagrams        = 3
+	// Until maxRepeatAge, the tests of a path that has failed repeat the messages too.
+	maxRepeatAge Millis = 1000
 	// tailRepeatDelay is the pause in a talker's frames after which its last ones are repeated without new ones.
 	tailRepeatDelay Millis = 30
 	// A path that is down is tested at intervals that double, from the latest message on.
@@ -171,6 +173,7 @@ func (s *Stream) FallBack(now Millis) {
 		}
 	}
 	if s.discardEntries(discardedCount); s.state != pathClosed {
+		s.markSent(now)
 		s.state, s.testInterval, s.testAt = pathDown, minTestInterval, min(s.testAt, now+minTestInterval)
 	}
 }
@@ -274,9 +277,18 @@ func (s *Stream) Advance(now Millis) {
 			s.testAt = Never
 		}
 	}
-	if isTestDue || now >= s.ackAt {
+	if isTestDue && s.canRepeatAll(now) {
+		s.sendMessages(now, flagIsUrgent, 0, maxRepairDatagrams)
+	} else if isTestDue || now >= s.ackAt {
 		s.sendDatagram(now, 0, 0, 0)
 	}
+}
+
+// canRepeatAll reports whether the first repair to arrive after an outage can leave no gap that holds up later frames.
+func (s *Stream) canRepeatAll(now Millis) bool {
+	isRecent := s.sentCount > 0 && now-s.entries[0].sentAt < maxRepeatAge
+	return isRecent && len(s.buffer) <= maxRepairDatagrams*maxMessageBytes && !s.roundTrip.isQueueing() &&
+		s.output.AllowsRepeatedRepair()
 }
 
 // sendRecentMessages sends the new messages, after those of the redundancy window that fit into the same datagram.
@@ -288,9 +300,10 @@ func (s *Stream) sendRecentMessages(now Millis) {
 			break
 		}
 	}
-	for ; s.sentCount < s.flushedCount; s.sentCount++ {
-		s.entries[s.sentCount].sentAt = now
+	if s.repairCount == repairRoundCount && s.canRepeatAll(now) {
+		start = 0
 	}
+	s.markSent(now)
 	var flags byte
 	s.repeatAt = Never
 	for _, recent := range s.entries[start:s.sentCount] {
@@ -302,6 +315,12 @@ func (s *Stream) sendRecentMessages(now Millis) {
 		s.repeatAt = now + tailRepeatDelay
 	}
 	s.sendMessages(now, flags, start, math.MaxInt)
+}
+
+func (s *Stream) markSent(now Millis) {
+	for ; s.sentCount < s.flushedCount; s.sentCount++ {
+		s.entries[s.sentCount].sentAt = now
+	}
 }
 
 func (s *Stream) repairMessages(now Millis) {

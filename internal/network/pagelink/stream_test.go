@@ -105,7 +105,8 @@ func (e *testEnd) advance() {
 func (e *testEnd) WriteSocket(message Message) {
 	e.record("write", message.Content, message.IsBinary)
 	e.socketMessageCount++
-	message.Content, e.socketArrivalAt = slices.Clone(message.Content), max(e.socketArrivalAt+1, e.scheduler.Now().Add(e.socketDelay))
+	message.Content = slices.Clone(message.Content)
+	e.socketArrivalAt = max(e.socketArrivalAt+1, e.scheduler.Now().Add(e.socketDelay))
 	e.scheduler.NewTimer(func() {
 		e.peer.record("socket", message.Content, message.IsBinary)
 		e.peer.stream.ReceiveSocketMessage(message)
@@ -233,7 +234,9 @@ func TestCleanLinkSendsOneDatagramPerBatchAndKeepsItsSocketInUse(t *testing.T) {
 	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
 	gateway.datagramCount, page.datagramCount = 0, 0
 	batchCount := len(measureDelays(gateway, 4, time.Minute)) / 4
-	require.Equal(t, []int{batchCount, batchCount, 3}, []int{gateway.datagramCount, page.datagramCount, gateway.socketMessageCount})
+	require.Equal(t, []int{batchCount, batchCount}, []int{gateway.datagramCount, page.datagramCount})
+	require.Equal(t, 3, gateway.socketMessageCount)
+	require.GreaterOrEqual(t, gateway.stream.cleanAckCount, GatewayRole.cleanAckCount, "the redundancy has stopped")
 }
 
 func TestSenderWithoutBudgetRepairsOnceAndThenUsesTheSocket(t *testing.T) {
@@ -264,7 +267,8 @@ func FuzzReceiveDatagram(f *testing.F) {
 func TestMessagesBehindAGapAreBounded(t *testing.T) {
 	gateway, _ := startTestLink(t, clock.NewScheduler(0), netem.Profile{})
 	for index := range int64(1000) {
-		gateway.receiveDatagram(appendMessage(header{firstIndex: 1 + index}.appendTo(nil), Message{true, make([]byte, 1000)}))
+		datagram := header{firstIndex: 1 + index}.appendTo(nil)
+		gateway.receiveDatagram(appendMessage(datagram, Message{true, make([]byte, 1000)}))
 	}
 	require.Len(t, gateway.stream.receiver.early, maxEarlyBytes/1000)
 }

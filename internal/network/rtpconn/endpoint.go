@@ -135,7 +135,8 @@ func (s *Session) addAddress(address netip.AddrPort) {
 	if s.channel == nil {
 		s.address = address
 	}
-	s.addresses = append(slices.DeleteFunc(s.addresses, func(old netip.AddrPort) bool { return old == address }), address)
+	s.addresses = slices.DeleteFunc(s.addresses, func(old netip.AddrPort) bool { return old == address })
+	s.addresses = append(s.addresses, address)
 	s.endpoint.sessionsByAddress[address] = s
 	if len(s.addresses) > maxAddressCount {
 		delete(s.endpoint.sessionsByAddress, s.addresses[0])

@@ -18,6 +18,7 @@ const MAX_UNACKED_BYTES = 16 * 1024;
 const REPAIR_ROUND_COUNT = 4;
 const REPAIR_INTERVAL_MS = 15;
 const MAX_REPAIR_DATAGRAMS = 3;
+const MAX_REPEAT_AGE_MS = 1000;
 const TAIL_REPEAT_DELAY_MS = 30;
 const MIN_TEST_INTERVAL_MS = 100;
 const MAX_TEST_INTERVAL_MS = 3200;
@@ -104,6 +105,7 @@ export class Stream {
     this.discardEntries(discardedCount);
     if (this.state === "closed") return;
     this.state = "down";
+    this.markSent(now);
     this.testInterval = MIN_TEST_INTERVAL_MS;
     this.testAt = Math.min(this.testAt, now + MIN_TEST_INTERVAL_MS);
   }
@@ -147,7 +149,8 @@ export class Stream {
       this.testAt = this.testInterval > MAX_TEST_INTERVAL_MS ? Infinity : now + this.testInterval;
       this.testInterval *= 2;
     }
-    if (isTestDue || this.echoOffset !== undefined) this.sendDatagram(now, 0, 0, 0);
+    if (isTestDue && this.canRepeatAll(now)) this.sendMessages(now, Flag.isUrgent, 0, MAX_REPAIR_DATAGRAMS);
+    else if (isTestDue || this.echoOffset !== undefined) this.sendDatagram(now, 0, 0, 0);
   }
 
   private addMessage(index: number, message: Message): void {
@@ -175,6 +178,20 @@ export class Stream {
     return this.roundTrip.timeout + PEER_ACK_DELAY_MS;
   }
 
+  private markSent(now: number): void {
+    for (const entry of this.entries.slice(this.sentCount, this.flushedCount)) entry.sentAt = now;
+    this.sentCount = this.flushedCount;
+  }
+
+  private canRepeatAll(now: number): boolean {
+    const isRecent = this.sentCount > 0 && now - (this.entries[0]?.sentAt ?? 0) < MAX_REPEAT_AGE_MS;
+    return (
+      isRecent &&
+      countBytes(this.entries) <= MAX_REPAIR_DATAGRAMS * MAX_MESSAGE_BYTES &&
+      !this.roundTrip.isQueueing
+    );
+  }
+
   private computeRepairTime(): number {
     const [oldest] = this.entries;
     if (!oldest || this.sentCount === 0) return Infinity;
@@ -189,8 +206,8 @@ export class Stream {
       byteCount += earlier.encoded.length;
       if (byteCount > MAX_MESSAGE_BYTES || now - earlier.sentAt >= REDUNDANCY_WINDOW_MS) break;
     }
-    for (const entry of unsent) entry.sentAt = now;
-    this.sentCount = this.flushedCount;
+    if (this.repairCount === REPAIR_ROUND_COUNT && this.canRepeatAll(now)) start = 0;
+    this.markSent(now);
     const hasAudio = this.entries
       .slice(start, this.sentCount)
       .some(({ message }) => typeof message !== "string");
