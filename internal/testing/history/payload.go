@@ -1,14 +1,20 @@
 package history
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// A payload is the low 32 bits of its capture time, followed by a pattern that depends on that
-// time and on the FrameKey. A listener thus detects an altered or misattributed frame by itself.
+// A payload is opusPrefix, the low 32 bits of its capture time, and a pattern that depends on that
+// time and on the FrameKey.
+// A listener thus detects an altered or misattributed frame by itself.
 const (
+	// opusPrefix makes it an Opus packet of 20 ms, so that a real page plays it. The last two bytes make that silent.
+	opusPrefix = "\xf8\xff\xfe"
+	// minPatternSize has precedence over the prefix in a short payload.
+	minPatternSize  = 4
 	captureTimeSize = 4
 	// patternIncrement is 2^64 divided by the golden ratio.
 	patternIncrement = 0x9e3779b97f4a7c15
@@ -30,8 +36,13 @@ func (k FrameKey) computePatternSeed(captureBits uint32) uint64 {
 	return seed
 }
 
+func getPrefix(payload []byte) string {
+	return opusPrefix[:min(max(len(payload)-captureTimeSize-minPatternSize, 0), len(opusPrefix))]
+}
+
 // FillPayload writes the payload of a generated frame. It must be longer than 4 bytes.
 func FillPayload(payload []byte, key FrameKey, captureTime Time) {
+	payload = payload[copy(payload, getPrefix(payload)):]
 	binary.LittleEndian.PutUint32(payload, uint32(captureTime))
 	word := key.computePatternSeed(uint32(captureTime))
 	for pattern := payload[captureTimeSize:]; len(pattern) > 0; word += patternIncrement {
@@ -44,7 +55,8 @@ func FillPayload(payload []byte, key FrameKey, captureTime Time) {
 // VerifyPayload returns the capture time, which must be within 35 minutes of now. For a payload
 // that is not intact it returns now.
 func VerifyPayload(payload []byte, key FrameKey, now Time) (captureTime Time, isIntact bool) {
-	if len(payload) <= captureTimeSize {
+	payload, hasPrefix := bytes.CutPrefix(payload, []byte(getPrefix(payload)))
+	if !hasPrefix || len(payload) <= captureTimeSize {
 		return now, false
 	}
 	captureBits, pattern := binary.LittleEndian.Uint32(payload), payload[captureTimeSize:]
