@@ -9,9 +9,16 @@ export function findProgram(variable: string, name: string): string {
 }
 
 /** speechPath is the sound of the microphone. */
-export function launchChromium(cluster: Cluster, speechPath: string): Promise<Browser> {
+export function launchChromium(
+  cluster: Cluster,
+  speechPath: string,
+  executablePath?: string,
+): Promise<Browser> {
   if (cluster.tlsAuthorityPath) trustAuthority(cluster.directory, cluster.tlsAuthorityPath);
-  return chromium.launch(getChromiumOptions(cluster, speechPath));
+  return chromium.launch({
+    ...getChromiumOptions(cluster, speechPath),
+    ...(executablePath && { executablePath }),
+  });
 }
 
 export function getChromiumOptions(cluster: Cluster, speechPath: string): LaunchOptions {

@@ -1,11 +1,13 @@
-// Compares the benchmark's emulated pages with real ones that listen to the same group.
+// Compares the benchmark's emulated pages with real ones that listen to the same group, on links that lose packets.
+// It needs root, and a network namespace that has only the loopback interface.
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
+import os from "node:os";
 import path from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
-import { launchChromium } from "./browsers";
+import { findProgram, launchChromium } from "./browsers";
 import { Cluster } from "./cluster";
 import { User } from "./user";
 
@@ -17,10 +19,11 @@ const WORKLOAD = {
   duration_s: 60,
   servers: 3,
   sites: 3,
-  handsets: 60,
+  handsets: 120,
   page_fraction: 1,
-  groups: { count: 1, min_size: 60 },
+  groups: { count: 1, min_size: 120 },
   talk: { requests_per_s: 0.4, burst_ms_median: 2500, cancel_after_ms: 3000 },
+  network: { handset_delay_ms: 33, handset_jitter_ms: 20, handset_loss_percent: 2, handset_loss_burst: 2 },
   faults: [{ at_s: 45, action: "pause", target: "follower", duration_s: 4 }],
 };
 
@@ -30,20 +33,9 @@ declare global {
   }
 }
 
-/** Runs in the page. It turns the benchmark's payloads into Opus packets, and counts the played frames by token. */
+/** Runs in the page. It counts the played frames by token. */
 function installCounter(): void {
-  const HEADER_SIZE = 21;
-  const OPUS_SILENCE = [0xf8, 0xff, 0xfe];
   window.playedCounts = {};
-  window.WebSocket = class extends WebSocket {
-    constructor(url: string | URL) {
-      super(url);
-      this.addEventListener("message", ({ data }: MessageEvent<unknown>) => {
-        const message = data instanceof ArrayBuffer ? new Uint8Array(data) : undefined;
-        message?.set(OPUS_SILENCE, HEADER_SIZE + (message[HEADER_SIZE - 1] ?? 0));
-      });
-    }
-  };
   window.AudioWorkletNode = class extends AudioWorkletNode {
     constructor(context: BaseAudioContext, name: string, options?: AudioWorkletNodeOptions) {
       super(context, name, options);
@@ -56,36 +48,26 @@ function installCounter(): void {
   };
 }
 
-const COUNTERS = ["bytes_received", "data_segs_in", "data_segs_out"];
-
-/** Returns the kernel's COUNTERS of each TCP socket that a program has to one of ports, by local address. */
-function readSocketCounters(programPattern: string, ports: string[]): Map<string, number[]> {
-  const filter = ports.map((port) => `dport = :${port}`).join(" or ");
-  const lines = execFileSync("ss", ["-tinpHO", filter], { encoding: "utf8" }).split("\n");
-  return new Map(
-    lines
-      .filter((line) => line.includes(programPattern))
-      .map((line) => [
-        line.split(/\s+/)[3] ?? "",
-        COUNTERS.map((name) => Number(new RegExp(`${name}:(\\d+)`).exec(line)?.[1] ?? 0)),
-      ]),
-  );
+/** Returns a program that runs Chromium behind internal/testing/lossylink, with the workload's impairments. */
+function buildImpairedChromium(directory: string): string {
+  const [programPath, scriptPath] = [path.join(directory, "lossylink"), path.join(directory, "chromium")];
+  execFileSync("go", ["build", "-buildvcs=false", "-o", programPath, "../internal/testing/lossylink"]);
+  const { handset_delay_ms, handset_jitter_ms, handset_loss_percent, handset_loss_burst } = WORKLOAD.network;
+  const commandLine = [
+    programPath,
+    `-delay=${handset_delay_ms}ms -jitter=${handset_jitter_ms}ms`,
+    `-loss-percent=${handset_loss_percent} -loss-burst=${handset_loss_burst}`,
+    findProgram("CHROMIUM_PATH", "chromium"),
+  ];
+  fs.writeFileSync(scriptPath, `#!/bin/sh\nexec ${commandLine.join(" ")} "$@"\n`, { mode: 0o700 });
+  return scriptPath;
 }
 
-/** Returns the median increase of each counter on the primary sockets, and then on the standby ones. */
-function summarizeTraffic(
-  before: Map<string, number[]>,
-  after: Map<string, number[]>,
-  pageCount: number,
-): number[] {
-  const sockets = [...after]
-    .map(([address, counts]) => counts.map((count, index) => count - (before.get(address)?.[index] ?? 0)))
-    .sort(([a = 0], [b = 0]) => b - a);
-  return [sockets.slice(0, pageCount), sockets.slice(pageCount, 2 * pageCount)].flatMap((role) =>
-    COUNTERS.map(
-      (_, index) => role.map((counts) => counts[index] ?? 0).sort((a, b) => a - b)[pageCount / 2] ?? 0,
-    ),
-  );
+/** Returns the packets that have crossed Chromium's link, in both directions. */
+function countLinkPackets(): number {
+  const counters =
+    /lossylink:(.*)/.exec(fs.readFileSync("/proc/net/dev", "utf8"))?.[1]?.trim().split(/ +/) ?? [];
+  return Number(counters[1]) + Number(counters[9]);
 }
 
 interface HistoryRecord {
@@ -117,12 +99,15 @@ function readHistory(historyPath: string) {
   return { frameCounts, playedCounts: Object.values(playedCounts) };
 }
 
-test("an emulated page has the traffic of a real one", { timeout: 180_000 }, async () => {
+test("an emulated page has the traffic of a real one", { timeout: 300_000 }, async () => {
+  const toolDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "ringtalk-lossylink-"));
+  onTestFinished(() => fs.rmSync(toolDirectory, { recursive: true }));
+  const chromiumPath = buildImpairedChromium(toolDirectory);
   const cluster = new Cluster();
   onTestFinished(() => cluster.close());
   const benchmark = await cluster.startBenchmark(WORKLOAD);
   const [loadStarted, exited] = [setTimeout((WORKLOAD.idle_s + 1) * 1000), once(benchmark, "exit")];
-  const browser = await launchChromium(cluster, "");
+  const browser = await launchChromium(cluster, "", chromiumPath);
   onTestFinished(() => browser.close());
   const signIn = async (_: unknown, index: number) => {
     const code = await cluster.addHandset(`real-${index}`);
@@ -140,15 +125,13 @@ test("an emulated page has the traffic of a real one", { timeout: 180_000 }, asy
   const users = await Promise.all(Array.from({ length: REAL_PAGE_COUNT }, signIn));
 
   await loadStarted;
-  const measureTraffic = async (programPattern: string, pageCount: number) => {
-    const before = readSocketCounters(programPattern, ports);
-    await setTimeout(40_000);
-    return summarizeTraffic(before, readSocketCounters(programPattern, ports), pageCount);
-  };
-  const [real, emulated] = await Promise.all([
-    measureTraffic("chrom", REAL_PAGE_COUNT),
-    measureTraffic(`pid=${benchmark.pid},`, WORKLOAD.handsets),
-  ]);
+  const packetCountAtStart = countLinkPackets();
+  await setTimeout(WORKLOAD.duration_s * 1000);
+  const realPacketCount = countLinkPackets() - packetCountAtStart;
+  const readCounts = () => Promise.all(users.map(({ page }) => page.evaluate(() => window.playedCounts)));
+  const realFrameCount = (await readCounts())
+    .flatMap((counts) => Object.values(counts))
+    .reduce((a, b) => a + b);
   await exited;
 
   const { frameCounts, playedCounts } = readHistory(path.join(cluster.directory, "history.jsonl"));
@@ -159,16 +142,18 @@ test("an emulated page has the traffic of a real one", { timeout: 180_000 }, asy
     );
     return `${missed.length} of ${pages.length * bursts.length}`;
   };
-  const realCounts = await Promise.all(users.map(({ page }) => page.evaluate(() => window.playedCounts)));
+  const report = JSON.parse(fs.readFileSync(path.join(cluster.directory, "report.json"), "utf8")) as {
+    handset_packets_per_listener_frame: number;
+  };
+  const [realPackets, emulatedPackets] = [
+    realPacketCount / realFrameCount,
+    report.handset_packets_per_listener_frame,
+  ];
   console.info({
-    counters: ["primary", "standby"].flatMap((role) => COUNTERS.map((name) => `${role} ${name}`)),
-    real,
-    emulated,
-    realMissedBursts: describeMisses(realCounts),
+    realPacketsPerFrame: realPackets,
+    emulatedPacketsPerFrame: emulatedPackets,
+    realMissedBursts: describeMisses(await readCounts()),
     emulatedMissedBursts: describeMisses(playedCounts),
   });
-  expect(real[0]).toBeGreaterThan(0);
-  // The phase of the pings can add one packet.
-  for (const [index, count] of real.entries())
-    expect(Math.abs(count - (emulated[index] ?? 0))).toBeLessThanOrEqual(1 + MAX_TRAFFIC_DIFFERENCE * count);
+  expect(Math.abs(realPackets - emulatedPackets)).toBeLessThanOrEqual(MAX_TRAFFIC_DIFFERENCE * realPackets);
 });

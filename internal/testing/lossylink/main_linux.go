@@ -1,8 +1,10 @@
-// Command lossylink impairs the real packets between a browser and servers on one host. It needs CAP_NET_ADMIN, and
-// a network namespace that has only the loopback interface, as after `unshare --net`.
+// Command lossylink runs a program, such as a browser, behind a link that delays and drops its real packets:
 //
-// It creates a TUN device with the address 192.0.2.1/24, and returns each packet with its addresses swapped. A
-// connection to any other address of that network thus reaches this host. Each such address has its own link.
+//	lossylink [flags] PROGRAM ARGUMENT...
+//
+// The program gets a network namespace of its own, in which 127.0.0.1 is the loopback address of the caller's. That
+// one must have no other interface, as after `unshare --net`, because the link exposes its loopback services.
+// Each of the program's ports has its own runs of losses. It needs root.
 package main
 
 import (
@@ -11,10 +13,13 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,35 +27,57 @@ import (
 	"ringtalk/internal/network/netem"
 )
 
-const deviceName = "lossylink"
-
-// linkKey names one direction of one link.
-type linkKey struct {
-	hostNumber byte
-	direction  netem.Direction
-}
+const (
+	deviceName = "lossylink"
+	// The offsets of the ports in a TCP or UDP packet whose IPv4 header has no options.
+	ipv4FirstByte         = 0x45
+	sourcePortOffset      = 20
+	destinationPortOffset = 22
+)
 
 func main() {
 	var profile netem.Profile
-	flag.DurationVar(&profile.Delay, "delay", 33*time.Millisecond, "one-way delay")
-	flag.DurationVar(&profile.Jitter, "jitter", 20*time.Millisecond, "maximum extra delay")
-	flag.Float64Var(&profile.LossPercent, "loss-percent", 2, "share of lost packets")
-	flag.Float64Var(&profile.LossBurst, "loss-burst", 2, "mean number of consecutive lost packets")
-	maxServerPort := flag.Int("max-server-port", 32767, "highest port of a server; clients have higher ones")
+	flag.DurationVar(&profile.Delay, "delay", 0, "one-way delay")
+	flag.DurationVar(&profile.Jitter, "jitter", 0, "maximum extra delay")
+	flag.Float64Var(&profile.LossPercent, "loss-percent", 0, "share of lost packets")
+	flag.Float64Var(&profile.LossBurst, "loss-burst", 1, "mean number of consecutive lost packets")
 	flag.Parse()
-	device, err := openDevice()
-	if err == nil {
-		fmt.Println("ready")
-		err = reflectPackets(device, profile, *maxServerPort)
+	if err := runProgram(profile, flag.Args()); err != nil {
+		log.Fatal(err)
 	}
-	log.Fatal(err)
 }
 
-func openDevice() (*os.File, error) {
-	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) != 1 {
-		return nil, errors.Join(fmt.Errorf("this network namespace has %d interfaces, expected only loopback", len(interfaces)), err)
+func runProgram(profile netem.Profile, commandLine []string) error {
+	if len(commandLine) == 0 {
+		return errors.New("usage: lossylink [flags] PROGRAM [ARGUMENT]")
 	}
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
+	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) != 1 {
+		refusal := fmt.Errorf("this network namespace has %d interfaces, expected only loopback", len(interfaces))
+		return errors.Join(refusal, err)
+	}
+	outer, err := openDevice("192.0.2.1/24")
+	if err != nil {
+		return err
+	}
+	runtime.LockOSThread() // The new namespace is that of this thread and its children.
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("create a network namespace: %w", err)
+	}
+	inner, err := openDevice("192.0.2.2/24", []string{"route", "add", "default"})
+	if err != nil {
+		return err
+	}
+	go func() { log.Fatal(forwardPackets(inner, outer, profile, sourcePortOffset)) }()
+	go func() { log.Fatal(forwardPackets(outer, inner, profile, destinationPortOffset)) }()
+	program := exec.Command(commandLine[0], commandLine[1:]...)
+	program.Stdin, program.Stdout, program.Stderr = os.Stdin, os.Stdout, os.Stderr
+	program.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return program.Run()
+}
+
+// openDevice creates a TUN device with address. furtherCommands are arguments of ip(8).
+func openDevice(address string, furtherCommands ...[]string) (*os.File, error) {
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
@@ -59,41 +86,32 @@ func openDevice() (*os.File, error) {
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
 		return nil, fmt.Errorf("create the device %s: %w", deviceName, err)
 	}
-	// Without a default route, a browser offers no address for WebRTC until it may use the microphone.
-	for _, arguments := range [][]string{
-		{"address", "add", "192.0.2.1/24"}, {"link", "set", "up", "txqueuelen", "10000"}, {"route", "add", "default"},
-	} {
+	for _, arguments := range append([][]string{{"address", "add", address}, {"link", "set", "up"}}, furtherCommands...) {
 		if output, err := exec.Command("ip", append(arguments, "dev", deviceName)...).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("ip %v: %w: %s", arguments, err, output)
 		}
 	}
-	return os.NewFile(uintptr(descriptor), deviceName), nil
+	err = os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/route_localnet", []byte("1"), 0)
+	return os.NewFile(uintptr(descriptor), deviceName), err
 }
 
-func reflectPackets(device *os.File, profile netem.Profile, maxServerPort int) error {
-	const ipv4FirstByte, sourceOffset, destinationOffset, portOffset = 0x45, 12, 16, 20
-	links, buffer := map[linkKey]*netem.Link{}, make([]byte, 1<<16)
+// forwardPackets impairs one direction. The program's port is at portOffset in each packet.
+func forwardPackets(source, destination *os.File, profile netem.Profile, portOffset int) error {
+	links, buffer := map[uint16]*netem.Link{}, make([]byte, 1<<16)
 	for {
-		size, err := device.Read(buffer)
+		size, err := source.Read(buffer)
 		if err != nil {
 			return err
 		}
-		if size < portOffset+4 || buffer[0] != ipv4FirstByte {
+		if size < portOffset+2 || buffer[0] != ipv4FirstByte {
 			continue
 		}
-		packet := slices.Clone(buffer[:size])
-		// The checksums do not depend on the order of the addresses.
-		copy(packet[sourceOffset:], buffer[destinationOffset:portOffset])
-		copy(packet[destinationOffset:], buffer[sourceOffset:destinationOffset])
-		key := linkKey{hostNumber: buffer[portOffset-1], direction: netem.Uplink}
-		if int(binary.BigEndian.Uint16(packet[portOffset:])) <= maxServerPort {
-			key.direction = netem.Downlink
+		packet, port := slices.Clone(buffer[:size]), binary.BigEndian.Uint16(buffer[portOffset:])
+		if links[port] == nil {
+			links[port] = netem.NewLink(profile, rand.Uint64())
 		}
-		if links[key] == nil {
-			links[key] = netem.NewLink(profile, uint64(time.Now().UnixNano()))
-		}
-		if delivery := links[key].Transmit(); delivery.Count > 0 {
-			time.AfterFunc(delivery.Delays[0], func() { _, _ = device.Write(packet) }) // A failure is a loss.
+		if delivery := links[port].Transmit(); delivery.Count > 0 {
+			time.AfterFunc(delivery.Delays[0], func() { _, _ = destination.Write(packet) }) // A failure is a loss.
 		}
 	}
 }
