@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/feed"
+	"ringtalk/internal/network/eventloop"
 )
 
 // This file has the methods for a gateway, which runs a handset on behalf of a remote user.
@@ -95,6 +96,11 @@ func (h *Handset) Post(operation func(*InlineHandset)) {
 	_ = h.loop.loop.Post(func() { h.inline.Invoke(func() { operation(h.inline) }) })
 }
 
+// TryPost is Post for a caller that must not wait. It returns false if the loop's queue is full.
+func (h *Handset) TryPost(operation func(*InlineHandset)) bool {
+	return h.loop.loop.events.TryPost(func() { h.inline.Invoke(func() { operation(h.inline) }) })
+}
+
 // Reception says how much a handset receives for a user who has several gateways.
 type Reception uint8
 
@@ -178,7 +184,9 @@ func (h *Handset) writeSinkEvent(event Event) bool {
 
 // AttachFeed makes the loop that of a gateway, before its first handset. Those with a FrameSink then take their audio
 // from the returned output, and have the server at address as their only parent. key is that of the output there.
-func (l *Loop) AttachFeed(key uint64, serverName string, address netip.AddrPort) feed.Output {
+// Call it on the loop of server, which is that server's port.
+func (l *Loop) AttachFeed(key uint64, server *eventloop.Port, serverName string, address netip.AddrPort) feed.Output {
+	server.AddShortcut(l.events, address)
 	l.feed = handset.NewFeed(key, wire.ServerID(serverName), address)
 	queue := &feed.Queue{}
 	deliver := func(delivery *feed.Delivery) { l.feed.Deliver(l.events.Scheduler().Now(), delivery) }

@@ -29,7 +29,7 @@ func (s *server) mountGateway(adminHandler http.Handler) http.Handler {
 	mount := &gatewayMount{
 		server: s,
 		config: browser.Config{
-			Site: s.config.Site, CallNode: s.port.Call, Node: gatewayNode{s.node}, Alarms: s.node.Alarms,
+			Site: s.config.Site, CallNode: s.port.Call, Port: s.port, Node: gatewayNode{s.node}, Alarms: s.node.Alarms,
 			Acceptor: s.sockets, Links: s.links, AdminHandler: adminHandler, Logger: s.logger,
 		},
 	}

@@ -28,7 +28,8 @@ func (p *page) requestDelegation() error {
 	if err != nil {
 		return err
 	}
-	p.delegationRequest, p.delegationRequestedAt = request, time.Now()
+	p.delegationRequest = request
+	p.delegationRequestedAt.Store(new(time.Now()))
 	p.sendMessage(gatewayMessage{
 		"type": "delegation_request", "request": request.Message(), "version": protocolVersion,
 		"acceptsFragments": true, // A cached page of the previous release requires it.

@@ -23,6 +23,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/feed"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/pagelink"
 	"ringtalk/internal/network/wsconn"
 	"ringtalk/web"
@@ -61,6 +62,8 @@ type Config struct {
 	Site string
 	// CallNode runs operation on the server's event loop, to which Node and Alarms belong, and waits for it.
 	CallNode func(operation func()) error
+	// Port is that of the server's event loop.
+	Port     *eventloop.Port
 	Node     Node
 	Alarms   *distributor.Service
 	Acceptor *wsconn.Acceptor
@@ -80,10 +83,12 @@ type Gateway struct {
 	// downloads has a prepared *http.Request of the admin API for each download ID, one per page at most.
 	downloads        sync.Map
 	displayNameCalls singleflight.Group
-	servers          atomic.Pointer[[]Server]
-	load             loadMeter
-	host             hostMeter
-	isDraining       atomic.Bool
+	// recentNames has the answers of displayNameCalls by path.
+	recentNames sync.Map
+	servers     atomic.Pointer[[]Server]
+	load        loadMeter
+	host        hostMeter
+	isDraining  atomic.Bool
 
 	sessionMutex sync.Mutex
 	// sessions has those whose credentials a server has accepted.

@@ -69,7 +69,7 @@ func (p *loopPool) startLoop() (*pageLoop, error) {
 	err = p.config.CallNode(func() {
 		self := p.config.Node.ListServers()[0]
 		loop.serverAddress = self.Address.String()
-		p.config.Node.AddLocalOutput(loop.feedKey, loop.AttachFeed(loop.feedKey, self.Name, self.Address))
+		p.config.Node.AddLocalOutput(loop.feedKey, loop.AttachFeed(loop.feedKey, p.config.Port, self.Name, self.Address))
 	})
 	if err != nil {
 		return nil, errors.Join(err, started.Close())

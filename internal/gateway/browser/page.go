@@ -38,7 +38,7 @@ type page struct {
 	disconnect context.CancelCauseFunc
 	// delegationRequest is the latest one that was sent. It belongs to the goroutine that reads.
 	delegationRequest     *identity.DelegationRequest
-	delegationRequestedAt time.Time
+	delegationRequestedAt atomic.Pointer[time.Time]
 }
 
 // serve runs the page until it disconnects.

@@ -109,6 +109,7 @@ func (s *session) run(ctx context.Context) {
 	})
 	s.countStandby(1)
 	defer s.countStandby(-1)
+	page.socket.SetInlineHandler(s.tryHandleInline)
 	var callbacks sync.WaitGroup
 	callbacks.Go(func() { page.disconnect(s.handset.Run(ctx)) })
 	for ctx.Err() == nil {
@@ -130,13 +131,8 @@ func (s *session) run(ctx context.Context) {
 func (s *session) handleMessage(ctx context.Context, message pageMessage) error {
 	switch message.Type {
 	case "ping":
-		s.page.sendPong(message.SentAt)
-		if message.IsLate && !s.page.gateway.load.isCongested.Load() {
-			s.page.sendProbes()
-		}
-		s.setLinkDelay(message.LinkDelay)
-		s.applyOutput(message)
-		if time.Since(s.page.delegationRequestedAt) >= delegationInterval {
+		s.answerPing(message.SentAt, message.LinkDelay, message.IsLate)
+		if s.applyOutput(message); s.page.isDelegationDue() {
 			return s.page.requestDelegation()
 		}
 	case "mode":
@@ -189,6 +185,14 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		return fmt.Errorf("unexpected message type %q", message.Type)
 	}
 	return nil
+}
+
+func (s *session) answerPing(sentAt, linkDelayMillis float64, isLate bool) {
+	s.page.sendPong(sentAt)
+	if isLate && !s.page.gateway.load.isCongested.Load() && !s.page.socket.UsesDatagrams() {
+		s.page.sendProbes()
+	}
+	s.setLinkDelay(linkDelayMillis)
 }
 
 func (s *session) setMode(mode string, lastTokens [][2]string, openRanges [][3]string) error {

@@ -78,18 +78,27 @@ func (s *session) closePress(group string, end func(group string)) {
 }
 
 func (s *session) receiveFrame(message []byte) error {
+	operation, err := s.prepareFrame(message)
+	if err == nil {
+		s.handset.Post(operation)
+	}
+	return err
+}
+
+// prepareFrame returns the operation that transmits a copy of the frame in message.
+func (s *session) prepareFrame(message []byte) (func(*client.InlineHandset), error) {
 	frame, err := ParseFrame(message)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(frame.Payload) > wire.MaxFramePayloadSize {
-		return client.ErrFrameTooLarge
+		return nil, client.ErrFrameTooLarge
 	}
 	frame.Payload = slices.Clone(frame.Payload)
-	if frame.Sequence == 0 {
-		s.page.gateway.floors.signalChange(frame.Group, true)
-	}
-	s.handset.Post(func(inline *client.InlineHandset) {
+	return func(inline *client.InlineHandset) {
+		if frame.Sequence == 0 {
+			s.page.gateway.floors.signalChange(frame.Group, true)
+		}
 		inline.ForwardFrame(client.Frame{
 			Group: frame.Group, Token: frame.Token, Sequence: frame.Sequence, Payload: frame.Payload,
 			Delay: s.page.estimateAge(inline.Now(), frame),
@@ -98,8 +107,7 @@ func (s *session) receiveFrame(message []byte) error {
 			input.waitingFrames = append(input.waitingFrames, frame)
 			s.transmitFrames(inline, input)
 		}
-	})
-	return nil
+	}, nil
 }
 
 // estimateAge returns the age of one of the page's frames. The page's conversion to this clock errs early by the

@@ -3,6 +3,7 @@ package browser
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringtalk/client"
@@ -26,6 +27,8 @@ type userMonitor struct {
 	mutex            sync.Mutex
 	stated, reported client.UserState
 	isStandby        bool
+	// isListening says that neither stated nor reported is another state, so that a usual ping changes nothing.
+	isListening atomic.Bool
 	// probedAt and answeredAt are the times of the latest WebSocket ping and of its pong.
 	probedAt, answeredAt client.Time
 }
@@ -52,6 +55,7 @@ func (s *session) changeUser(change func(*userMonitor)) {
 	default:
 		state = client.UserOffline
 	}
+	m.isListening.Store(state == client.UserListening)
 	if state != m.reported {
 		m.reported = state
 		s.handset.Post(func(inline *client.InlineHandset) { inline.SetUserState(state) })

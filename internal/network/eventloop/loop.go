@@ -60,11 +60,15 @@ type Loop struct {
 	// pendingPorts are the ports whose machines need Advance in this iteration.
 	pendingPorts []*Port
 	sharedSocket *socket
+	// shortcut is nil unless the loop has been passed to Port.AddShortcut.
+	shortcut *shortcut
 
 	posted     chan func()
 	isStopping atomic.Bool
 	// isWakePending limits wake-up system calls to one per iteration.
 	isWakePending atomic.Bool
+	// isCoalescing says that the next iteration follows within the CoalesceInterval.
+	isCoalescing atomic.Bool
 	// closeMutex keeps the poller open while another goroutine wakes it.
 	closeMutex sync.Mutex
 	isClosed   bool
@@ -133,6 +137,7 @@ func (l *Loop) receiveDatagrams() error {
 		if l.config.CoalescesCalls {
 			l.isWakePending.Store(true) // The next iteration follows the sleep.
 		}
+		l.isCoalescing.Store(true)
 		l.poller.sleep(delay)
 		now = Now()
 		deadline = now
@@ -154,6 +159,7 @@ func (l *Loop) receiveDatagrams() error {
 
 func (l *Loop) runPostedCalls() {
 	l.isWakePending.Store(false)
+	l.isCoalescing.Store(false)
 	callCount := len(l.posted)
 	if l.config.CoalescesCalls {
 		l.pacer.eventCount += max(callCount-1, 0) // The wake-up has counted as one.

@@ -56,6 +56,10 @@ type Port struct {
 	timer    *clock.Timer
 	deadline clock.Time
 
+	// shortcuts are those of a server's port. shortcutClient identifies any other port in that of its loop, or is zero.
+	shortcuts      []*shortcut
+	shortcutClient uint32
+
 	isPending bool
 	// isExecuting is set during calls into the machine, which must not be nested.
 	isExecuting     bool
@@ -153,6 +157,7 @@ func (p *Port) Resume() {
 // has already passed to its Sender are still sent, unless an Impairment is delaying them.
 func (p *Port) Close() {
 	p.unbind()
+	p.leaveShortcut()
 	p.timer.Stop()
 	p.pausedDatagrams = nil
 }
@@ -164,6 +169,9 @@ func (p *Port) SendDatagram(destination netip.AddrPort, datagram []byte) {
 
 // SendPlaintext implements machine.EncryptingSender.
 func (p *Port) SendPlaintext(destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
+	if p.trySendInProcess(destination, datagram, encryption) {
+		return
+	}
 	impair := p.config.Impairment.Outbound
 	if impair == nil {
 		p.transmit(destination, datagram, encryption)

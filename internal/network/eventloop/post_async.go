@@ -1,12 +1,22 @@
 package eventloop
 
-// PostAsync is Post for a caller that must not wait, such as another loop. While the queue is full, later calls
-// can overtake call.
-func (l *Loop) PostAsync(call func()) {
+// TryPost is Post for a caller that must not wait, such as another loop. It returns false if the queue is full.
+// Like a datagram, call waits for the end of the CoalesceInterval.
+func (l *Loop) TryPost(call func()) bool {
 	select {
 	case l.posted <- call:
-		l.wake()
+		if !l.isCoalescing.Load() {
+			l.wake()
+		}
+		return true
 	default:
+		return false
+	}
+}
+
+// PostAsync is TryPost that does not fail. While the queue is full, later calls can overtake call.
+func (l *Loop) PostAsync(call func()) {
+	if !l.TryPost(call) {
 		go func() { _ = l.Post(call) }() // It fails only after Stop.
 	}
 }

@@ -123,7 +123,7 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 func (e *Endpoint) HandleDatagram(now clock.Time, source netip.AddrPort, datagram []byte) {
 	e.env.Scheduler.SetTime(now)
 	e.stats.DatagramsReceived++
-	e.linkQueue.addDatagram(now, datagram)
+	e.linkQueue.addDatagram(now, source, datagram)
 	e.stats.BytesReceived += uint64(len(datagram))
 	if len(datagram) > machine.MaxDatagramSize {
 		e.CountDrop(DropOversized)
@@ -231,7 +231,7 @@ func (e *Endpoint) readEntropy(secret []byte) {
 
 func (e *Endpoint) sendDatagram(destination netip.AddrPort, datagram []byte) {
 	e.stats.countSent(len(datagram))
-	e.linkQueue.addDatagram(e.now(), datagram)
+	e.linkQueue.addDatagram(e.now(), destination, datagram)
 	e.env.Sender.SendDatagram(destination, datagram)
 }
 

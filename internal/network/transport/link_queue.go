@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
 )
 
 // journal/link-backlog.md has the measurements behind these thresholds.
@@ -52,8 +54,8 @@ type linkQueue struct {
 }
 
 // addDatagram ignores the trains that measure the limit, whose queue is brief.
-func (q *linkQueue) addDatagram(now clock.Time, datagram []byte) {
-	if q.limit.Interval == 0 || len(datagram) > 0 && packetType(datagram[0]) == packetOpening {
+func (q *linkQueue) addDatagram(now clock.Time, peer netip.AddrPort, datagram []byte) {
+	if q.limit.Interval == 0 || machine.IsInProcess(peer) || len(datagram) > 0 && packetType(datagram[0]) == packetOpening {
 		return
 	}
 	q.atFullRate.addDatagram(now, q.limit.Interval)

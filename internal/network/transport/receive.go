@@ -39,8 +39,10 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 	if parsePacketType(datagram) == packetDataWithClock {
 		clockOffset := len(records) - clockRecordSize
 		s.peerClock.handleRecord(records[clockOffset:], arrivedAt)
-		e.stats.countTimed(s.isPeerServer, s.peerClock.getExcessDelay())
-		e.linkQueue.addDelaySample(e.now(), s.peerClock.getExcessDelay())
+		if !machine.IsInProcess(source) {
+			e.stats.countTimed(s.isPeerServer, s.peerClock.getExcessDelay())
+			e.linkQueue.addDelaySample(e.now(), s.peerClock.getExcessDelay())
+		}
 		e.leastRoundTrip.observe(e.now(), s.MinRoundTripTime())
 		records = records[:clockOffset]
 	}
