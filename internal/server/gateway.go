@@ -90,18 +90,25 @@ func (n gatewayNode) IsDispatcher(peer identity.Identity) bool {
 }
 
 func (n gatewayNode) ListServers() []browser.Server {
-	convert := func(member overlay.Member) browser.Server {
-		return browser.Server{Name: member.Name, Site: member.Site, URL: member.URL, Address: member.Address}
-	}
-	ring := n.Overlay
-	servers := []browser.Server{convert(ring.Self())}
-	for _, member := range ring.Members() {
-		isInService := member.State == overlay.StateActive && ring.IsAlive(member.ID)
-		if member.ID != ring.SelfID() && member.URL != "" && isInService {
-			servers = append(servers, convert(member))
+	return append([]browser.Server{describeGateway(n.Overlay.Self())}, n.selectOtherGateways(n.Overlay.Members())...)
+}
+
+func (n gatewayNode) ListBetterGateways(group string) []browser.Server {
+	return n.selectOtherGateways(n.Forwarder.ListBetterGateways(wire.GroupID(group)))
+}
+
+func (n gatewayNode) selectOtherGateways(members []overlay.Member) (servers []browser.Server) {
+	for _, member := range members {
+		isInService := member.State == overlay.StateActive && n.Overlay.IsAlive(member.ID)
+		if member.ID != n.Overlay.SelfID() && member.URL != "" && isInService {
+			servers = append(servers, describeGateway(member))
 		}
 	}
 	return servers
+}
+
+func describeGateway(member overlay.Member) browser.Server {
+	return browser.Server{Name: member.Name, Site: member.Site, URL: member.URL, Address: member.Address}
 }
 
 // buildEnvironment returns the environment of the node, whose load includes that of the gateway.

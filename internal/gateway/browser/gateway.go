@@ -42,6 +42,8 @@ const (
 type Node interface {
 	// ListServers returns the servers in service, the local one first.
 	ListServers() []Server
+	// ListBetterGateways returns the servers that carry group anyway, unless this is one of them.
+	ListBetterGateways(group string) []Server
 	// FetchFloor reads a group's floor from its controller.
 	FetchFloor(group string, done func(*wire.FloorDescription, error))
 	// ReachesMajority reports whether this server regards a majority of the group's voters as alive.
@@ -152,6 +154,7 @@ func (g *Gateway) startTasks() {
 	go g.repeatTask(serverListInterval, g.refreshServers)
 	go g.repeatTask(rotationCheckInterval, g.sendRenewalNotices)
 	go g.repeatTask(loadSampleInterval, g.sampleLoad)
+	go g.repeatTask(steeringInterval, func() { g.steerPages(time.Now()) })
 	go g.repeatTask(userCheckInterval, g.checkUsers)
 	go g.repeatTask(floorTickInterval, g.floors.pollFloors)
 	context.AfterFunc(g.lifetime, func() {
@@ -195,11 +198,11 @@ func serveBundle(w http.ResponseWriter, r *http.Request) {
 // serveSocket accepts a page that has no other gateway up to the limit of sockets, whatever the load, because
 // it may have an alarm to send.
 func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
-	acceptor, isSpare := g.config.Acceptor, r.URL.Query().Has("spare")
+	acceptor, isSpare, isMoving := g.config.Acceptor, r.URL.Query().Has("spare"), r.URL.Query().Has("moving")
 	switch {
 	case g.isDraining.Load():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
-	case isSpare && g.Utilization() >= fullUtilization, r.URL.Query().Has("moving") && g.getLoad() >= acceptingLoad:
+	case isSpare && g.Utilization() >= fullUtilization, isMoving && g.getLoad() >= acceptingLoad:
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
 	case isSpare && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)
@@ -207,7 +210,8 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 		if socket, err := acceptor.Accept(w, r, wsconn.KindPage); err == nil {
 			g.startOnce.Do(g.startTasks)
 			// Returning frees the request, and the stack that the TLS handshake has grown.
-			go (&page{gateway: g, socket: g.config.Links.NewLink(socket), remoteAddress: r.RemoteAddr}).serve()
+			link := g.config.Links.NewLink(socket)
+			go (&page{gateway: g, socket: link, remoteAddress: r.RemoteAddr, hasMoved: isMoving}).serve()
 		}
 	}
 }

@@ -28,6 +28,9 @@ type page struct {
 	gateway       *Gateway
 	socket        *pagelink.Link
 	remoteAddress string
+	// hasMoved says that the page had two other gateways when it connected.
+	hasMoved bool
+	steering steeringState
 	// isConsole is set by the hello.
 	isConsole bool
 	// receivedAt is the client.Time of the page's latest message.

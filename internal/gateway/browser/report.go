@@ -3,6 +3,7 @@ package browser
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"ringtalk/client"
 )
@@ -67,6 +68,7 @@ func (s *session) reportProfileLocked() {
 		return
 	}
 	selection, profile := s.handset.Selection(), s.handset.Profile()
+	s.page.steering.noteSelection(time.Now(), selection, s.page.hasMoved)
 	isNew := func(open client.Membership) bool {
 		return !slices.ContainsFunc(selection.Incidents, func(known client.Incident) bool { return known.Group == open.Name })
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	serverListInterval = 3 * time.Second
-	// maxListedServers bounds the servers that a page or its handset is told about.
+	// maxListedServers bounds the servers that a page is told about.
 	maxListedServers = 12
 )
 
@@ -36,15 +36,18 @@ func (g *Gateway) refreshServers() {
 	}
 }
 
-// sampleServers returns the local server and others in random order, which spreads the pages' standby
+// sampleServers returns the local server, preferred, and others in random order, which spreads the pages' standby
 // connections over the overlay.
-func (g *Gateway) sampleServers() []Server {
-	servers := slices.Clone(*g.servers.Load())
+func (g *Gateway) sampleServers(preferred []Server) []Server {
+	isPreferred := func(server Server) bool { return slices.Contains(preferred, server) }
+	servers := slices.DeleteFunc(slices.Clone(*g.servers.Load()), isPreferred)
 	others := servers[min(1, len(servers)):]
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	servers = slices.Insert(servers, len(servers)-len(others), preferred...)
 	return servers[:min(len(servers), maxListedServers)]
 }
 
 func (s *session) queueServers() {
-	s.page.queueMessage(gatewayMessage{"type": "servers", "servers": s.page.gateway.sampleServers()})
+	servers := s.page.gateway.sampleServers(s.page.steering.getTargets())
+	s.page.queueMessage(gatewayMessage{"type": "servers", "servers": servers})
 }

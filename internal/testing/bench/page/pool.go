@@ -258,7 +258,11 @@ func (p *pool) dialServer(now client.Time) {
 		candidates = slices.DeleteFunc(candidates, func(server browser.Server) bool {
 			return server.URL == c.server.URL
 		})
-		siteCounts[c.server.Site] = 1
+		if !c.isLeaving() {
+			siteCounts[c.server.Site] = 1
+		} else if len(candidates) > 0 && candidates[0] == p.servers[0] {
+			candidates = append(candidates[1:], p.servers[0])
+		}
 	}
 	if len(candidates) == 0 {
 		return

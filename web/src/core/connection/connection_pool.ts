@@ -208,14 +208,16 @@ export class ConnectionPool {
     if (isSpare && now < this.nextSpareDialAt) return;
     const isUsed = (server: Server, key: keyof Server) =>
       this.connections.some((connection) => connection.server[key] === server[key]);
+    // A gateway that asks the page to move lists the best replacements first, also one in its own site.
+    const isSiteUsed = ({ site }: Server) =>
+      this.connections.some((connection) => connection.server.site === site && !connection.isLeaving);
+    const isMoving = this.connections.some((connection) => connection.isLeaving);
     const getDialTime = (server: Server) =>
       Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
-    const candidates = [this.origin, ...this.servers]
+    const candidates = (isMoving ? [...this.servers, this.origin] : [this.origin, ...this.servers])
       .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
       .filter((candidate) => this.canDial(candidate))
-      .sort(
-        (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
-      );
+      .sort((a, b) => getDialTime(a) - getDialTime(b) || Number(isSiteUsed(a)) - Number(isSiteUsed(b)));
     const probedServer = candidates.find(({ url }) => url === this.probedUrl);
     const server = probedServer ?? candidates[0];
     if (!server) return;
