@@ -34,6 +34,7 @@ type Loop struct {
 	feed *handset.Feed
 	// lifetime ends when the loop has stopped.
 	lifetime context.Context
+	stop     func()
 	runErr   error
 	// stateWriters counts the goroutines that write to the stores of the handsets.
 	stateWriters sync.WaitGroup
@@ -54,7 +55,7 @@ func startLoop(config eventloop.Config) (*Loop, error) {
 		return nil, err
 	}
 	lifetime, markStopped := context.WithCancel(context.Background())
-	loop := &Loop{events: events, lifetime: lifetime}
+	loop := &Loop{events: events, lifetime: lifetime, stop: events.Stop}
 	go func() {
 		defer markStopped()
 		loop.runErr = events.Run(context.Background())
@@ -143,7 +144,7 @@ func (l *Loop) addHandset(
 // Close stops the loop and aborts its handsets. It returns the socket error that stopped the loop
 // earlier, if any. Any other goroutine may use it, repeatedly.
 func (l *Loop) Close() error {
-	l.events.Stop()
+	l.stop()
 	<-l.lifetime.Done()
 	l.stateWriters.Wait()
 	return l.runErr

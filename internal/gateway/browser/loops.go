@@ -13,13 +13,15 @@ import (
 	"ringtalk/internal/network/eventloop"
 )
 
-// minPagesPerLoop is how many pages each loop has before a further one starts. Fewer loops wake up less often.
-const minPagesPerLoop = 400
+// minPagesPerLoop is how many pages each loop has before a further one starts. They need about a tenth of a core, and
+// the wake-ups of a further loop half as much again.
+const minPagesPerLoop = 1000
 
 // coreCount is GOMAXPROCS before any loop has raised it.
 var coreCount = runtime.GOMAXPROCS(0)
 
-// loopPool spreads the pages' handsets over up to one event loop per core. It is safe for concurrent use.
+// loopPool spreads the pages' handsets over up to one event loop per core, of which the first is the server's own.
+// It is safe for concurrent use.
 type loopPool struct {
 	config    *Config
 	mutex     sync.Mutex
@@ -46,20 +48,30 @@ func (p *loopPool) acquireLoop() (*pageLoop, error) {
 			return nil, err
 		}
 		p.loops = append(p.loops, started)
-		// The server's own loop keeps its processor while it waits, and the runtime lets a goroutine wait 10 ms for
-		// a busy one. With a processor for each loop, the kernel shares the cores, and prefers what has slept.
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), coreCount+len(p.loops)))
 	}
-	loop := slices.MinFunc(p.loops, func(a, b *pageLoop) int { return a.pageCount - b.pageCount })
+	// The server's own loop has other work, so it takes no more than its minimum while there are others.
+	candidates := p.loops
+	if len(candidates) > 1 && !hasCapacity(candidates[0]) {
+		candidates = candidates[1:]
+	}
+	loop := slices.MinFunc(candidates, func(a, b *pageLoop) int { return a.pageCount - b.pageCount })
 	loop.pageCount++
 	return loop, nil
 }
 
-// startLoop starts a loop, and makes it an output of the server's forwarder.
+func (p *loopPool) openLoop() (*client.Loop, error) {
+	if len(p.loops) == 0 {
+		return client.ShareServerLoop(p.config.Port), nil
+	}
+	// A loop keeps its processor while it waits, and the runtime lets a goroutine wait 10 ms for a busy one. With a
+	// processor for each loop, the kernel shares the cores, and prefers what has slept.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), coreCount+len(p.loops)))
+	return client.StartLoop(client.LoopConfig{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true})
+}
+
+// startLoop opens a loop, and makes it an output of the server's forwarder.
 func (p *loopPool) startLoop() (*pageLoop, error) {
-	started, err := client.StartLoop(client.LoopConfig{
-		CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true,
-	})
+	started, err := p.openLoop()
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +105,8 @@ func (p *loopPool) listLoops() []*pageLoop {
 // Only one goroutine may use it.
 func (p *loopPool) sampleUtilization() float64 {
 	var maxBusyTime time.Duration
-	for _, loop := range p.listLoops() {
+	loops := p.listLoops()
+	for _, loop := range loops[min(len(loops), 1):] { // The server measures its own.
 		busyTime := loop.BusyTime()
 		maxBusyTime, loop.sampledBusyTime = max(maxBusyTime, busyTime-loop.sampledBusyTime), busyTime
 	}

@@ -25,6 +25,9 @@ import (
 // maxPostedCalls bounds the calls that wait for the loop. Post blocks while the queue is full.
 const maxPostedCalls = 4096
 
+// maxRoundCount lets a frame pass from its link to a handset, to the forwarder and to other links in one iteration.
+const maxRoundCount = 4
+
 // ErrStopped is returned for a call that cannot run because the loop has stopped.
 var ErrStopped = errors.New("event loop stopped")
 
@@ -107,10 +110,13 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer l.close()
 	defer context.AfterFunc(ctx, l.Stop)()
 	for {
-		l.runPostedCalls()
-		l.scheduler.Advance(Now())
-		l.advancePendingPorts()
+		for round := 0; round == 0 || round < maxRoundCount && l.shortcut != nil && len(l.posted) > 0; round++ {
+			l.runPostedCalls()
+			l.scheduler.Advance(Now())
+			l.advancePendingPorts()
+		}
 		l.poller.flush()
+		l.isWakePending.Store(false)
 		if l.isStopping.Load() {
 			return nil
 		}
@@ -131,9 +137,10 @@ type dispatchResult struct {
 func (l *Loop) receiveDatagrams() error {
 	now, deadline := Now(), l.pacer.limitDeadline(l.scheduler.NextDeadline())
 	l.meter.recordBusyUntil(now)
-	if l.hasBacklog {
+	delay := l.pacer.computeDelay(now)
+	if l.hasBacklog || len(l.posted) > 0 && (delay <= 0 || !l.config.CoalescesCalls) {
 		deadline = now
-	} else if delay := l.pacer.computeDelay(now); delay > 0 {
+	} else if delay > 0 {
 		if l.config.CoalescesCalls {
 			l.isWakePending.Store(true) // The next iteration follows the sleep.
 		}
@@ -146,6 +153,7 @@ func (l *Loop) receiveDatagrams() error {
 	if err := l.poller.waitForEvent(now, l.deferral.adjustDeadline(now, deadline), isDeferring); err != nil {
 		return err
 	}
+	l.isWakePending.Store(true) // The loop looks for calls before it next waits.
 	l.meter.busySince = Now()
 	result := l.poller.dispatchDatagrams(isDeferring)
 	l.hasBacklog = result.hasBacklog
@@ -158,7 +166,6 @@ func (l *Loop) receiveDatagrams() error {
 }
 
 func (l *Loop) runPostedCalls() {
-	l.isWakePending.Store(false)
 	l.isCoalescing.Store(false)
 	callCount := len(l.posted)
 	if l.config.CoalescesCalls {

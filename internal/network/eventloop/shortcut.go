@@ -11,7 +11,7 @@ import (
 // maxShortcutBytes bounds each direction of a shortcut, as a socket's buffer would.
 const maxShortcutBytes = machine.ReceiveBufferBytes
 
-// shortcut carries the datagrams between the ports of one loop and a server's port on another loop of the same
+// shortcut carries the datagrams between the ports of one loop and a server's port in the same
 // process, without a system call. The server sees each port under an address of machine.InProcessPrefix.
 type shortcut struct {
 	serverAddress       netip.AddrPort
@@ -36,8 +36,11 @@ type mailbox struct {
 const mailboxHeaderSize = 6
 
 // AddShortcut makes the datagrams between the ports of clients and address, which is that of p, stay in memory.
-// Call it on the loop of p, before clients has a port.
+// Call it on the loop of p, before clients has another port. clients may be that loop. A repeated call has no effect.
 func (p *Port) AddShortcut(clients *Loop, address netip.AddrPort) {
+	if clients.shortcut != nil {
+		return
+	}
 	s := &shortcut{serverAddress: address, index: uint32(len(p.shortcuts)), clients: map[uint32]*Port{}}
 	s.toServer.open(p.loop, func(client uint32, datagram []byte) { p.deliver(s.buildAddress(client), datagram) })
 	s.toClients.open(clients, func(client uint32, datagram []byte) {
@@ -47,6 +50,9 @@ func (p *Port) AddShortcut(clients *Loop, address netip.AddrPort) {
 	})
 	p.shortcuts, clients.shortcut = append(p.shortcuts, s), s
 }
+
+// Loop returns the loop of p. It is safe for concurrent use.
+func (p *Port) Loop() *Loop { return p.loop }
 
 func (s *shortcut) buildAddress(client uint32) netip.AddrPort {
 	address := machine.InProcessPrefix.Addr().As16()
@@ -58,7 +64,7 @@ func (s *shortcut) buildAddress(client uint32) netip.AddrPort {
 func (p *Port) trySendInProcess(destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) bool {
 	switch s := p.loop.shortcut; {
 	case p.socket == nil:
-	case s != nil && destination == s.serverAddress:
+	case s != nil && destination == s.serverAddress && len(p.shortcuts) == 0:
 		if p.shortcutClient == 0 {
 			s.lastClient++
 			p.shortcutClient, s.clients[s.lastClient] = s.lastClient, p
