@@ -4,7 +4,11 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/subscription"
 )
+
+// crossSiteAllowance is what the link to a standby gateway, in another site, adds to that to the primary.
+const crossSiteAllowance = 15 * time.Millisecond
 
 // RemoteUser is the user for whom a gateway runs a handset. Its methods must not use the handset.
 type RemoteUser interface {
@@ -16,6 +20,21 @@ type RemoteUser interface {
 type SilenceReporter interface {
 	// GetSilence returns the time since the user's latest message.
 	GetSilence() time.Duration
+}
+
+// LinkDelayReporter is a RemoteUser with a link of its own.
+type LinkDelayReporter interface {
+	// GetLinkDelay returns half of that link's least round trip.
+	GetLinkDelay() time.Duration
+}
+
+// estimateRemoteTransitTime returns what a listener like the remote user loses of a frame's lifetime, or zero. The
+// handset's own round trip, to its own server, shows none of it. A page also needs the time to play the frame.
+func (h *Handset) estimateRemoteTransitTime() time.Duration {
+	if user, hasLink := h.remoteUser.(LinkDelayReporter); hasLink {
+		return user.GetLinkDelay() + subscription.ProxyAllowance + wire.FrameDuration + crossSiteAllowance
+	}
+	return 0
 }
 
 // postponeForSilentUser postpones a renewal or poll while the remote user is silent, and reports whether it did. The

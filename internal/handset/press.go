@@ -112,7 +112,8 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 // stores the lifetime of one copy of the request, and the grant returns that.
 func (p *press) updateFrameLifetime() {
 	// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
-	frameLifetime := subscription.PlayoutDeadline + p.call.uplink.EstimateMaxTransitTime() + expiryMargin
+	transitTime := max(p.call.uplink.EstimateMaxTransitTime(), p.call.handset.estimateRemoteTransitTime())
+	frameLifetime := subscription.PlayoutDeadline + transitTime + expiryMargin
 	p.entry.FrameLifetimeMs = uint32(frameLifetime.Milliseconds())
 }
 

@@ -36,6 +36,9 @@ func (s *session) setLinkDelay(delayMillis float64) {
 
 func (p *page) getLinkDelay() time.Duration { return time.Duration(p.linkDelay.Load()) }
 
+// GetLinkDelay lengthens the lifetime of the page's frames.
+func (a *audioOutput) GetLinkDelay() time.Duration { return a.page.getLinkDelay() }
+
 // GetSilence keeps the handset from renewing the press of a page that has stopped sending its ping every 500 ms.
 func (a *audioOutput) GetSilence() time.Duration {
 	return client.Now().Sub(client.Time(a.page.receivedAt.Load()))
