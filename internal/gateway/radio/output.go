@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 )
 
@@ -48,6 +49,19 @@ func (o *output) queueTone(tone floorproxy.Tone) {
 	}), tone)
 }
 
+// queueLiveFrame follows the handset's playout delay, whose changes make frames arrive faster or slower than they play.
+// The speech would otherwise stay late after a repair, and have gaps while the delay grows.
+func (o *output) queueLiveFrame(samples []int16, leadFrames int) {
+	backlog := len(o.speech) + o.remainingLead*frameSampleCount
+	switch o.speech = append(o.speech, samples...); {
+	case !o.isActive():
+	case backlog > (leadFrames+1)*frameSampleCount:
+		o.speech = audio.CompressEnd(o.speech, sampleRate)
+	case backlog < frameSampleCount:
+		o.speech = audio.StretchEnd(o.speech, sampleRate)
+	}
+}
+
 // generateFrame returns nil between transmissions, each of which starts with leadFrames of silence.
 func (o *output) generateFrame(leadFrames int) []int16 {
 	if o.hasAudio() {
@@ -81,12 +95,16 @@ func (r *radio) isOutputBlocked() bool {
 		r.config.Transmitter != nil && !r.isTransmitterReady.Load()
 }
 
+func (r *radio) countLeadFrames() int {
+	if r.config.Transmitter == nil {
+		return jitterFrames
+	}
+	return jitterFrames + int(r.config.LeadTime/client.FrameDuration)
+}
+
 // playDueFrames also plays the frames of missed ticks, up to half of the playback buffer.
 func (r *radio) playDueFrames() {
-	o, now, leadFrames := &r.output, time.Now(), jitterFrames
-	if r.config.Transmitter != nil {
-		leadFrames += int(r.config.LeadTime / client.FrameDuration)
-	}
+	o, now, leadFrames := &r.output, time.Now(), r.countLeadFrames()
 	if !o.isActive() || now.Sub(o.dueAt) > playbackBufferFrames/2*client.FrameDuration {
 		o.dueAt = now.Add(-client.FrameDuration / 2)
 	}
@@ -110,6 +128,6 @@ func (r *radio) handleLiveFrame(frame client.Frame) {
 	case len(samples) == 0:
 		r.handset.ReportUnheard(frame.Group, frame.Token, client.ReasonFramesLost)
 	default:
-		r.output.speech = append(r.output.speech, samples...)
+		r.output.queueLiveFrame(samples, r.countLeadFrames())
 	}
 }

@@ -1,0 +1,45 @@
+package radio
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+)
+
+// playSchedule queues a frame of a 200 Hz tone with an offset after each of intervals. It returns the audio from the
+// first to the last sample of the tone, and how long that last sample followed the last frame.
+func playSchedule(intervals []time.Duration) (samples []int16, lag time.Duration) {
+	var o output
+	tone := make([]int16, frameSampleCount)
+	for index := range tone {
+		tone[index] = int16(10000 + 5000*math.Sin(2*math.Pi*200*float64(index)/sampleRate))
+	}
+	var queuedAt, tickAt time.Duration
+	for _, interval := range intervals {
+		for queuedAt += interval; tickAt < queuedAt; tickAt += client.FrameDuration {
+			samples = append(samples, o.generateFrame(jitterFrames)...)
+		}
+		o.queueLiveFrame(slices.Clone(tone), jitterFrames)
+	}
+	lag = tickAt - queuedAt + time.Duration(len(o.speech))*time.Second/sampleRate
+	return append(samples[slices.IndexFunc(samples, func(sample int16) bool { return sample != 0 }):], o.speech...), lag
+}
+
+func TestLiveAudioFollowsTheDelayWithoutAGapOrAnotherPitch(t *testing.T) {
+	for _, interval := range []time.Duration{17 * time.Millisecond, client.FrameDuration, 23 * time.Millisecond} {
+		samples, lag := playSchedule(slices.Repeat([]time.Duration{interval}, 100))
+		require.LessOrEqual(t, lag, (jitterFrames+3)*client.FrameDuration, "interval %v", interval)
+		const period = sampleRate / 200
+		for index := period; index < len(samples); index++ {
+			require.InDelta(t, samples[index-period], samples[index], 2, "interval %v, sample %d", interval, index)
+		}
+		if interval == client.FrameDuration {
+			require.Len(t, samples, 100*frameSampleCount)
+		}
+	}
+}
