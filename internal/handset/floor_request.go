@@ -30,6 +30,9 @@ const (
 	retryInterval     = 80 * time.Millisecond
 	retryIntervalStep = 20 * time.Millisecond
 	backoffDivisor    = 8
+	// urgentLease is the remainder of a lease below which its renewal is sent every retryInterval too, unless the copies
+	// would lengthen the queue of a full link.
+	urgentLease = 1500 * time.Millisecond
 	// While the link of a parent is full, only renewals and emergencies are repeated sooner than fullLinkInterval.
 	fullLinkInterval = 500 * time.Millisecond
 	// maxRetryInterval keeps an open request from expiring. A release backs off further.
@@ -112,7 +115,8 @@ func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 	interval := min(retryInterval+retryIntervalStep*time.Duration(attemptCount-1), maxRetryInterval)
 	backoff := now.Sub(p.overdueAt) / backoffDivisor
 	switch {
-	case p.phase == phaseRequesting && p.isEmergency():
+	case p.phase == phaseRequesting && p.isEmergency(),
+		p.phase == phaseHolding && p.leaseEnd.Sub(now) < urgentLease && !p.call.uplink.HasFullLink():
 		interval = retryInterval
 	case p.phase == phaseRequesting:
 		interval = max(retryInterval, backoff)

@@ -60,7 +60,11 @@ func (a *analysis) isHoldEndPermitted(hold *request) bool {
 		for _, period := range a.listDisconnections(hold) {
 			disconnectedTime += period.measureOverlap(interval{hold.endTime - silentHolderTimeout, hold.endTime})
 		}
-		return disconnectedTime >= minLeaseOutage || a.mayBeRestricted(hold, history.ActionRevokeHold)
+		// The hold would not have survived such a pause, whatever preceded it.
+		isInLongPause := slices.ContainsFunc(hold.handset.offline, func(pause interval) bool {
+			return pause.start <= hold.endTime && hold.endTime <= pause.end && pause.end-pause.start >= silentHolderTimeout
+		})
+		return disconnectedTime >= minLeaseOutage || isInLongPause || a.mayBeRestricted(hold, history.ActionRevokeHold)
 	default:
 		return false
 	}

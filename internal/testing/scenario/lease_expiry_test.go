@@ -29,25 +29,29 @@ func startHoldOnThreeServers(t *testing.T, seed uint64, diskLatency time.Duratio
 	return f, press
 }
 
-// About one seed in ten fails.
-func TestHoldSurvivesLossyLinksOfItsControllerAndItsTalker(t *testing.T) {
+// Renewals that back off regardless of the remaining lease lose about one hold in ten.
+func TestMostHoldsSurviveLossyLinksOfTheirControllerAndTheirTalker(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 300
 	lossyLink := netem.Profile{Jitter: 200 * time.Millisecond, LossPercent: 40, LossBurst: 3}
-	var endReason handset.Reason
-	for seed := uint64(1); seed <= maxSeed && endReason == ""; seed++ {
+	expiredCount := 0
+	for seed := uint64(1); seed <= maxSeed; seed++ {
 		f, press := startHoldOnThreeServers(t, seed, 20*time.Millisecond)
 		f.FindController(f.group).SetLink(lossyLink)
 		f.RunFor(time.Second)
 		f.members[0].SetLink(lossyLink)
 		f.RunFor(floor.LeaseDuration)
-		endReason = press.Reason
+		if press.Reason != "" {
+			require.Equal(t, handset.ReasonLeaseExpired, press.Reason)
+			expiredCount++
+		}
 	}
-	require.Contains(t, []handset.Reason{"", handset.ReasonLeaseExpired}, endReason)
-	knownissue.ExpectFailure(t, "seeds-13", func(t knownissue.T) { assert.Empty(t, endReason) })
+	t.Log("expired holds:", expiredCount)
+	require.LessOrEqual(t, expiredCount, maxSeed/20)
+	knownissue.ExpectFailure(t, "seeds-13", func(t knownissue.T) { assert.Zero(t, expiredCount) })
 }
 
-// No hold survives a pause of two leases, but the checker counts only the part that precedes the lease's deadline.
+// No hold survives a pause of two leases, although only a small part of it precedes the lease's deadline.
 func TestCheckerPermitsExpiryInALongPauseThatBeginsDuringAFailover(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 100
@@ -62,5 +66,5 @@ func TestCheckerPermitsExpiryInALongPauseThatBeginsDuringAFailover(t *testing.T)
 		require.Equal(t, handset.ReasonLeaseExpired, press.Reason)
 		violationCount = f.checkHistory().ViolationsByRule["call_ended"]
 	}
-	knownissue.ExpectFailure(t, "seeds-13", func(t knownissue.T) { assert.Zero(t, violationCount) })
+	require.Zero(t, violationCount)
 }
