@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"sync/atomic"
+	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/media/subscription"
@@ -16,12 +18,16 @@ const (
 	maxPendingFrames = 512
 )
 
-// pendingCallback is an event, a frame of a replay or, if both are nil, a live frame.
+// pendingCallback is an event, a frame of a replay, the end of a burst's frames or, if it is none of those, a live frame.
 type pendingCallback struct {
 	queuedAt    Time
 	event       *Event
 	replayFrame *ReplayFrame
-	frame       Frame
+	// frame has only the group and the token if isEnd is set.
+	frame Frame
+	isEnd bool
+	// maxLifetime limits Frame.Lifetime at delivery, unless it is zero.
+	maxLifetime time.Duration
 }
 
 // callbackQueue carries events and frames from the loop to the goroutine that runs the callbacks.
@@ -30,6 +36,10 @@ type callbackQueue struct {
 	onEvent       func(Event)
 	onFrame       func(Frame)
 	onReplayFrame func(ReplayFrame)
+	// confirmEnd gets the time after which no delivered frame of a burst may play.
+	confirmEnd func(group string, token uint64, playableUntil Time)
+	// playableUntil has that time for each group with a burst in progress.
+	playableUntil map[string]Time
 	// deliveredAt is when the latest callback started.
 	deliveredAt Time
 	// latestQueuedAt is the queuedAt of that callback.
@@ -38,7 +48,7 @@ type callbackQueue struct {
 
 func newCallbackQueue(config Config) *callbackQueue {
 	return &callbackQueue{
-		pending: make(chan *pendingCallback, maxPendingCallbacks),
+		pending: make(chan *pendingCallback, maxPendingCallbacks), playableUntil: map[string]Time{},
 		onEvent: config.OnEvent, onFrame: config.OnFrame, onReplayFrame: config.OnReplayFrame,
 	}
 }
@@ -54,9 +64,14 @@ func (q *callbackQueue) pushEvent(now Time, event Event) bool {
 }
 
 // pushFrame returns false if the queue has no capacity for frames.
-func (q *callbackQueue) pushFrame(now Time, frame Frame) bool {
+func (q *callbackQueue) pushFrame(now Time, frame Frame, maxLifetime time.Duration) bool {
 	frame.Payload = bytes.Clone(frame.Payload)
-	return q.pushAudio(&pendingCallback{queuedAt: now, frame: frame})
+	return q.pushAudio(&pendingCallback{queuedAt: now, frame: frame, maxLifetime: maxLifetime})
+}
+
+// pushEnd follows the last frame of a burst. If the queue is full, the end stays unconfirmed.
+func (q *callbackQueue) pushEnd(now Time, group string, token uint64) {
+	q.pushAudio(&pendingCallback{queuedAt: now, frame: Frame{Group: group, Token: token}, isEnd: true})
 }
 
 // pushReplayFrame is like pushFrame.
@@ -94,10 +109,16 @@ func (q *callbackQueue) deliver(now Time, callback *pendingCallback) (isDropped 
 		return false
 	}
 	frame := callback.frame
+	if callback.isEnd {
+		q.confirmEnd(frame.Group, frame.Token, max(q.playableUntil[frame.Group], now))
+		delete(q.playableUntil, frame.Group)
+		return false
+	}
 	frame.Delay += queueDelay
-	frame.Lifetime -= queueDelay
+	frame.Lifetime = min(frame.Lifetime-queueDelay, cmp.Or(callback.maxLifetime, frame.Lifetime))
 	isTimely := frame.Lifetime > 0 && frame.Delay < subscription.PlayoutDeadline
 	if isTimely {
+		q.playableUntil[frame.Group] = max(q.playableUntil[frame.Group], now.Add(frame.Lifetime))
 		q.onFrame(frame)
 	}
 	return !isTimely

@@ -50,6 +50,14 @@ func (h *InlineHandset) ReleaseRequest(group string, request RequestID) {
 	h.core.ReleaseRequest(group, handset.RequestID(request))
 }
 
+// SealBurst says that the user has released the hold of token, and has sent its frames through no other gateway and no
+// second Resume. The next hold then starts as soon as the listeners have played them.
+func (h *InlineHandset) SealBurst(group string, token uint64) { h.core.SealBurst(group, token) }
+
+// ConfirmEnd says that the user of a handset with Config.ImmediatePlayout will play no further frame of group up to
+// token. Without it, the next hold waits until the frames have expired.
+func (h *InlineHandset) ConfirmEnd(group string, token uint64) { h.core.ConfirmEnd(group, token, 0) }
+
 // SetCredentials replaces the credentials with newer ones of the same handset, such as its user's
 // next delegation. Sessions and holds continue, and automatic renewal starts from them.
 func (h *Handset) SetCredentials(credentials *Credentials) {

@@ -72,6 +72,8 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
 		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
+		h.inline.core.SetOutputQueue(func(group string, token uint64) { h.callbacks.pushEnd(h.inline.Now(), group, token) })
+		h.callbacks.confirmEnd = h.confirmEnd
 		if config.FrameSink != nil {
 			h.attachFrameSink(config.FrameSink)
 		}
@@ -224,9 +226,13 @@ func (h *Handset) queueEvent(event Event) {
 
 func (h *Handset) queueFrame(frame Frame) {
 	h.replayer.lastLiveFrame = h.inline.Now()
-	if !h.callbacks.pushFrame(h.inline.Now(), frame) {
+	if !h.callbacks.pushFrame(h.inline.Now(), frame, h.inline.core.GetOutputLifetime(frame.Group)) {
 		h.inline.ReportUnheard(frame.Group, frame.Token, ReasonFramesLost)
 	}
+}
+
+func (h *Handset) confirmEnd(group string, token uint64, playableUntil Time) {
+	h.Post(func(inline *InlineHandset) { inline.core.ConfirmEnd(group, token, playableUntil.Sub(inline.Now())) })
 }
 
 // runOnLoop runs operation unless the handset is closed.

@@ -32,6 +32,7 @@ type call struct {
 	player     *playout.Player
 	relayLink  relayLink
 	ageLimiter ageLimiter
+	output     outputState
 	// cursor replaces buffer and player for a handset of a Feed.
 	cursor feedCursor
 
@@ -96,6 +97,7 @@ func (h *Handset) Leave(group string) {
 
 func (h *Handset) addCall(name string) *call {
 	c := &call{handset: h, name: name, group: wire.GroupID(name)}
+	c.output.playableUntil = c.getTime().Add(playout.MaxOutputLifetime) // The output may have an earlier call's frames.
 	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
 	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
 	c.subscription = subscription.NewSubscription(h.env, subscription.Config{
@@ -225,7 +227,7 @@ func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 		now := c.getTime()
 		onFrame(Frame{
 			Group: c.name, Token: token, Sequence: frame.Sequence, Payload: frame.Payload,
-			Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now),
+			Delay: now.Sub(frame.Capture), Lifetime: c.issueLifetime(now, frame),
 			Relayed: frame.Origin == subscription.FromRelay,
 		})
 	}
@@ -233,5 +235,6 @@ func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 
 // EndBurst implements playout.Output.
 func (c *call) EndBurst(token uint64, frameCount int) {
+	c.confirmPlayedBurst(token)
 	c.emitEvent(Event{Type: EventBurstEnded, Token: token, FrameCount: frameCount})
 }

@@ -94,7 +94,7 @@ func (f *Feed) Deliver(now clock.Time, delivery *feed.Delivery) {
 
 func (c *call) receiveDelivery(delivery *feed.Delivery, isStandby bool) {
 	batch, cursor := &delivery.Batch, &c.cursor
-	if batch.Token < cursor.token {
+	if batch.Token < cursor.token || batch.Token <= c.output.confirmedToken {
 		return
 	}
 	if len(batch.Frames) > 0 || batch.Flags&wire.BatchEndsBurst != 0 {

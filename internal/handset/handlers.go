@@ -16,6 +16,7 @@ func (h *Handset) registerHandlers() {
 	h.endpoint.Handle(wire.KindFrames, transport.FromServers, h.handleFrames)
 	// The arrival of a wake-up has already had its effect on the radio.
 	h.endpoint.Handle(wire.KindWakeUp, transport.FromServers, func(*transport.Session, []byte) {})
+	transport.HandleProto(h.endpoint, wire.KindEndQuery, transport.FromServers, h.handleEndQuery)
 	h.endpoint.Handle(wire.KindRelayBundle, transport.FromServers, h.handleRelayBundle)
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
 	transport.HandleProto(h.endpoint, wire.KindRelayIntroduction, transport.FromServers, h.handleRelayIntroduction)

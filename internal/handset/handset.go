@@ -63,11 +63,13 @@ type Handset struct {
 	quality      qualityReporter
 	usesTunnel   bool
 	remoteUser   RemoteUser
-	user         userState
-	feed         feedMembership
-	isPassive    bool
-	isClosed     bool
-	closedAt     clock.Time
+	// handleOutputEnd is the argument of SetOutputQueue, or nil.
+	handleOutputEnd func(group string, token uint64)
+	user            userState
+	feed            feedMembership
+	isPassive       bool
+	isClosed        bool
+	closedAt        clock.Time
 
 	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.
 	pendingEvents []pendingEvent

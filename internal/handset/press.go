@@ -192,6 +192,9 @@ func (p *press) endHold(reason Reason) {
 	isBurstOpen := isTruncated && p.backlog.mayLackFrames(holdEnd)
 	unsentFrames := p.backlog.listFramesFrom(c.sender.batch.FirstSequence)
 	frameCount := c.sender.finish(endsBurst && !isBurstOpen && len(unsentFrames) == 0) + len(unsentFrames)
+	if !p.isResumed {
+		c.sender.requestSeal()
+	}
 	for _, payload := range unsentFrames {
 		recordings.AddFrame(c.group, payload)
 	}

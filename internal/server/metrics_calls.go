@@ -15,6 +15,7 @@ func sampleCalls(n *node.Node) []sample {
 		newSample("floor_requests_forwarded_total", floors.RequestsForwarded,
 			"Floor messages passed to another server."),
 		newSample("floor_grants_total", floors.Grants, "Grants."),
+		newSample("floor_confirmed_ends_total", floors.ConfirmedEnds, "Bursts whose end every listener confirmed."),
 		newSample("lease_renewals_total", floors.Renewals, "Lease renewals."),
 		newSample("lease_expiries_total", floors.LeaseExpiries, "Holds that ended because the holder fell silent."),
 		newSample("streams", media.StreamCount, "Groups that this server forwards."),

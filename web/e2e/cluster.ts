@@ -147,14 +147,17 @@ export class Cluster {
 
   /** Waits until the running servers have expectedCount links that use datagrams. */
   async waitForDatagramLinks(expectedCount: number): Promise<void> {
+    await expect.poll(() => this.sumMetric("page_datagram_links")).toBe(expectedCount);
+  }
+
+  /** Returns the sum of a metric without labels over the running servers. */
+  async sumMetric(metric: string): Promise<number> {
     const headers = { Authorization: `Bearer ${(await this.runAsOperator("token")).trim()}` };
     const readCount = async (name: string) => {
       const metrics = await (await fetch(`${this.getUrl(name)}/metrics`, { headers })).text();
-      return Number(/^ringtalk_page_datagram_links (\d+)$/m.exec(metrics)?.[1]);
+      return Number(new RegExp(`^ringtalk_${metric} (\\d+)$`, "m").exec(metrics)?.[1]);
     };
-    const sumCounts = async () =>
-      (await Promise.all(this.listServers().map(readCount))).reduce((a, b) => a + b);
-    await expect.poll(sumCounts).toBe(expectedCount);
+    return (await Promise.all(this.listServers().map(readCount))).reduce((a, b) => a + b);
   }
 
   /** Runs a ringtalk command as the operator, and returns its JSON output. */

@@ -54,6 +54,23 @@ test("a second press is queued and then granted, and an emergency pre-empts it",
   await checkLayout(second.page, "handset-preempted");
 });
 
+test("a page seals its burst and another confirms its end, so the next turn need not wait for the expiry", async () => {
+  let [talker, listener] = await fixture.signInPair("Turns", "Truck 40", "Truck 41");
+  const initialCount = await cluster.sumMetric("floor_confirmed_ends_total");
+  await talker.pressTalkKey();
+  // On a loaded machine, a confirmation can come later than the expiry.
+  await expect
+    .poll(async () => {
+      await listener.pressTalkKey("Queued, position 1");
+      await talker.releaseTalkKey();
+      await talker.waitForText(".display", "is talking");
+      [talker, listener] = [listener, talker];
+      return cluster.sumMetric("floor_confirmed_ends_total");
+    })
+    .toBeGreaterThan(initialCount);
+  await talker.releaseTalkKey();
+});
+
 test("a receive-only member is refused, and one that is removed is told where Talk now goes", async () => {
   await cluster.runCommand("group", "create", "Bulletins");
   await cluster.runCommand("member", "add", "Bulletins", "Truck 6", "--receive-only");

@@ -14,6 +14,8 @@ const (
 	LeaseWait Mechanism = "lease_wait"
 	// FrameExpiry is the rule that an expired frame is neither forwarded nor played.
 	FrameExpiry Mechanism = "frame_expiry"
+	// EndConfirmation is a server's wait for its listeners before it reports the end of a burst.
+	EndConfirmation Mechanism = "end_confirmation"
 	// Fsync is the synchronous write that precedes a replica's acknowledgement.
 	Fsync Mechanism = "fsync"
 	// RecoveryRule is the rule that a restarted replica consults its peers before it votes.

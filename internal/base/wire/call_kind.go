@@ -4,6 +4,8 @@ package wire
 const (
 	KindFloorRequest = firstFloorKind + iota // FloorRequest
 	KindFloorStatus                          // FloorStatus
+	KindEndQuery                             // EndQuery
+	KindEndReport                            // EndReport
 )
 
 // Subscription and media messages.

@@ -406,6 +406,8 @@ type FloorRequest struct {
 	// It is valid only if sent_at_hop_count equals hop_count, because servers of protocol version 2 do not convert it.
 	SentAt         int64  `protobuf:"varint,16,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	SentAtHopCount uint32 `protobuf:"varint,17,opt,name=sent_at_hop_count,json=sentAtHopCount,proto3" json:"sent_at_hop_count,omitempty"`
+	// In a copy of a release that gets no answer.
+	Seal *BurstSeal `protobuf:"bytes,24,opt,name=seal,proto3" json:"seal,omitempty"`
 	// A copy that is not overdue, sent to another server than the first copy was.
 	IsRedundant bool `protobuf:"varint,30,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	// Until the grant, since protocol version 4: the first four bytes of the ID of each replica that could carry the
@@ -562,6 +564,13 @@ func (x *FloorRequest) GetSentAtHopCount() uint32 {
 		return x.SentAtHopCount
 	}
 	return 0
+}
+
+func (x *FloorRequest) GetSeal() *BurstSeal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 func (x *FloorRequest) GetIsRedundant() bool {
@@ -1178,7 +1187,7 @@ var File_floor_proto protoreflect.FileDescriptor
 
 const file_floor_proto_rawDesc = "" +
 	"\n" +
-	"\vfloor.proto\x12\bringtalk\x1a\x0frecording.proto\"\xc1\x01\n" +
+	"\vfloor.proto\x12\bringtalk\x1a\x0frecording.proto\x1a\x0eturnover.proto\"\xc1\x01\n" +
 	"\n" +
 	"FloorEntry\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x1a\n" +
@@ -1192,7 +1201,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf5\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9e\x05\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1213,7 +1222,8 @@ const file_floor_proto_rawDesc = "" +
 	"\fissued_at_ms\x18\x0f \x01(\x03R\n" +
 	"issuedAtMs\x12\x17\n" +
 	"\asent_at\x18\x10 \x01(\x03R\x06sentAt\x12)\n" +
-	"\x11sent_at_hop_count\x18\x11 \x01(\rR\x0esentAtHopCount\x12!\n" +
+	"\x11sent_at_hop_count\x18\x11 \x01(\rR\x0esentAtHopCount\x12'\n" +
+	"\x04seal\x18\x18 \x01(\v2\x13.ringtalk.BurstSealR\x04seal\x12!\n" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\x12'\n" +
 	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\"\xd3\x03\n" +
 	"\vFloorStatus\x12\x14\n" +
@@ -1341,33 +1351,35 @@ var file_floor_proto_goTypes = []any{
 	(*FloorState)(nil),          // 9: ringtalk.FloorState
 	(*FloorSnapshot)(nil),       // 10: ringtalk.FloorSnapshot
 	(*FloorDescription)(nil),    // 11: ringtalk.FloorDescription
-	(*BurstInfo)(nil),           // 12: ringtalk.BurstInfo
+	(*BurstSeal)(nil),           // 12: ringtalk.BurstSeal
+	(*BurstInfo)(nil),           // 13: ringtalk.BurstInfo
 }
 var file_floor_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.FloorRequest.entry:type_name -> ringtalk.FloorEntry
-	3,  // 1: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
-	4,  // 2: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
-	1,  // 3: ringtalk.FloorStatus.phase:type_name -> ringtalk.FloorPhase
-	0,  // 4: ringtalk.FloorStatus.reason:type_name -> ringtalk.Reason
-	2,  // 5: ringtalk.FloorCommand.operation:type_name -> ringtalk.FloorCommand.Operation
-	3,  // 6: ringtalk.FloorCommand.entry:type_name -> ringtalk.FloorEntry
-	0,  // 7: ringtalk.FloorCommand.reason:type_name -> ringtalk.Reason
-	3,  // 8: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
-	0,  // 9: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
-	3,  // 10: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
-	0,  // 11: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
-	3,  // 12: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
-	8,  // 13: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
-	12, // 14: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
-	9,  // 15: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
-	3,  // 16: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
-	3,  // 17: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
-	10, // 18: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
+	3,  // 2: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
+	4,  // 3: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
+	1,  // 4: ringtalk.FloorStatus.phase:type_name -> ringtalk.FloorPhase
+	0,  // 5: ringtalk.FloorStatus.reason:type_name -> ringtalk.Reason
+	2,  // 6: ringtalk.FloorCommand.operation:type_name -> ringtalk.FloorCommand.Operation
+	3,  // 7: ringtalk.FloorCommand.entry:type_name -> ringtalk.FloorEntry
+	0,  // 8: ringtalk.FloorCommand.reason:type_name -> ringtalk.Reason
+	3,  // 9: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
+	0,  // 10: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
+	3,  // 11: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
+	0,  // 12: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
+	3,  // 13: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
+	8,  // 14: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
+	13, // 15: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
+	9,  // 16: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
+	3,  // 17: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
+	3,  // 18: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
+	10, // 19: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_floor_proto_init() }
@@ -1376,6 +1388,7 @@ func file_floor_proto_init() {
 		return
 	}
 	file_recording_proto_init()
+	file_turnover_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

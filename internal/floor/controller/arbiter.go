@@ -70,6 +70,7 @@ type leaderState struct {
 	ticketToken uint64
 	// isWaitingForCapacity means that the latest head of the queue was not admitted at its turn.
 	isWaitingForCapacity bool
+	inquiry              endInquiry
 }
 
 func newArbiter(floors *rangeFloors, group wire.ID) *arbiter {
@@ -163,6 +164,7 @@ func (a *arbiter) evaluate() {
 	if !a.floors.syncLeadership() {
 		return
 	}
+	a.advanceInquiry()
 	a.notifyHolder()
 	a.removeEndedContacts()
 	if !a.checkOrArmDeadline(a.nextProposalAt) {
@@ -199,7 +201,7 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 	if isGrantForeseeable && a.checkOrArmDeadline(a.getEarliestHold().Add(-imminentGrantLead)) {
 		a.reportImminentGrant()
 	}
-	if len(state.GetQueue()) == 0 || !a.checkOrArmDeadline(a.getEarliestHold().Add(-grantLeadTime)) {
+	if len(state.GetQueue()) == 0 || !a.checkOrArmDeadline(a.getGrantProposalTime(state.Queue[0])) {
 		return nil
 	}
 	_, reason := a.floors.checkPermission(a.group, state.Queue[0])

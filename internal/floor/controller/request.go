@@ -67,6 +67,10 @@ func (f *rangeFloors) checkPermission(groupID wire.ID, entry *wire.FloorEntry) (
 
 // handleRequest answers a request as the leader.
 func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
+	if request.Seal != nil {
+		f.handleSeal(group, request.FloorRequest)
+		return
+	}
 	status := floor.GetStatus(f.table.GetFloor(group), request.Entry)
 	allowed, refusal := f.checkPermission(group, request.Entry)
 	isUnknown := status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN

@@ -21,6 +21,8 @@ type Stats struct {
 	Grants        uint64
 	Renewals      uint64
 	LeaseExpiries uint64
+	// ConfirmedEnds counts the bursts whose end every listener confirmed before the wait for their expiry was over.
+	ConfirmedEnds uint64
 	// OverloadRefusals counts the presses that this server refused for load.
 	OverloadRefusals uint64
 }

@@ -113,6 +113,7 @@ func (a *audioOutput) queueMessage(message any) {
 // WriteEvent implements client.FrameSink.
 func (a *audioOutput) WriteEvent(now client.Time, event client.Event) {
 	isStart, fields := event.Type == client.EventBurstStarted, describeEvent(event, now)
+	fields.RequestsConfirmation = event.Type == client.EventBurstEnded && event.FrameCount > 0
 	switch previous := a.findBurst(event.Group); {
 	case isStart && a.isStandby:
 		a.queueMessage(gatewayMessage{"type": "announcement", "group": event.Group})
@@ -165,4 +166,9 @@ func (a *audioOutput) setStandby(isStandby bool) {
 			a.bursts[index].isReported = false
 		}
 	}
+}
+
+// confirmEnd passes on that the page plays no further frame of group up to token.
+func (s *session) confirmEnd(group string, token uint64) {
+	s.handset.Post(func(inline *client.InlineHandset) { inline.ConfirmEnd(group, token) })
 }

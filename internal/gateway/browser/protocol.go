@@ -88,6 +88,8 @@ type pressFields struct {
 	Request      client.RequestID `json:"request"`
 	Priority     client.Priority  `json:"priority"`
 	NextSequence uint32           `json:"nextSequence"`
+	// SealedToken belongs to the last "release" of a hold that the page has had through this connection alone.
+	SealedToken uint64 `json:"sealedToken,string"`
 }
 
 type callFields struct {
@@ -134,6 +136,9 @@ type EventFields struct {
 	Ticket      []byte           `json:"ticket,omitempty"`
 	Alarm       *client.Alarm    `json:"alarm,omitempty"`
 	Recording   *recordingFields `json:"recording,omitempty"`
+	// RequestsConfirmation asks the page to answer a "burst_ended" with "confirm_end" once it has played the burst. A
+	// gateway of protocol version 3 would reject that message.
+	RequestsConfirmation bool `json:"requestsConfirmation,omitempty"`
 }
 
 // describeEvent converts event, whose Lease counts from occurredAt.

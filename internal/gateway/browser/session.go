@@ -163,6 +163,8 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		s.page.gateway.alarms.addAction(s, message)
 	case "played":
 		s.handset.ReportPlayed(message.Group, message.Token, message.FrameCount)
+	case "confirm_end":
+		s.confirmEnd(message.Group, message.Token)
 	case "unheard":
 		s.handset.ReportUnheard(message.Group, message.Token, message.Reason)
 	case "upload":

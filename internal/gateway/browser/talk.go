@@ -71,7 +71,9 @@ func (s *session) releasePress(release pressFields) {
 			inline.ReleaseRequest(release.Group, input.request)
 		}
 	})
-	s.closePress(release.Group, s.handset.Release)
+	if s.closePress(release.Group, s.handset.Release); release.SealedToken != 0 {
+		s.handset.Post(func(inline *client.InlineHandset) { inline.SealBurst(release.Group, release.SealedToken) })
+	}
 }
 
 // closePress calls end, which is the handset's Release or Abandon.

@@ -72,6 +72,9 @@ func (c *subscriber) mayListen() bool {
 
 // sendFrames sends an encoded batch to a subscriber.
 func (c *subscriber) sendFrames(batch []byte) {
+	if !c.tryRecordDelivery(c.stream.buffer.Burst().Token) {
+		return
+	}
 	if !c.isServer {
 		c.session.Send(wire.KindFrames, batch)
 		return

@@ -162,6 +162,9 @@ func (f *localFeed) deliver(kind feed.Kind, recipients []*subscriber, includesSt
 		if child.mode == subscription.ModeNone || isStandby && !includesStandbys {
 			continue
 		}
+		if !isStandby && len(f.pending.Batch.Frames) > 0 && !child.tryRecordDelivery(f.pending.Batch.Token) {
+			continue
+		}
 		if len(child.output.listeners) == 0 {
 			f.outputs = append(f.outputs, child.output)
 		}

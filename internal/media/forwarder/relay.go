@@ -184,10 +184,14 @@ func (t *stream) sendOffer(listener, relay *subscriber) {
 
 // sendBundle sends a relay an encoded batch, with a tag for each of its children.
 func (s *Service) sendBundle(relay *subscriber, batch []byte) {
+	token, talker := relay.stream.buffer.Burst().Token, relay.stream.burst.talker
+	if !relay.tryRecordDelivery(token) {
+		return
+	}
 	digest := sha256.Sum256(batch)
 	s.bundle.Tags, s.bundle.Batch = s.bundle.Tags[:0], batch
 	for _, child := range relay.children {
-		if child.id != relay.stream.burst.talker && child.mode != subscription.ModeNone {
+		if child.id != talker && child.mode != subscription.ModeNone && child.tryRecordDelivery(token) {
 			s.bundle.Tags = append(s.bundle.Tags, wire.ChildTag{Child: child.id, Tag: child.tagKey.ComputeTag(digest)})
 		}
 	}

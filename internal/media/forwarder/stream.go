@@ -39,6 +39,7 @@ type stream struct {
 	emptySince  clock.Time
 	buffer      subscription.Buffer
 	burst       burstState
+	end         endState
 	// local is nil without a local subscriber.
 	local *localFeed
 
@@ -156,7 +157,7 @@ func (t *stream) update() {
 	t.updateUpstream()
 	t.admitSubscribers()
 	t.offerRelays()
-	if len(t.subscribers) > 0 || t.upstream != nil {
+	if len(t.subscribers) > 0 || t.upstream != nil || t.needsEndState(now) {
 		return
 	}
 	if removeAt := t.emptySince.Add(streamRetention); t.joinsAdmitted > 0 && now < removeAt {

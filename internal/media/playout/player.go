@@ -2,6 +2,7 @@
 package playout
 
 import (
+	"math"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -20,20 +21,23 @@ const (
 	maxPause = 190 * time.Millisecond
 	// safeDelay is the delay from which any frame that meets its deadline also meets maxPause.
 	safeDelay = subscription.PlayoutDeadline + wire.FrameDuration - maxPause
-	// maxTargetDelay leaves time before the deadline for a timer that fires late on a busy device.
-	maxTargetDelay = 280 * time.Millisecond
 	// maxHoldDelay is the age until which a frame may wait for a missing successor.
 	maxHoldDelay = maxDelay - wire.FrameDuration
 	// holdExtension lets such a frame use part of the margin for late timers, since it risks only itself.
 	holdExtension = 3 * wire.FrameDuration
 	// latenessFactor allows for a timer that is later than the recent ones.
 	latenessFactor = 3
-	// adaptationStep is the most that the delay changes per frame.
-	adaptationStep = 3 * time.Millisecond
+	// The delay changes by at most these steps per frame. Speech that is 15% shorter keeps its pitch and its spectrum.
+	// growthStep builds the reserve although the talker's batches grow by 3 ms per frame too. tailStep applies only to
+	// the last few frames, which need no reserve any more, and for which the next talker waits.
+	catchUpStep = 3 * time.Millisecond
+	growthStep  = 6 * time.Millisecond
+	tailStep    = 8 * time.Millisecond
 	// reorderAllowance lets the first datagram of a long retransmission arrive after the second.
 	reorderAllowance = 15 * time.Millisecond
-	// repairAllowance is added to a round trip for the time until a loss is noticed.
-	repairAllowance = 25 * time.Millisecond
+	// MaxOutputLifetime is how long an output may hold a frame. The end of a burst arrives about that long before its
+	// last frame plays, so this does not delay the confirmation of the end.
+	MaxOutputLifetime = 100 * time.Millisecond
 )
 
 // Path describes the network path of a burst.
@@ -62,8 +66,9 @@ type History struct {
 
 // Player plays the frames of a subscription.Buffer in order and at most once.
 //
-// A burst starts as soon as jitter permits. Its delay then grows until one retransmission fits
-// without a pause. A missing frame is awaited until its deadline, or for maxPause.
+// A burst starts as soon as jitter permits. Its delay then approaches a delayTarget, also after a repair
+// has raised it, and falls once the last frame has arrived. The output should stretch or compress the
+// audio accordingly. A missing frame is awaited until its deadline, or for maxPause.
 type Player struct {
 	scheduler *clock.Scheduler
 	buffer    *subscription.Buffer
@@ -84,6 +89,7 @@ type Player struct {
 	hasStarted   bool
 	nextSequence uint32
 	delay        time.Duration
+	target       delayTarget
 	pauseEnd     clock.Time
 }
 
@@ -181,7 +187,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 		return dueAt
 	}
 	p.nextSequence, p.pauseEnd = frame.Sequence+1, now.Add(maxPause)
-	p.adaptDelay(max(dueAt, frame.Arrival).Sub(frame.Capture))
+	p.adaptDelay(frame, max(dueAt, frame.Arrival).Sub(frame.Capture))
 	p.output.PlayFrame(p.token, frame)
 	return now
 }
@@ -210,8 +216,9 @@ func (p *Player) mayPauseTooLong(now clock.Time, frame *subscription.Slot) bool 
 
 // computeHoldEnd returns until when frame may wait for its successor.
 func (p *Player) computeHoldEnd(frame *subscription.Slot) clock.Time {
-	if p.pauseEnd == clock.Never {
-		return frame.Capture.Add(safeDelay) // A longer wait would delay the start of the burst.
+	// A longer wait would delay the start of the burst, or lengthen the pause of each repair for an outage that is rare.
+	if p.pauseEnd == clock.Never || !p.target.isOftenLate() {
+		return frame.Capture.Add(safeDelay)
 	}
 	holdDelay := min(maxHoldDelay, p.getDelayLimit()+holdExtension)
 	return min(frame.Capture.Add(holdDelay), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
@@ -240,12 +247,44 @@ func (p *Player) getDelayLimit() time.Duration {
 	return max(maxDelay-latenessFactor*p.scheduler.PeakLateness(), safeDelay)
 }
 
-// adaptDelay moves from the delay that the latest frame had toward the target.
-func (p *Player) adaptDelay(current time.Duration) {
-	if p.path != nil {
-		target := min(p.path.ArrivalDelay()+p.path.RepairTime()+repairAllowance, maxTargetDelay)
-		p.delay = min(max(target, current-adaptationStep), current+adaptationStep, p.getDelayLimit())
+// adaptDelay moves from the current delay, which frame has had, toward the target.
+func (p *Player) adaptDelay(frame *subscription.Slot, current time.Duration) {
+	if p.path == nil {
+		return
 	}
+	target := p.target.observeFrame(p.path, frame)
+	p.delay = min(max(target, current-catchUpStep), current+growthStep, p.getDelayLimit())
+	if p.hasRemainingFrames() {
+		p.delay = min(p.delay, current-tailStep)
+	}
+}
+
+// hasRemainingFrames reports whether every frame up to the end of the burst has arrived.
+func (p *Player) hasRemainingFrames() bool {
+	for sequence := p.nextSequence; p.buffer.HasEnded() && sequence < p.buffer.NextSequence(); sequence++ {
+		if frame := p.buffer.FindPlayable(p.scheduler.Now(), sequence); frame == nil || frame.Sequence != sequence {
+			return false
+		}
+	}
+	return p.buffer.HasEnded()
+}
+
+// GetOutputLifetime returns for how long the output may hold the frame that it has just been given. Toward the end of a
+// burst, that is until the last frame has played.
+func (p *Player) GetOutputLifetime() time.Duration {
+	switch {
+	case p.path == nil:
+		return math.MaxInt64
+	case !p.buffer.HasEnded():
+		return MaxOutputLifetime
+	}
+	remainingCount := p.buffer.NextSequence() - min(p.nextSequence, p.buffer.NextSequence())
+	return min(wire.FrameDuration+time.Duration(remainingCount)*(wire.FrameDuration-tailStep), MaxOutputLifetime)
+}
+
+// IsClosedThrough reports whether neither this player nor one with its History plays a further frame up to token.
+func (p *Player) IsClosedThrough(token uint64) bool {
+	return p.token == token && p.nextSequence == wire.SequenceLimit
 }
 
 // computeEndTime returns when the burst is over if no further frame arrives.
@@ -267,6 +306,9 @@ func (p *Player) endBurstAt(now, endTime clock.Time) clock.Time {
 	frameCount := 0
 	if p.buffer.HasEnded() && p.buffer.Burst().Token == p.token {
 		frameCount = int(p.buffer.NextSequence())
+		if p.nextSequence >= p.buffer.NextSequence() {
+			p.nextSequence = wire.SequenceLimit
+		}
 	}
 	p.output.EndBurst(p.token, frameCount)
 	return now

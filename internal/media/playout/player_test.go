@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ type fixture struct {
 	player          *Player
 	sequences       []uint32
 	delays          []time.Duration
+	outputExpiries  []clock.Time
 	endCount        int
 	extraRepairTime time.Duration
 }
@@ -39,6 +41,7 @@ func (f *fixture) StartBurst(*wire.FrameBatch) {}
 func (f *fixture) EndBurst(uint64, int)        { f.endCount++ }
 func (f *fixture) PlayFrame(_ uint64, frame *subscription.Slot) {
 	f.sequences, f.delays = append(f.sequences, frame.Sequence), append(f.delays, f.scheduler.Since(frame.Capture))
+	f.outputExpiries = append(f.outputExpiries, f.scheduler.Now().Add(f.player.GetOutputLifetime()))
 }
 
 func (f *fixture) scheduleFrame(sequence uint32, age, lifetime time.Duration) {
@@ -56,15 +59,57 @@ func (f *fixture) runTimers() {
 	}
 }
 
-func TestDelayStartsLowAndGrowsToFitOneRepair(t *testing.T) {
-	f := newFixture()
-	for sequence := range uint32(100) {
-		f.scheduleFrame(sequence, 30*time.Millisecond, time.Second)
+const wholeReserveDelay = arrivalDelay + repairTime + repairAllowance
+
+// playBurst lets every lateInterval-th of frameCount frames arrive 150 ms after its capture.
+func (f *fixture) playBurst(frameCount, lateInterval uint32) {
+	for sequence := range frameCount {
+		age := 30 * time.Millisecond
+		if sequence%lateInterval == lateInterval-1 {
+			age = 150 * time.Millisecond
+		}
+		f.scheduleFrame(sequence, age, time.Second)
 	}
 	f.runTimers()
-	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + adaptationStep}, f.delays[:2])
-	require.Equal(t, arrivalDelay+repairTime+repairAllowance, f.delays[99])
+}
+
+func TestDelayStartsLowAndGrowsByASmallReserve(t *testing.T) {
+	f := newFixture()
+	f.playBurst(100, 1000)
+	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + growthStep}, f.delays[:2])
+	require.Equal(t, wholeReserveDelay-uncoveredRepairTime, f.delays[99])
 	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
+	require.False(t, f.player.IsClosedThrough(1), "its talker may return")
+}
+
+func TestDelayFallsAgainAfterARepair(t *testing.T) {
+	f := newFixture()
+	f.playBurst(99, 50)
+	require.Equal(t, []time.Duration{150 * time.Millisecond, 150*time.Millisecond - catchUpStep}, f.delays[49:51])
+	require.Equal(t, f.delays[48], f.delays[98])
+}
+
+func TestLinkWithFrequentRepairsGetsTheWholeReserve(t *testing.T) {
+	f := newFixture()
+	f.playBurst(999, 50)
+	require.Equal(t, wholeReserveDelay, f.delays[998])
+}
+
+// The output may hold each frame for its lifetime, which the confirmation of the end must cover.
+func TestTailPlaysFasterAndNoFrameOutlastsIt(t *testing.T) {
+	f := newFixture()
+	batch := &wire.FrameBatch{Token: 1, Flags: wire.BatchEndsBurst}
+	for index := range 4 {
+		capture := startTime.Add(time.Duration(index-3) * wire.FrameDuration)
+		batch.Frames = append(batch.Frames, wire.Frame{Capture: capture.Add(10 * time.Millisecond), Expiry: clock.Never})
+	}
+	f.buffer.Insert(startTime, batch, subscription.FromParent)
+	f.player.Advance()
+	f.runTimers()
+	require.Equal(t, arrivalDelay-3*tailStep, f.delays[3])
+	lastPlayedAt := startTime.Add(3 * (wire.FrameDuration - tailStep))
+	require.Equal(t, slices.Repeat([]clock.Time{lastPlayedAt.Add(wire.FrameDuration)}, 4), f.outputExpiries)
+	require.True(t, f.player.IsClosedThrough(1))
 }
 
 func TestReorderedFirstFrameIsAwaited(t *testing.T) {

@@ -101,6 +101,7 @@ type Buffer struct {
 	// lastCapture and lastDeadline are those of the frame before nextSequence.
 	lastCapture, lastDeadline clock.Time
 	lastArrival               clock.Time
+	maxExpiry                 clock.Time
 	endOrigins                Origin
 	// hasPaused says that a frame was captured minPause late, and that none has been stored since.
 	hasPaused bool
@@ -117,6 +118,9 @@ func (b *Buffer) HasEnded() bool { return b.endOrigins != 0 }
 
 // LastArrival returns when the burst last made progress.
 func (b *Buffer) LastArrival() clock.Time { return b.lastArrival }
+
+// MaxExpiry returns the latest expiry of any frame that has been stored.
+func (b *Buffer) MaxExpiry() clock.Time { return b.maxExpiry }
 
 // FindPlayable returns the first frame at or after sequence whose deadline has not passed, or nil.
 func (b *Buffer) FindPlayable(now clock.Time, sequence uint32) *Slot {
@@ -218,6 +222,7 @@ func (b *Buffer) insertFrame(now clock.Time, sequence uint32, frame *wire.Frame,
 			Capture: frame.Capture, Expiry: frame.Expiry, Payload: append(slot.Payload[:0], frame.Payload...),
 		}
 		*slot = Slot{Frame: copied, Arrival: now, Sequence: sequence, Origin: origin}
+		b.maxExpiry = max(b.maxExpiry, frame.Expiry)
 	}
 	insertion.record(sequence, &slot.allOrigins, origin)
 }

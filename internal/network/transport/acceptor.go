@@ -203,7 +203,7 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 	s := a.sessions[id]
 	if s == nil {
 		s = e.newSession(h.remote.address)
-		s.dialSecret, s.acceptorInstanceID = id.secret, e.instanceID
+		s.dialSecret, s.acceptorInstanceID, s.peerKnownSince = id.secret, e.instanceID, e.now()
 		s.peerClock = newPeerClock(parseTime(fields[dialSecretSize+counterSize:]), h.firstSentAt, h.lastSentAt, e.now())
 		a.sessions[id] = s
 	} else if handshakeNumber <= s.handshakeNumber {

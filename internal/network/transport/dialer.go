@@ -287,7 +287,7 @@ func (d *dialer) verifyAcceptor(certificate []byte) (identity.Identity, error) {
 func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock.Time, queueTime time.Duration) {
 	s := d.session
 	if instanceID != s.acceptorInstanceID {
-		s.acceptorInstanceID, s.tagMAC = instanceID, nil
+		s.acceptorInstanceID, s.tagMAC, s.peerKnownSince = instanceID, nil, s.endpoint.now()
 		s.discardKeys()
 		s.discardFragments()
 	}

@@ -51,6 +51,7 @@ type Session struct {
 	dialSecret [dialSecretSize]byte
 	// acceptorInstanceID is the instanceID of the accepting endpoint.
 	acceptorInstanceID [instanceIDSize]byte
+	peerKnownSince     clock.Time
 	asymmetry          asymmetry
 	// nextFlushAt is when a session between servers may next send a datagram that is not full.
 	nextFlushAt clock.Time
@@ -82,6 +83,9 @@ func (s *Session) PeerCertificate() []byte { return s.peerCertificate }
 func (s *Session) AcceptorInstanceID() uint64 {
 	return binary.BigEndian.Uint64(s.acceptorInstanceID[:])
 }
+
+// PeerKnownSince returns when this session first had a handshake with the peer's current process.
+func (s *Session) PeerKnownSince() clock.Time { return s.peerKnownSince }
 
 // RemoteAddress returns the dialed address, or the peer's latest validated address.
 func (s *Session) RemoteAddress() netip.AddrPort { return s.address }

@@ -48,11 +48,12 @@ var (
 		"in FloorRequest":       2.1,
 		"in BurstAck":           1.5,
 		"between ArchiveResult": 0.5,
-		"between FloorRequest":  1.4,
+		"between FloorRequest":  1.55,
+		"in EndReport":          1.25,
 		"between FloorStatus":   0.8,
 		"out WakeUp":            1.3,
 		rowUnlisted:             5.8,
-		rowTotal:                126,
+		rowTotal:                128,
 	}
 	raftMessagesPerGrant = budget{
 		"MsgHeartbeat":     8.4,

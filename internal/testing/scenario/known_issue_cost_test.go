@@ -11,10 +11,6 @@ import (
 
 // These are the original limits of tests whose present limits follow the product.
 
-func expectSlowPreemption(t *testing.T, medianMs float64) {
-	knownissue.ExpectFailure(t, "K101", func(t knownissue.T) { assert.Less(t, medianMs, 590.0) })
-}
-
 func expectBusyServersToDoubleTraffic(t *testing.T, ratios []float64) {
 	knownissue.ExpectFailure(t, "K102", func(t knownissue.T) { assert.Less(t, slices.Max(ratios), 2.0) })
 }

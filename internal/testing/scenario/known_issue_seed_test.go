@@ -20,7 +20,6 @@ var seedDependentTests = []struct {
 }{
 	{"seeds-1", "TestOutageThatEndsBeforeTheDeadlineCostsNoFrame/uplink", 60},
 	{"seeds-1", "TestAsymmetricDelayPlaysNoLateFrame/listener_downlink_300ms_wall_clock_0s", 150},
-	{"seeds-1", "TestPreemptionWaitsForOnlyOneCommit", 200},
 	{"seeds-1", "TestLastRepairRoundsReachEveryReplica", 150},
 	{"seeds-1", "TestOutageAtTheReleaseCostsNoFrame", 400},
 }

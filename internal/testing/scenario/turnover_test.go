@@ -14,6 +14,8 @@ import (
 
 func TestTurnoverWaitsOnlyUntilTheForwardedFramesExpire(t *testing.T) {
 	f := startSmallGroup(t)
+	f.InjectHandsetFault(workload.ActionPause, f.members[5]) // It confirms no end.
+	f.members = f.members[:5]
 	hold := f.startTalking(f.members[0])
 	for index := range 24 {
 		next := f.members[(index+1)%len(f.members)].PressButton(f.group, sim.PressConfig{})
@@ -26,7 +28,6 @@ func TestTurnoverWaitsOnlyUntilTheForwardedFramesExpire(t *testing.T) {
 }
 
 func TestPreemptionWaitsForOnlyOneCommit(t *testing.T) {
-	const commitRoundTripMs = 30
 	f := startSmallGroup(t)
 	for index := range 12 {
 		f.startTalking(f.members[index%len(f.members)])
@@ -35,9 +36,7 @@ func TestPreemptionWaitsForOnlyOneCommit(t *testing.T) {
 		f.requireWithin(2*time.Second, f.members[(index+1)%len(f.members)].PressButton(f.group, config).IsEnded)
 		f.RunFor(time.Second)
 	}
-	medianMs := f.requireEveryFrame().EmergencyToGrant.P50
-	require.Less(t, medianMs, 590.0+commitRoundTripMs)
-	expectSlowPreemption(t, medianMs)
+	require.Less(t, f.requireEveryFrame().EmergencyToGrant.P50, 470.0)
 }
 
 func TestReplicaCrashAtTheReleaseLosesNoFrame(t *testing.T) {

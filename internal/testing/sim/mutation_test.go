@@ -21,13 +21,14 @@ const maxMutationSeeds = 3000
 // mechanism, and that the detecting seed passes once the mechanism is restored.
 func TestRemovedMechanismCausesViolation(t *testing.T) {
 	for mechanism, expectedRule := range map[mutation.Mechanism]string{
-		mutation.EpochFence:   "overlapping_holds",
-		mutation.LeaseWait:    "overlapping_holds",
-		mutation.FrameExpiry:  "superseded_frame",
-		mutation.RestoreWait:  "overlapping_holds",
-		mutation.MaxBurst:     "max_burst",
-		mutation.Fsync:        "token_order",
-		mutation.RecoveryRule: "token_order",
+		mutation.EpochFence:      "overlapping_holds",
+		mutation.LeaseWait:       "overlapping_holds",
+		mutation.FrameExpiry:     "superseded_frame",
+		mutation.EndConfirmation: "superseded_frame",
+		mutation.RestoreWait:     "overlapping_holds",
+		mutation.MaxBurst:        "max_burst",
+		mutation.Fsync:           "token_order",
+		mutation.RecoveryRule:    "token_order",
 	} {
 		t.Run(string(mechanism), func(t *testing.T) {
 			mutation.Remove(mechanism)

@@ -106,10 +106,35 @@ function renderTone(getDelay: (sequence: number) => number): Float32Array {
   return output.subarray(output.findIndex(Boolean), output.findLastIndex(Boolean) + 1);
 }
 
-test("on a mobile link the delay grows smoothly until a retransmission causes no gap", () => {
-  const output = renderTone((sequence) => (sequence === 100 ? 13 : 5));
-  const steps = output.subarray(1).map((sample, index) => Math.abs(sample - (output[index] ?? 0)));
-  expect(steps.reduce((a, b) => Math.max(a, b))).toBeLessThan(0.03);
+/** Returns the greatest difference between samples that are one period of the tone apart. */
+function measureDistortion(output: Float32Array): number {
+  const steps = output.subarray(240).map((sample, index) => Math.abs(sample - (output[index] ?? 0)));
+  return steps.reduce((a, b) => Math.max(a, b));
+}
+
+test("after one late frame the delay grows smoothly until a retransmission causes no gap", () => {
+  const output = renderTone((sequence) => (sequence === 2 ? 11 : sequence === 100 ? 13 : 5));
+  expect(measureDistortion(output.subarray(10 * FRAME_SAMPLES))).toBeLessThan(0.001);
+});
+
+test("on a mobile link without late frames the delay does not grow", () => {
+  expect(renderTone(() => 5)).toHaveLength(150 * FRAME_SAMPLES);
+});
+
+test("after a stall the delay falls again, at the same pitch", () => {
+  const output = renderTone((sequence) => (sequence === 20 ? 14 : 1));
+  expect(output.length).toBeLessThan(152 * FRAME_SAMPLES);
+  expect(measureDistortion(output.subarray(output.lastIndexOf(0) + 1))).toBeLessThan(0.001);
+});
+
+test("a burst ends only after its last sample", () => {
+  const [mixer, burst] = [createMixer({ sequence: 1 }), { group: "north", token: 1n }];
+  mixer.endBurst(burst);
+  const endedCounts = Array.from({ length: 7 }, (_, period) => {
+    mixer.render(new Float32Array(FRAME_SAMPLES), period * FRAME_SAMPLES, 0);
+    return mixer.takeEndedBursts().length;
+  });
+  expect(endedCounts).toEqual([0, 0, 0, 0, 0, 1, 0]);
 });
 
 test("on a local network the delay stays short", () => {

@@ -1,5 +1,5 @@
 import { FRAME_SAMPLES } from "./format";
-import { stretchFrame } from "./stretch";
+import { compressFrame, MAX_PERIOD_SAMPLES, stretchFrame } from "./time_scale";
 
 /** Playout starts 80 ms after the first frame of a burst or an underrun, or sooner if its expiry requires. */
 const JITTER_BUFFER_SAMPLES = 4 * FRAME_SAMPLES;
@@ -11,8 +11,10 @@ const EXPIRY_MARGIN_SAMPLES = FRAME_SAMPLES;
 const LOCAL_SLACK_SAMPLES = 16 * FRAME_SAMPLES;
 /** With at most this slack, a late frame that still plays causes no gap of 200 ms. */
 const MAX_INITIAL_SLACK_SAMPLES = 8.5 * FRAME_SAMPLES;
-/** With this slack, a retransmission timeout of TCP causes none either. Every other frame is stretched until then. */
-const TARGET_SLACK_SAMPLES = 5 * FRAME_SAMPLES;
+/** With this slack, a retransmission of TCP causes no gap at all. It applies while frames arrive late. */
+const LOSSY_SLACK_SAMPLES = 5 * FRAME_SAMPLES;
+/** One minute of audio without a late frame ends that, so a link has at most about one pause per minute. */
+const LOSSY_FRAME_COUNT = 3000;
 
 export interface DecodedFrame {
   group: string;
@@ -28,12 +30,15 @@ export interface DecodedFrame {
 
 export type PlayedFrame = Pick<DecodedFrame, "group" | "token">;
 
+const NO_BURSTS: readonly PlayedFrame[] = [];
+
 interface Stream {
   token: bigint;
   nextSequence: number;
   /** The sample index at which frame nextSequence starts. */
   nextIndex: number;
-  isLocal: boolean;
+  /** The slack of the first frame if the network is local. */
+  localSlack: number | undefined;
   /** Bounded by the frame lifetime: frames do not overlap, and each ends before its expiry. */
   queue: (DecodedFrame & { startIndex: number })[];
 }
@@ -42,19 +47,45 @@ interface Stream {
 export class Mixer {
   private readonly streams = new Map<string, Stream>();
   private readonly playedFrames: PlayedFrame[] = [];
+  private endingBursts: PlayedFrame[] = [];
+  /** The number of further frames for which the link counts as lossy. */
+  private lossyFrameCount = 0;
 
   /** Returns the frames whose last sample has been rendered since the previous call. */
   takePlayedFrames(): PlayedFrame[] {
     return this.playedFrames.splice(0);
   }
 
+  /** Declares that no further frame of burst follows. */
+  endBurst(burst: PlayedFrame): void {
+    this.endingBursts.push(burst);
+  }
+
+  /** Returns the bursts of endBurst, each once, of which nothing is left to render. */
+  takeEndedBursts(): readonly PlayedFrame[] {
+    if (this.endingBursts.length === 0) return NO_BURSTS;
+    const ended = this.endingBursts.filter(
+      ({ group, token }) => !this.streams.get(group)?.queue.some((frame) => frame.token <= token),
+    );
+    this.endingBursts = this.endingBursts.filter((burst) => !ended.includes(burst));
+    return ended;
+  }
+
   /** Schedules frame at or after the sample index currentIndex, unless it cannot end in time. */
   addFrame(frame: DecodedFrame, currentIndex: number): void {
     const latestIndex = frame.expiryIndex - frame.samples.length;
+    const arrivalSlack = latestIndex - currentIndex;
     let stream = this.streams.get(frame.group);
     if (!stream || frame.token > stream.token) {
-      const isLocal = latestIndex - currentIndex > LOCAL_SLACK_SAMPLES;
-      stream = { token: frame.token, nextSequence: frame.sequence, nextIndex: -Infinity, isLocal, queue: [] };
+      const localSlack =
+        arrivalSlack > LOCAL_SLACK_SAMPLES ? arrivalSlack - JITTER_BUFFER_SAMPLES : undefined;
+      stream = {
+        token: frame.token,
+        nextSequence: frame.sequence,
+        nextIndex: -Infinity,
+        localSlack,
+        queue: [],
+      };
       this.streams.set(frame.group, stream);
     }
     if (frame.token < stream.token) return;
@@ -65,7 +96,7 @@ export class Mixer {
         currentIndex < gapEndIndex + 2 * FRAME_SAMPLES ? gapEndIndex : Infinity,
         Math.max(
           currentIndex + JITTER_BUFFER_SAMPLES,
-          stream.isLocal ? 0 : latestIndex - MAX_INITIAL_SLACK_SAMPLES,
+          stream.localSlack === undefined ? latestIndex - MAX_INITIAL_SLACK_SAMPLES : 0,
         ),
         latestIndex - EXPIRY_MARGIN_SAMPLES,
       );
@@ -73,9 +104,15 @@ export class Mixer {
     }
     stream.nextSequence = frame.sequence + 1;
     if (startIndex > latestIndex) return;
-    const needsDelay = !stream.isLocal && latestIndex - startIndex > TARGET_SLACK_SAMPLES;
-    const isStretched = needsDelay && frame.sequence % 2 === 1 && frame.samples.length === FRAME_SAMPLES;
-    const samples = isStretched ? stretchFrame(frame.samples) : frame.samples;
+    this.lossyFrameCount =
+      arrivalSlack < MAX_INITIAL_SLACK_SAMPLES ? LOSSY_FRAME_COUNT : Math.max(0, this.lossyFrameCount - 1);
+    const slack = latestIndex - startIndex;
+    // The capture times of a browser vary by about a frame, which on a local network is no reason for a change.
+    const excessSlack =
+      stream.localSlack === undefined
+        ? slack - (this.lossyFrameCount > 0 ? LOSSY_SLACK_SAMPLES : MAX_INITIAL_SLACK_SAMPLES)
+        : Math.min(0, slack - stream.localSlack + FRAME_SAMPLES);
+    const samples = scaleFrame(frame, excessSlack, startIndex - currentIndex);
     stream.nextIndex = startIndex + samples.length;
     stream.queue.push({ ...frame, samples, startIndex });
   }
@@ -97,4 +134,14 @@ export class Mixer {
       }
     }
   }
+}
+
+/**
+ * Returns the samples of frame, which every other frame scales toward the target delay. excessSlack is by how much it
+ * would start too early, and lead is how long it waits, both in samples.
+ */
+function scaleFrame({ sequence, samples }: DecodedFrame, excessSlack: number, lead: number): Float32Array {
+  if (sequence % 2 === 0 || samples.length !== FRAME_SAMPLES) return samples;
+  if (excessSlack > MAX_PERIOD_SAMPLES / 2) return stretchFrame(samples);
+  return excessSlack < -MAX_PERIOD_SAMPLES && lead > FRAME_SAMPLES ? compressFrame(samples) : samples;
 }

@@ -13,6 +13,8 @@ export class Speaker {
   readonly replay: ReplayPlayer;
   /** Called for a frame shortly after the audio thread has handed it to the device. */
   onFramePlayed: ((frame: PlayedFrame) => void) | undefined;
+  /** Called for a burst of endBurst once none of its frames can play any more. */
+  onBurstEnded: ((burst: PlayedFrame) => void) | undefined;
   private readonly playout: AudioWorkletNode;
   private readonly decoders = new Map<string, ReturnType<typeof createOpusDecoder>>();
 
@@ -20,8 +22,8 @@ export class Speaker {
     this.analyser = new AnalyserNode(context, { fftSize: 512 });
     this.replay = new ReplayPlayer(this.analyser);
     this.playout = new AudioWorkletNode(context, "playout", { numberOfInputs: 0, outputChannelCount: [1] });
-    this.playout.port.onmessage = ({ data }: MessageEvent<PlayedFrame[]>) =>
-      data.forEach((frame) => this.onFramePlayed?.(frame));
+    this.playout.port.onmessage = ({ data }: MessageEvent<PlayedFrame[] | PlayedFrame>) =>
+      Array.isArray(data) ? data.forEach((frame) => this.onFramePlayed?.(frame)) : this.onBurstEnded?.(data);
     this.playout.connect(this.analyser).connect(context.destination);
   }
 
@@ -50,6 +52,14 @@ export class Speaker {
       const frame: DecodedFrame = { group, token, sequence, gain, samples, expiryIndex, expiryWallTime };
       this.playout.port.postMessage(frame, [samples.buffer]);
     });
+  }
+
+  /** Declares that playFrame gets no further frame of burst. */
+  endBurst(burst: PlayedFrame): void {
+    const pendingDecoder = this.decoders.get(burst.group);
+    // The message must follow the frames that wait for their decoder.
+    if (pendingDecoder) void pendingDecoder.then(() => this.playout.port.postMessage(burst));
+    else this.onBurstEnded?.(burst);
   }
 
   playTone(tone: Tone): void {

@@ -1,6 +1,6 @@
 // The processors that run on the audio thread.
 import { FRAME_SAMPLES, type CapturedSamples } from "./format";
-import { Mixer, type DecodedFrame } from "./mixer";
+import { Mixer, type DecodedFrame, type PlayedFrame } from "./mixer";
 
 // TypeScript's DOM library does not declare AudioWorkletGlobalScope.
 declare const currentFrame: number;
@@ -38,20 +38,24 @@ class CaptureProcessor extends AudioWorkletProcessor {
   }
 }
 
-/** Plays the DecodedFrame messages, and answers with arrays of the frames that it has played. */
+/**
+ * Plays the DecodedFrame messages, and answers with arrays of the frames that it has played. A message without samples
+ * ends a burst, and is echoed after its last frame.
+ */
 class PlayoutProcessor extends AudioWorkletProcessor {
   private readonly mixer = new Mixer();
   private nextReportIndex = 0;
 
   constructor() {
     super();
-    this.port.onmessage = ({ data: frame }: MessageEvent<DecodedFrame>) =>
-      this.mixer.addFrame(frame, currentFrame);
+    this.port.onmessage = ({ data }: MessageEvent<DecodedFrame | PlayedFrame>) =>
+      "samples" in data ? this.mixer.addFrame(data, currentFrame) : this.mixer.endBurst(data);
   }
 
   process(_inputs: Float32Array[][], outputs: Float32Array[][]): boolean {
     const output = outputs[0]?.[0];
     if (output) this.mixer.render(output, currentFrame, Date.now());
+    for (const burst of this.mixer.takeEndedBursts()) this.port.postMessage(burst);
     if (currentFrame < this.nextReportIndex) return true;
     this.nextReportIndex = currentFrame + REPORT_INTERVAL_SAMPLES;
     const playedFrames = this.mixer.takePlayedFrames();

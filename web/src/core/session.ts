@@ -218,6 +218,10 @@ export class Session implements ConnectionListener, MembershipListener {
         if (event.type === "joined" && this.reception.getReceiver(event.group).refusalReason)
           this.requestMissedBursts(event.group);
         if (event.group) this.reception.handleEvent(event);
+        if (event.requestsConfirmation) {
+          const isSource = (other: Connection) => other !== connection && other.activeGroups.has(event.group);
+          this.reception.handleEndRequest(connection, event, this.pool.connections.some(isSource));
+        }
         break;
       }
       case "floor":

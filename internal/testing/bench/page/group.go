@@ -1,6 +1,7 @@
 package page
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,11 +14,13 @@ const (
 	jitterBufferDelay = 4 * client.FrameDuration
 	maxRefillGap      = 8 * client.FrameDuration
 	expiryMargin      = client.FrameDuration
-	localSlack        = 16 * client.FrameDuration
+	minLocalSlack     = 16 * client.FrameDuration
 	maxInitialSlack   = 170 * time.Millisecond
-	targetSlack       = 5 * client.FrameDuration
-	// pitchPeriod is the mean by which a stretched frame is longer.
-	pitchPeriod      = 6 * time.Millisecond
+	lossySlack        = 5 * client.FrameDuration
+	lossyFrameCount   = 3000
+	maxPitchPeriod    = client.FrameDuration / 2
+	// scalingStep is the mean by which a scaled frame of real speech is longer or shorter.
+	scalingStep      = 5 * time.Millisecond
 	burstSettleDelay = 600 * time.Millisecond
 )
 
@@ -40,9 +43,12 @@ type group struct {
 	nextSequence uint32
 	// nextStart is when frame nextSequence starts to play, or zero before the first frame of a burst.
 	nextStart client.Time
-	isLocal   bool
-	queue     []scheduledFrame
-	timer     *client.Timer
+	// localSlack is the slack of the burst's first frame if the network is local, and otherwise zero.
+	localSlack time.Duration
+	queue      []scheduledFrame
+	// endRequesters are the gateways that wait until the burst of highestToken has played.
+	endRequesters []*connection
+	timer         *client.Timer
 }
 
 type scheduledFrame struct {
@@ -113,6 +119,12 @@ func (g *group) handleFloor(c *connection, floor browser.FloorState) {
 }
 
 func (g *group) handleEvent(c *connection, event browser.EventFields) {
+	isDelivering := func(other *connection) bool { return other != c && other.activeGroups[g.name] }
+	mayGetFrames := int(g.nextSequence) < event.FrameCount && slices.ContainsFunc(g.page.connections, isDelivering)
+	if event.RequestsConfirmation && event.Token == g.highestToken && !mayGetFrames {
+		g.nextSequence, g.endRequesters = math.MaxUint32, append(g.endRequesters, c)
+		g.playDueFrames()
+	}
 	switch {
 	case event.Type == client.EventBurstStarted:
 		g.raiseFence(event.Token)
@@ -144,7 +156,7 @@ func (g *group) reportPlayout(token uint64) {
 
 func (g *group) raiseFence(token uint64) {
 	if token > g.highestToken {
-		g.highestToken, g.nextSequence, g.nextStart = token, 0, 0
+		g.highestToken, g.nextSequence, g.nextStart, g.endRequesters = token, 0, 0, nil
 	}
 }
 
@@ -157,11 +169,14 @@ func (g *group) acceptFrame(frame browser.Frame, expiry client.Time) {
 	}
 	start := g.nextStart.Add(time.Duration(frame.Sequence-g.nextSequence) * client.FrameDuration)
 	latestStart := expiry.Add(-client.FrameDuration)
+	arrivalSlack := latestStart.Sub(now)
 	if g.nextStart == 0 {
-		g.isLocal = latestStart.Sub(now) > localSlack
+		if g.localSlack = 0; arrivalSlack > minLocalSlack {
+			g.localSlack = arrivalSlack - jitterBufferDelay
+		}
 	}
 	if g.nextStart == 0 || start < now || start > latestStart {
-		if start = min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin)); !g.isLocal {
+		if start = min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin)); g.localSlack == 0 {
 			start = max(start, latestStart.Add(-maxInitialSlack))
 		}
 		if gapEnd := g.nextStart.Add(maxRefillGap); now < gapEnd.Add(2*client.FrameDuration) {
@@ -174,12 +189,30 @@ func (g *group) acceptFrame(frame browser.Frame, expiry client.Time) {
 	}
 	played := client.Frame{Group: g.name, Token: frame.Token, Sequence: frame.Sequence, Payload: frame.Payload}
 	g.nextStart, g.queue = start.Add(client.FrameDuration), append(g.queue, scheduledFrame{played, start, expiry})
-	if !g.isLocal && latestStart.Sub(start) > targetSlack && frame.Sequence%2 == 1 {
-		g.nextStart = g.nextStart.Add(pitchPeriod)
+	if g.page.lossyFrameCount = max(g.page.lossyFrameCount-1, 0); arrivalSlack < maxInitialSlack {
+		g.page.lossyFrameCount = lossyFrameCount
+	}
+	switch excessSlack := g.computeExcessSlack(latestStart.Sub(start)); {
+	case frame.Sequence%2 == 0:
+	case excessSlack > maxPitchPeriod/2:
+		g.nextStart = g.nextStart.Add(scalingStep)
+	case excessSlack < -maxPitchPeriod && start.Sub(now) > client.FrameDuration:
+		g.nextStart = g.nextStart.Add(-scalingStep)
 	}
 	if len(g.queue) == 1 {
 		g.timer.ResetAt(start)
 	}
+}
+
+// computeExcessSlack returns by how much a frame with slack starts too early.
+func (g *group) computeExcessSlack(slack time.Duration) time.Duration {
+	switch {
+	case g.localSlack != 0:
+		return min(slack-g.localSlack+client.FrameDuration, 0)
+	case g.page.lossyFrameCount > 0:
+		return slack - lossySlack
+	}
+	return slack - maxInitialSlack
 }
 
 func (g *group) playDueFrames() {
@@ -194,4 +227,12 @@ func (g *group) playDueFrames() {
 			g.page.config.OnFrame(next.Frame)
 		}
 	}
+	if len(g.endRequesters) > 0 && client.Now() < g.nextStart { // The page confirms after the frame's last sample.
+		g.timer.ResetAt(g.nextStart)
+		return
+	}
+	for _, c := range g.endRequesters {
+		c.send(message{"type": "confirm_end", "group": g.name, "token": formatToken(g.highestToken)})
+	}
+	g.endRequesters = nil
 }

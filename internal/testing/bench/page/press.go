@@ -45,6 +45,8 @@ type press struct {
 	// answeredAt is when the target last answered, or became the target.
 	answeredAt                  client.Time
 	confirmedCount, copiedCount int
+	// routeCount counts the routes that were opened, and the frames that were copied to a standby.
+	routeCount int
 	// routes has target and, until that answers, its predecessors.
 	routes                  map[*connection]*route
 	target, uploadedThrough *connection
@@ -77,6 +79,7 @@ func (p *press) moveTo(c *connection) {
 
 func (p *press) openRoute(c *connection) {
 	nextSequence := p.countFramesOlderThan(resendWindow)
+	p.routeCount++
 	p.routes[c] = &route{firstSequence: nextSequence, nextSequence: nextSequence}
 	c.send(message{
 		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority,
@@ -85,7 +88,11 @@ func (p *press) openRoute(c *connection) {
 }
 
 func (p *press) closeRoute(c *connection, messageType string) {
-	c.send(message{"type": messageType, "group": p.group.name})
+	closing := message{"type": messageType, "group": p.group.name}
+	if messageType == "release" && p.routeCount == 1 {
+		closing["sealedToken"] = formatToken(p.token)
+	}
+	c.send(closing)
 	delete(p.routes, c)
 }
 
@@ -146,6 +153,7 @@ func (p *press) copyOverdueFrames(standby *connection) {
 		if p.phase == phaseReleasing {
 			capturedAt = min(capturedAt, p.phaseStart.Add(-minCopyAge))
 		}
+		p.routeCount++
 		p.transmitFrame(standby, p.copiedCount, capturedAt)
 	}
 }

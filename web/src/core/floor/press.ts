@@ -73,6 +73,7 @@ export class Press {
   private repeatReleaseUntil: number | undefined;
   private confirmedCount = 0;
   private copiedCount = 0;
+  private openedRouteCount = 0;
   private target: PressConnection | undefined;
   /** The target and, until it answers, its predecessors: a planned move is make-before-break. */
   private readonly routes = new Map<PressConnection, Route>();
@@ -177,7 +178,11 @@ export class Press {
     if (this.phase === "ended") return;
     if (this.isOpen) this.reason = reason;
     this.setPhase("ended");
-    for (const connection of this.routes.keys()) connection.send({ type: "release", group: this.group });
+    // An ended press sends no frame. If one gateway has had them all, the next hold need not wait for their expiry.
+    const isSealed = this.openedRouteCount === 1 && this.copiedCount === 0;
+    const sealedToken = isSealed ? String(this.token) : undefined;
+    for (const connection of this.routes.keys())
+      connection.send({ type: "release", group: this.group, sealedToken });
     this.routes.clear();
   }
 
@@ -271,6 +276,7 @@ export class Press {
     const resendFrom = readClock() - RESEND_WINDOW_MS;
     const nextSequence =
       this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.frames.length;
+    this.openedRouteCount++;
     this.routes.set(connection, {
       isGranted: false,
       isLate: false,

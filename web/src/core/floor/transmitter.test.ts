@@ -15,12 +15,14 @@ class RecordingGateway {
   roundTripTime = 0;
   unsentUpload: { group: string; token: string } | undefined;
   readonly log: (string | number)[] = [];
+  sealedToken: string | undefined;
 
   constructor() {
     this.offset.addSample(0, 0, 0);
   }
 
   send(message: PageMessage) {
+    if (message.type === "release") this.sealedToken = message.sealedToken;
     this.log.push(
       message.type === "press" ? `press ${message.request} from ${message.nextSequence}` : message.type,
     );
@@ -96,6 +98,17 @@ test("an unanswered press is refused within 2 s, and cancelled", async () => {
   expect(tones).toEqual(["refused"]);
   expect(first.log).toEqual(["press 1 from 0", "release"]);
 });
+
+test.each([false, true])(
+  "a hold is sealed only if no other gateway has had it (moved: %s)",
+  async (isMoved) => {
+    await first.grantFloor();
+    captureFrames(20);
+    if (isMoved) press.moveTo(second);
+    press.end();
+    expect([first.sealedToken, second.sealedToken]).toEqual([isMoved ? undefined : String(TOKEN), undefined]);
+  },
+);
 
 test("lease expiry on the local clock is final", async () => {
   await first.grantFloor();

@@ -156,6 +156,8 @@ export interface HandsetEvent {
   leaseExpiry?: number;
   /** A "burst_ended" has it only if the talker has stated the end, so that no upload can extend the burst. */
   frameCount?: number;
+  /** The gateway expects a "confirm_end" for this "burst_ended". */
+  requestsConfirmation?: boolean;
   /** Of a grant, in base64. An upload presents it. */
   ticket?: string;
   rejection?: Rejection;
@@ -278,8 +280,10 @@ export type PageMessage =
   | { type: "mode"; mode: "primary"; isClosing: true }
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
-  /** request is set if the press was made through another gateway. */
-  | { type: "release"; group: string; request?: number }
+  /** request is set if the press was made through another gateway, and sealedToken if no other has had its frames. */
+  | { type: "release"; group: string; request?: number; sealedToken?: string }
+  /** The page will play no further frame up to token. */
+  | { type: "confirm_end"; group: string; token: string }
   | { type: "abandon"; group: string }
   | { type: "watch_alarms" }
   | { type: "watch"; groups: string[] }

@@ -24,3 +24,11 @@ test("superseded, own and expired frames are rejected", () => {
   expect(offerFrame(receiver, 10n, 0, readClock())).toBe(false);
   expect(offerFrame(receiver, 10n, 0)).toBe(true);
 });
+
+test("a burst closes only if no awaited frame is missing, and then accepts no frame", () => {
+  const receiver = new GroupReceiver(vi.fn());
+  offerFrame(receiver, 7n, 0);
+  expect([receiver.tryCloseBurst(7n, 2), receiver.tryCloseBurst(6n, 0)]).toEqual([false, false]);
+  expect(receiver.tryCloseBurst(7n, 0)).toBe(true);
+  expect([offerFrame(receiver, 7n, 1), offerFrame(receiver, 8n, 0)]).toEqual([false, true]);
+});

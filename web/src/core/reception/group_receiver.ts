@@ -78,6 +78,13 @@ export class GroupReceiver {
     this.onBurstEnd(burst);
   }
 
+  /** Rejects all further frames of token unless one before awaitedCount may still play, and returns whether it does. */
+  tryCloseBurst(token: bigint, awaitedCount: number): boolean {
+    if (token !== this.highestToken || this.nextSequence < awaitedCount) return false;
+    this.nextSequence = Infinity;
+    return true;
+  }
+
   /** Rejects the bursts before this page's own, and its own frames, which the standby gateway may deliver. */
   fenceOwnToken(token: bigint): void {
     if (token >= this.highestToken) this.raiseFence(token, undefined);

@@ -22,6 +22,8 @@ export class Reception {
   readonly reports: PlayoutReports;
   readonly suspensions = new SuspensionLog();
   private readonly receivers = new Map<string, GroupReceiver>();
+  /** For each group, the gateways that wait until the speaker has played the burst of token. */
+  private readonly endRequests = new Map<string, { token: bigint; connection: Pick<Connection, "send"> }[]>();
 
   constructor(
     private readonly account: Account,
@@ -33,6 +35,7 @@ export class Reception {
     this.monitoredTokens = new MonitoredTokens(account, this.catchUp.tokens, membership);
     speaker.onFramePlayed = ({ group, token }) =>
       this.catchUp.countPlayedFrames({ group, token: String(token) }, 1);
+    speaker.onBurstEnded = ({ group, token }) => this.confirmEnd(group, token);
   }
 
   getReceiver(group: string): GroupReceiver {
@@ -103,9 +106,29 @@ export class Reception {
     }
   }
 
+  /**
+   * Tells connection when the burst that event ends has played, so that the next talker need not wait for its expiry.
+   * hasOtherSource says that another gateway may still deliver frames that are missing.
+   */
+  handleEndRequest(connection: Pick<Connection, "send">, event: HandsetEvent, hasOtherSource: boolean): void {
+    const [group, token] = [event.group, BigInt(event.token)];
+    if (!this.getReceiver(group).tryCloseBurst(token, hasOtherSource ? (event.frameCount ?? 0) : 0)) return;
+    const earlier = this.endRequests.get(group)?.filter((request) => request.token === token) ?? [];
+    this.endRequests.set(group, [...earlier, { token, connection }]);
+    this.speaker.endBurst({ group, token });
+  }
+
   handleOwnHold(group: string, token: bigint): void {
     this.getReceiver(group).fenceOwnToken(token);
     this.catchUp.tokens.closeToken(group, token);
+  }
+
+  private confirmEnd(group: string, token: bigint): void {
+    const requests = this.endRequests.get(group);
+    if (requests?.[0]?.token !== token) return;
+    this.endRequests.delete(group);
+    for (const { connection } of requests)
+      connection.send({ type: "confirm_end", group, token: String(token) });
   }
 
   private selectGain(group: string, burst: Burst, isTalking: boolean): number {

@@ -1,0 +1,18 @@
+package subscription
+
+import (
+	"ringtalk/internal/base/wire"
+)
+
+// SendEndReport sends report to the parents whose frames may not have expired. It omits one that is loaded, which asks
+// for the report if it has the capacity and a request waits.
+func (r *Receiver) SendEndReport(report *wire.EndReport) {
+	for _, parent := range r.parents {
+		// The only parent of a gateway's handset delivers past this receiver.
+		hasDelivered := len(r.parents) == 1 || r.env.Scheduler.Since(parent.deliveredAt) < PlayoutDeadline
+		session := parent.Session()
+		if hasDelivered && session != nil && session.ProtocolVersion() >= wire.ProtocolVersion4 && !parent.IsLoaded() {
+			session.SendProto(wire.KindEndReport, report)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+const (
+	// maxConfirmedTurnover and minTimedTurnover separate the two ways in which a wait can end, on wideAreaLink.
+	maxConfirmedTurnover = 370 * time.Millisecond
+	minTimedTurnover     = 400 * time.Millisecond
+)
+
+// measureTurnover lets the second member follow a burst of the first, and returns the time from release to grant.
+// handleRelease, unless it is nil, runs at the release.
+func (f *fixture) measureTurnover(handleRelease func()) time.Duration {
+	f.t.Helper()
+	hold := f.startTalking(f.members[0])
+	next := f.enqueuePress(f.members[1])
+	f.RunFor(time.Second + time.Duration(f.Random().IntN(80))*time.Millisecond)
+	hold.ReleaseButton()
+	releasedAt := f.Now()
+	if handleRelease != nil {
+		handleRelease()
+	}
+	f.requireWithin(2*time.Second, next.IsGranted)
+	turnover := f.Now() - releasedAt
+	f.RunFor(2 * time.Second)
+	return turnover
+}
+
+func TestConfirmedEndShortensTheTurnoverOfASmallGroup(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		f := startSmallGroupWithSeed(t, seed)
+		require.Less(t, f.measureTurnover(nil), maxConfirmedTurnover)
+		f.requireEveryFrame()
+	})
+}
+
+func TestConfirmationsOfFanoutServersAndRelaysChildrenAreAggregated(t *testing.T) {
+	f := startCluster(t, 9)
+	relay := handset.RelayConfig{UplinkBitsPerSecond: 500_000}
+	f.createGroup(true, append(f.AddHandsets(110, handset.RelayConfig{}), f.AddHandsets(10, relay)...))
+	require.Less(t, f.measureTurnover(nil), 450*time.Millisecond)
+	require.EqualValues(t, 1, f.FindController(f.group).Node.Controller.Stats().ConfirmedEnds)
+	require.Positive(t, f.requireEveryFrame().RelayedFrames)
+}
+
+func TestTurnoverWaitsForTheSlowestListener(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		f := startSmallGroupWithSeed(t, seed)
+		f.measureTurnover(func() { f.StallLinks(time.Duration(180+20*seed)*time.Millisecond, f.members[2]) })
+		f.requirePromises()
+	})
+}
+
+func TestSilentListenerKeepsTheTimer(t *testing.T) {
+	f := startSmallGroup(t)
+	turnover := f.measureTurnover(func() { f.InjectHandsetFault(workload.ActionPause, f.members[2]) })
+	require.Greater(t, turnover, minTimedTurnover)
+	f.requirePromises()
+}
+
+func TestDepartedListenerKeepsTheTimer(t *testing.T) {
+	f := startSmallGroup(t)
+	leaving := f.members[2]
+	turnover := f.measureTurnover(func() {
+		leaving.CallAfter(100*time.Millisecond, func() { leaving.Core.Leave(f.group.Name) })
+	})
+	require.Greater(t, turnover, minTimedTurnover)
+}
+
+func TestLostConfirmationIsRequested(t *testing.T) {
+	f := startSmallGroup(t)
+	listener := f.members[2]
+	listener.OnEvent = func(event handset.Event) {
+		if event.Type == handset.EventBurstEnded && event.Talker == "" && event.Token == 1 {
+			listener.SetLink(netem.Profile{LossPercent: 100})
+			listener.CallAfter(time.Millisecond, func() { listener.SetLink(wideAreaLink) })
+		}
+	}
+	f.measureTurnover(nil)
+	require.EqualValues(t, 1, f.FindController(f.group).Node.Controller.Stats().ConfirmedEnds)
+	f.requireEveryFrame()
+}
+
+// A server that has reported the end still has unexpired frames, which a joining listener must not get.
+func TestListenerThatJoinsAfterTheReportGetsNoFrame(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, seed uint64) {
+		f := startSmallGroupWithSeed(t, seed)
+		joining := f.members[3]
+		for _, member := range f.members {
+			member.SetLink(netem.Profile{Delay: time.Millisecond})
+		}
+		joining.Call(func() { joining.Core.Leave(f.group.Name) })
+		f.RunFor(time.Second)
+		f.measureTurnover(func() {
+			joining.CallAfter(time.Duration(120+15*seed)*time.Millisecond, func() { _ = joining.Core.Join(f.group.Name) })
+		})
+		require.Zero(t, f.checkHistory().Violations["P1"])
+	})
+}
+
+func TestPageKeepsTheTimerUnlessItConfirms(t *testing.T) {
+	f := startGroupOfPages(t, 1)
+	page := f.addPages(f.listOtherServers(f.ListReplicas(f.group)...)[0])[0]
+	require.Greater(t, f.measureTurnover(nil), minTimedTurnover)
+	page.OnEvent = func(event handset.Event) {
+		if event.Type == handset.EventBurstEnded {
+			page.Core.ConfirmEnd(event.Group, event.Token, 0)
+		}
+	}
+	require.Less(t, f.measureTurnover(nil), maxConfirmedTurnover)
+	f.requireEveryFrame()
+}
+
+func TestServerOfThePreviousReleaseKeepsTheTimer(t *testing.T) {
+	f := startSmallGroup(t)
+	f.Servers[0].ProtocolVersion = wire.ProtocolVersion3
+	f.InjectServerFault(workload.ActionKill, f.Servers[0]).EndAfter(time.Second)
+	f.RunFor(20 * time.Second)
+	require.Greater(t, f.measureTurnover(nil), minTimedTurnover)
+	f.requireEveryFrame()
+}
+
+// The grant of an emergency commits before the listeners have confirmed, and only its leader knows their confirmations.
+func TestServerCrashDuringAPreemptionSupersedesNoFrame(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		f := startSmallGroupWithSeed(t, seed)
+		f.startTalking(f.members[0])
+		f.RunFor(time.Second)
+		emergency := f.members[1].PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency})
+		f.RunFor(time.Duration(100+40*(seed/3)) * time.Millisecond)
+		f.InjectServerFault(workload.ActionKill, f.ListReplicas(f.group)[seed%3]).EndAfter(10 * time.Millisecond)
+		f.requireWithin(3*time.Second, emergency.IsGranted)
+		f.RunFor(time.Second)
+		f.requirePromises()
+	})
+}
