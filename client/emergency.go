@@ -19,6 +19,7 @@ func (h *Handset) SelectEmergencyGroup() (group string) {
 }
 
 func (s *scanner) selectTalkGroup() string {
+	s.endReadBack()
 	selection := s.selection.clone()
 	previous := selection.Selected
 	if selection.Selected = s.findEmergencyGroup(); selection.Selected == previous {

@@ -20,6 +20,8 @@ type Event struct {
 	// Talker is the name of the handset that holds the floor, and Priority that of its request.
 	Talker   string
 	Priority Priority
+	// IsOrder is set in EventGranted, EventBurstStarted and EventBurstMissed. See Handset.PressOrder.
+	IsOrder bool
 	// Lease is how long from now the hold may last without a further EventLeaseRenewed.
 	Lease time.Duration
 	// RetryAfter is, with ReasonOverloaded, how long further presses of this priority are refused too.
@@ -97,6 +99,7 @@ func convertEvent(event handset.Event) Event {
 		Reason:     Reason(event.Reason),
 		Talker:     event.Talker,
 		Priority:   Priority(event.Priority),
+		IsOrder:    event.IsOrder,
 		Lease:      event.Lease,
 		RetryAfter: event.RetryAfter,
 		MaxBurst:   event.MaxBurst,

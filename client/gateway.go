@@ -22,14 +22,23 @@ import (
 // because only the user knows when it has stopped talking. For the same reason, the recording is complete only
 // after Release or UploadBurst: call the latter if no EventBurstStored follows a hold that ended before Release.
 func (h *Handset) Resume(group string, request RequestID, priority Priority, nextSequence uint32) error {
+	return h.callInline(func() error { return h.resumePress(group, request, priority, nextSequence) })
+}
+
+// ResumeOrder is Resume for PressOrder.
+func (h *Handset) ResumeOrder(group string, request RequestID, nextSequence uint32) error {
 	return h.callInline(func() error {
-		err := h.scanner.joinGroup(group, false)
-		if err == nil {
-			h.scanner.setPressOpen(group, true)
-			err = h.inline.Resume(group, request, priority, nextSequence)
-		}
-		return err
+		defer h.inline.core.RequestOrder(group)
+		return h.resumePress(group, request, PriorityHigh, nextSequence)
 	})
+}
+
+func (h *Handset) resumePress(group string, request RequestID, priority Priority, nextSequence uint32) error {
+	if err := h.scanner.joinGroup(group, false); err != nil {
+		return err
+	}
+	h.scanner.setPressOpen(group, true)
+	return h.inline.Resume(group, request, priority, nextSequence)
 }
 
 // GetStateFile returns the path of a gateway's own file for the handset, beside the default Config.AlarmStore.

@@ -71,6 +71,9 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 			return err
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
+		if !config.ReportsPlayout { // Otherwise only the gateway's user knows what it has heard.
+			h.trackReadBacks()
+		}
 		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
 		h.inline.core.SetOutputQueue(func(group string, token uint64) { h.callbacks.pushEnd(h.inline.Now(), group, token) })
 		h.callbacks.confirmEnd = h.confirmEnd

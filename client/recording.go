@@ -80,6 +80,7 @@ type RecordingInfo struct {
 	Token    uint64
 	Talker   string
 	Priority Priority
+	IsOrder  bool
 	// StartedAt and ExpiresAt are on the servers' clocks. ExpiresAt is zero unless IsAvailable.
 	StartedAt, ExpiresAt time.Time
 	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
@@ -115,7 +116,7 @@ func convertRecordingInfo(info *wire.BurstInfo) *RecordingInfo {
 		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: Priority(info.Priority),
 		StartedAt: time.UnixMilli(info.StartedAtMs), FrameCount: int(info.FrameCount),
 		MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
-		IsComplete:        info.IsComplete(), IsAvailable: info.IsRecorded(),
+		IsComplete:        info.IsComplete(), IsAvailable: info.IsRecorded(), IsOrder: info.IsOrder,
 	}
 	if info.IsRecorded() {
 		converted.ExpiresAt = time.UnixMilli(info.ExpiresAtMs)

@@ -64,6 +64,9 @@ func (h *Handset) replayNextFrame() {
 				presentCount++
 			}
 		}
+		if r.recording.IsOrder {
+			h.scanner.awaitReadBack(group, token)
+		}
 		r.recording = Recording{}
 		h.inline.core.Recordings().ReportReplayedFrames(group, token, presentCount)
 		h.queueEvent(Event{Type: EventReplayEnded, Group: group, Token: token})

@@ -39,6 +39,8 @@ type scannedGroup struct {
 	hasOpenPress bool
 	// burst is the EventBurstStarted of the burst in progress, or nil.
 	burst *Event
+	// heardOrderToken is that of the latest order of which a frame was delivered.
+	heardOrderToken uint64
 	// activeAt is when that burst started or last had a frame, plus the handset's outages since then.
 	activeAt time.Time
 }
@@ -64,6 +66,7 @@ type scanner struct {
 	// certificateRole applies if the profile has no role.
 	certificateRole string
 	groups          map[string]*scannedGroup
+	readBack        readBack
 }
 
 func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
@@ -96,6 +99,7 @@ func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) 
 		return err
 	}
 	selection = selection.clone()
+	selection.ReadBackGroup = s.readBack.group
 	if s.hasProfile {
 		profile := s.subscriber.Profile()
 		if !followsNewIncidents {
@@ -171,6 +175,7 @@ func (s *scanner) setPressOpen(name string, isOpen bool) {
 
 func (s *scanner) handleEvent(event Event) {
 	s.onEvent(event)
+	s.followOrder(event)
 	if event.Type == EventProfileChanged {
 		s.hasProfile = true
 		if err := s.applySelection(s.selection, !s.defersIncidents); err != nil {
@@ -202,6 +207,7 @@ func (s *scanner) handleFrame(frame Frame) {
 	}
 	if s.isAudible(frame.Group) {
 		s.onFrame(frame)
+		s.noteHeardFrame(frame)
 	} else {
 		s.subscriber.ReportUnheard(frame.Group, frame.Token, ReasonOtherGroup)
 	}
@@ -228,6 +234,7 @@ type scanRank int
 const (
 	rankSilent scanRank = iota
 	rankOrdinary
+	rankOrder
 	rankBroadcast
 	rankEmergency
 )
@@ -243,6 +250,8 @@ func (s *scanner) rankGroup(name string, hasFrame bool) scanRank {
 		return rankEmergency
 	case slices.Contains(s.selection.Assigned.BroadcastGroups, name):
 		return rankBroadcast
+	case hasBurst && group.burst.IsOrder:
+		return rankOrder
 	}
 	return rankOrdinary
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -11,12 +12,14 @@ const MaxScannedGroups = 200
 // Selection says which group the user talks on and which others are scanned. The handset joins
 // and leaves groups to match it. The zero value follows the handset's profile and its incidents.
 //
-// Priority scan delivers the frames of one group at a time. An emergency burst wins, and then one in a broadcast group.
-// Otherwise the order is Selected, Incidents from the newest, the groups that they replaced, the home group and the
-// scan groups of Assigned, and Scanned.
+// Priority scan delivers the frames of one group at a time. An emergency burst wins, then one in a broadcast group,
+// and then an order. Otherwise the sequence is Selected, Incidents from the newest, the groups that they replaced,
+// the home group and the scan groups of Assigned, and Scanned.
 type Selection struct {
-	// Selected is the group that the talk button should use, or empty.
+	// Selected is the group that the user works in, or empty. The talk button should use GetTalkGroup.
 	Selected string `json:"selected,omitempty"`
+	// ReadBackGroup, unless it is empty, is the group of an order that awaits the user's reply. The handset maintains it.
+	ReadBackGroup string `json:"-"`
 	// Scanned lists further groups to listen to, in descending priority.
 	Scanned []string `json:"scanned,omitempty"`
 	// MixesAudio disables priority scan: the frames of all groups are delivered, as for a console.
@@ -55,16 +58,20 @@ func (h *Handset) SetSelection(selection Selection) error {
 	return h.callInline(func() error { return h.scanner.setSelection(selection) })
 }
 
-// SelectGroup changes only Selection.Selected, or returns ErrSelectionLocked.
+// SelectGroup changes Selection.Selected and ends the wait for a read-back, or returns ErrSelectionLocked.
 func (h *Handset) SelectGroup(group string) error {
 	return h.callInline(func() error {
 		selection := h.scanner.selection
 		if selection.Selected = group; !selection.MaySelect(group) {
 			return fmt.Errorf("%w: group %q cannot be selected", ErrSelectionLocked, group)
 		}
+		h.scanner.readBack.group = ""
 		return h.scanner.setSelection(selection)
 	})
 }
+
+// GetTalkGroup returns the group that the talk button should use. An incident does not change it before a read-back.
+func (s Selection) GetTalkGroup() string { return cmp.Or(s.ReadBackGroup, s.Selected) }
 
 func (s Selection) validate() error {
 	if len(s.Scanned) > MaxScannedGroups {
@@ -90,7 +97,7 @@ func (s Selection) listGroups() []string {
 			groups = append(groups, incident.Previous)
 		}
 	}
-	groups = slices.DeleteFunc(append(groups, s.Assigned.HomeGroup), func(group string) bool { return group == "" })
+	groups = slices.DeleteFunc(append(groups, s.Assigned.HomeGroup, s.ReadBackGroup), func(group string) bool { return group == "" })
 	isListed := map[string]bool{}
 	return slices.DeleteFunc(slices.Concat(groups, s.Assigned.ScanGroups, s.Scanned), func(group string) bool {
 		isRepeated := isListed[group]

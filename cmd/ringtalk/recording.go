@@ -81,11 +81,12 @@ func newRecordingListCommand() *cobra.Command {
 				"recordings that may have matched have expired, the last at", formatLocalTime(page.LatestExpiry))
 		}
 		return s.printResult(page, func(w io.Writer) {
-			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE\tDISPLAY NAME")
+			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE\tDISPLAY NAME\tORDER")
 			for _, entry := range page.Recordings {
-				fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%t\t%s\n",
+				fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%t\t%s\t%t\n",
 					formatLocalTime(entry.StartedAt), entry.Group, entry.Token, entry.Talker, entry.Priority,
-					time.Duration(entry.FrameCount)*wire.FrameDuration, entry.IsComplete, entry.TalkerDisplayName)
+					time.Duration(entry.FrameCount)*wire.FrameDuration, entry.IsComplete, entry.TalkerDisplayName,
+					entry.IsOrder)
 			}
 		})
 	})
@@ -188,6 +189,12 @@ func printDeliveries(s *adminSession, group string, token uint64) error {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n",
 				delivery.Handset, delivery.DisplayName, delivery.Outcome, formatExplanation(delivery))
 		}
+		totals := receipt.CountDeliveries(list.Deliveries)
+		fmt.Fprintf(w, "\nheard by %d of %d", totals.HeardCount, totals.MemberCount)
+		if totals.AcknowledgedCount+totals.ReadBackCount > 0 {
+			fmt.Fprintf(w, ", acknowledged by %d, read back by %d", totals.AcknowledgedCount, totals.ReadBackCount)
+		}
+		fmt.Fprintln(w)
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// OrderPriority is that of an order.
+	OrderPriority = 2
 	// EmergencyPriority pre-empts a holder of a lower priority.
 	EmergencyPriority = 3
 

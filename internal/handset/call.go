@@ -212,6 +212,7 @@ func (c *call) receiveBatch(session *transport.Session, batch *wire.FrameBatch, 
 func (c *call) StartBurst(burst *wire.FrameBatch) {
 	c.emitEvent(Event{
 		Type: EventBurstStarted, Token: burst.Token, Talker: string(burst.Talker), Priority: Priority(burst.Priority),
+		IsOrder: burst.Flags&wire.BatchIsOrder != 0,
 	})
 	c.handset.deliverEvents()
 }

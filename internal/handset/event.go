@@ -81,6 +81,8 @@ type Event struct {
 	// Talker is the name of the handset that holds the floor.
 	Talker   string
 	Priority Priority
+	// IsOrder is set in EventGranted and EventBurstStarted.
+	IsOrder bool
 	// Lease is how long from now the hold may last without a further EventLeaseRenewed.
 	Lease time.Duration
 	// RetryAfter is, with ReasonOverloaded, how long further presses of this priority are refused too.

@@ -48,10 +48,12 @@ const (
 
 // press is one floor request, from the button to the controller's confirmation of its end.
 type press struct {
-	call  *call
-	id    RequestID
-	entry *wire.FloorEntry
-	timer *clock.Timer
+	// requestsOrder is FloorRequest.requests_order.
+	requestsOrder bool
+	call          *call
+	id            RequestID
+	entry         *wire.FloorEntry
+	timer         *clock.Timer
 
 	phase      pressPhase
 	phaseStart clock.Time
@@ -362,5 +364,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	p.call.handset.recordings.StartHold(p.call.name, p.token, status.Ticket, p.firstSequence)
 	p.call.uplink.PreferReplica(wire.ParseID(status.Replica))
 	p.call.startSender(p)
-	p.emitEvent(Event{Type: EventGranted, Lease: leaseEnd.Sub(now), MaxBurst: maxBurst, Ticket: status.Ticket})
+	p.emitEvent(Event{
+		Type: EventGranted, Lease: leaseEnd.Sub(now), MaxBurst: maxBurst, Ticket: status.Ticket, IsOrder: p.entry.IsOrder,
+	})
 }

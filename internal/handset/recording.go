@@ -40,7 +40,7 @@ func (h *Handset) startRecordingClient() {
 		OnMissed: func(info *wire.BurstInfo, playedFrameCount int, reason recordingclient.Reason) {
 			h.emitEvent(Event{
 				Type: EventBurstMissed, Group: info.Group, Token: info.Token, Talker: info.Talker,
-				Priority:         Priority(info.Priority),
+				Priority: Priority(info.Priority), IsOrder: info.IsOrder,
 				FrameCount:       int(info.FrameCount),
 				PlayedFrameCount: playedFrameCount, Reason: Reason(reason), Recording: info,
 			})

@@ -16,6 +16,7 @@ const LAYERS = [
   "core/recording", // Which bursts the page has missed.
   "core/reception", // Live audio, and the reports of what was played.
   "core/floor", // Presses, and the page's own bursts.
+  "core/order", // The orders that the page has heard or given.
   "core", // The session, which connects all of the above.
   "view", // The shown states and texts.
   "ui", // The handset's components.

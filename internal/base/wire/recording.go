@@ -21,6 +21,8 @@ const (
 	KindBurstNotice
 	KindArchiveCall
 	KindArchiveResult
+	KindOrderStatusRequest
+	KindOrderStatusReply
 )
 
 const (
@@ -117,6 +119,12 @@ func (i *StoreInterval) Include(token uint64) {
 func (i *StoreInterval) Contains(token uint64) bool {
 	return i != nil && (token == 0 || i.FirstToken <= token && token <= i.LastToken)
 }
+
+// IsAnswer reports whether r is an acknowledgement or a read-back, and so says nothing about playout.
+func (r *Receipt) IsAnswer() bool { return r.Type == ReceiptType_RECEIPT_TYPE_ANSWERED }
+
+// HasTime reports whether r is a state or an answer, whose time its sender states as an age.
+func (r *Receipt) HasTime() bool { return r.Token == 0 || r.IsAnswer() }
 
 // StateDateTolerance is how far apart two servers may date one change of a handset's state.
 const StateDateTolerance = 250 * time.Millisecond

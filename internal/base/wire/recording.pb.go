@@ -105,6 +105,8 @@ const (
 	ReceiptType_RECEIPT_TYPE_FRAMES_LOST ReceiptType = 4
 	ReceiptType_RECEIPT_TYPE_REPLAYED    ReceiptType = 5
 	ReceiptType_RECEIPT_TYPE_SOUND_OFF   ReceiptType = 9
+	// The user's answer to the order with the receipt's token, from protocol version 4.
+	ReceiptType_RECEIPT_TYPE_ANSWERED ReceiptType = 12
 	// Without a token it is a state, like those below.
 	ReceiptType_RECEIPT_TYPE_SUSPENDED ReceiptType = 10
 	// The handset's state in the group from the receipt's time on. These have no token.
@@ -125,6 +127,7 @@ var (
 		4:  "RECEIPT_TYPE_FRAMES_LOST",
 		5:  "RECEIPT_TYPE_REPLAYED",
 		9:  "RECEIPT_TYPE_SOUND_OFF",
+		12: "RECEIPT_TYPE_ANSWERED",
 		10: "RECEIPT_TYPE_SUSPENDED",
 		6:  "RECEIPT_TYPE_JOINED",
 		7:  "RECEIPT_TYPE_NOT_JOINED",
@@ -139,6 +142,7 @@ var (
 		"RECEIPT_TYPE_FRAMES_LOST": 4,
 		"RECEIPT_TYPE_REPLAYED":    5,
 		"RECEIPT_TYPE_SOUND_OFF":   9,
+		"RECEIPT_TYPE_ANSWERED":    12,
 		"RECEIPT_TYPE_SUSPENDED":   10,
 		"RECEIPT_TYPE_JOINED":      6,
 		"RECEIPT_TYPE_NOT_JOINED":  7,
@@ -199,7 +203,9 @@ type BurstInfo struct {
 	// In the answer to a lookup or a ListRequest: the time since the grant on a replica's monotonic clock, if known.
 	AgeMs uint32 `protobuf:"varint,13,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// In the answer to a lookup: the burst went out live, and its listeners wait for its completion for another second.
-	IsAwaited     bool `protobuf:"varint,14,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	IsAwaited bool `protobuf:"varint,14,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	// Part of the definition, from protocol version 4.
+	IsOrder       bool `protobuf:"varint,20,opt,name=is_order,json=isOrder,proto3" json:"is_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +334,13 @@ func (x *BurstInfo) GetAgeMs() uint32 {
 func (x *BurstInfo) GetIsAwaited() bool {
 	if x != nil {
 		return x.IsAwaited
+	}
+	return false
+}
+
+func (x *BurstInfo) GetIsOrder() bool {
+	if x != nil {
+		return x.IsOrder
 	}
 	return false
 }
@@ -1100,7 +1113,11 @@ type Receipt struct {
 	ReplayedFrameCount uint32 `protobuf:"varint,9,opt,name=replayed_frame_count,json=replayedFrameCount,proto3" json:"replayed_frame_count,omitempty"`
 	// Of RECEIPT_TYPE_JOINED and RECEIPT_TYPE_JOIN_ENDED. With is_lower_bound, the count includes all that this join and
 	// the earlier ones of its run have played. Handsets and servers of protocol version 3 omit it.
-	Join          *JoinInterval `protobuf:"bytes,10,opt,name=join,proto3" json:"join,omitempty"`
+	Join *JoinInterval `protobuf:"bytes,10,opt,name=join,proto3" json:"join,omitempty"`
+	// Of RECEIPT_TYPE_ANSWERED: the burst that reads the order back, or zero for an acknowledgement.
+	ReadBackToken uint64 `protobuf:"varint,11,opt,name=read_back_token,json=readBackToken,proto3" json:"read_back_token,omitempty"`
+	// Of RECEIPT_TYPE_ANSWERED: a handset sends age_ms, and the server stores this.
+	AnsweredAtMs  int64 `protobuf:"varint,12,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,13 +1222,29 @@ func (x *Receipt) GetJoin() *JoinInterval {
 	return nil
 }
 
+func (x *Receipt) GetReadBackToken() uint64 {
+	if x != nil {
+		return x.ReadBackToken
+	}
+	return 0
+}
+
+func (x *Receipt) GetAnsweredAtMs() int64 {
+	if x != nil {
+		return x.AnsweredAtMs
+	}
+	return 0
+}
+
 type ReceiptsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Group    []byte                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	Receipts []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The handset's clock at the time from which age_ms counts.
-	SentAt        int64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	SentAt int64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// A receipt concerns an order, whose talker waits for it.
+	IsUrgent      bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1307,13 @@ func (x *ReceiptsRequest) GetSentAt() int64 {
 	return 0
 }
 
+func (x *ReceiptsRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
 type ReceiptsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1318,6 +1358,170 @@ func (x *ReceiptsReply) GetId() uint64 {
 	return 0
 }
 
+// OrderStatusRequest asks who has heard and answered one of the sender's own orders. From protocol version 4.
+type OrderStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderStatusRequest) Reset() {
+	*x = OrderStatusRequest{}
+	mi := &file_recording_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderStatusRequest) ProtoMessage() {}
+
+func (x *OrderStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderStatusRequest.ProtoReflect.Descriptor instead.
+func (*OrderStatusRequest) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OrderStatusRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OrderStatusRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *OrderStatusRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type OrderStatusReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Refusal RecordingRefusal       `protobuf:"varint,2,opt,name=refusal,proto3,enum=ringtalk.RecordingRefusal" json:"refusal,omitempty"`
+	// The members at the grant, without the talker.
+	MemberCount       uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	HeardCount        uint32 `protobuf:"varint,4,opt,name=heard_count,json=heardCount,proto3" json:"heard_count,omitempty"`
+	AcknowledgedCount uint32 `protobuf:"varint,5,opt,name=acknowledged_count,json=acknowledgedCount,proto3" json:"acknowledged_count,omitempty"`
+	ReadBackCount     uint32 `protobuf:"varint,6,opt,name=read_back_count,json=readBackCount,proto3" json:"read_back_count,omitempty"`
+	// The members or some receipts could not be read, so each count is a lower bound.
+	IsPartial bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Some of the members: first those that have not heard the order, then those that have not acknowledged it.
+	Members       []*OrderStatusReply_Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderStatusReply) Reset() {
+	*x = OrderStatusReply{}
+	mi := &file_recording_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderStatusReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderStatusReply) ProtoMessage() {}
+
+func (x *OrderStatusReply) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderStatusReply.ProtoReflect.Descriptor instead.
+func (*OrderStatusReply) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OrderStatusReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OrderStatusReply) GetRefusal() RecordingRefusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED
+}
+
+func (x *OrderStatusReply) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *OrderStatusReply) GetHeardCount() uint32 {
+	if x != nil {
+		return x.HeardCount
+	}
+	return 0
+}
+
+func (x *OrderStatusReply) GetAcknowledgedCount() uint32 {
+	if x != nil {
+		return x.AcknowledgedCount
+	}
+	return 0
+}
+
+func (x *OrderStatusReply) GetReadBackCount() uint32 {
+	if x != nil {
+		return x.ReadBackCount
+	}
+	return 0
+}
+
+func (x *OrderStatusReply) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *OrderStatusReply) GetMembers() []*OrderStatusReply_Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 // BurstNotice says that a burst has changed. It travels down the group's tree.
 type BurstNotice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1331,7 +1535,7 @@ type BurstNotice struct {
 
 func (x *BurstNotice) Reset() {
 	*x = BurstNotice{}
-	mi := &file_recording_proto_msgTypes[13]
+	mi := &file_recording_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1547,7 @@ func (x *BurstNotice) String() string {
 func (*BurstNotice) ProtoMessage() {}
 
 func (x *BurstNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[13]
+	mi := &file_recording_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1560,7 @@ func (x *BurstNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BurstNotice.ProtoReflect.Descriptor instead.
 func (*BurstNotice) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{13}
+	return file_recording_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BurstNotice) GetGroup() []byte {
@@ -1405,7 +1609,7 @@ type ArchiveCall struct {
 
 func (x *ArchiveCall) Reset() {
 	*x = ArchiveCall{}
-	mi := &file_recording_proto_msgTypes[14]
+	mi := &file_recording_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1621,7 @@ func (x *ArchiveCall) String() string {
 func (*ArchiveCall) ProtoMessage() {}
 
 func (x *ArchiveCall) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[14]
+	mi := &file_recording_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1634,7 @@ func (x *ArchiveCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall.ProtoReflect.Descriptor instead.
 func (*ArchiveCall) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14}
+	return file_recording_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveCall) GetId() uint64 {
@@ -1657,7 +1861,7 @@ type ArchiveResult struct {
 
 func (x *ArchiveResult) Reset() {
 	*x = ArchiveResult{}
-	mi := &file_recording_proto_msgTypes[15]
+	mi := &file_recording_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1873,7 @@ func (x *ArchiveResult) String() string {
 func (*ArchiveResult) ProtoMessage() {}
 
 func (x *ArchiveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[15]
+	mi := &file_recording_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1886,7 @@ func (x *ArchiveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveResult.ProtoReflect.Descriptor instead.
 func (*ArchiveResult) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{15}
+	return file_recording_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchiveResult) GetId() uint64 {
@@ -1788,7 +1992,7 @@ type StoreInterval struct {
 
 func (x *StoreInterval) Reset() {
 	*x = StoreInterval{}
-	mi := &file_recording_proto_msgTypes[16]
+	mi := &file_recording_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2004,7 @@ func (x *StoreInterval) String() string {
 func (*StoreInterval) ProtoMessage() {}
 
 func (x *StoreInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[16]
+	mi := &file_recording_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2017,7 @@ func (x *StoreInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreInterval.ProtoReflect.Descriptor instead.
 func (*StoreInterval) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{16}
+	return file_recording_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreInterval) GetServer() []byte {
@@ -1853,7 +2057,7 @@ type GroupLocation struct {
 
 func (x *GroupLocation) Reset() {
 	*x = GroupLocation{}
-	mi := &file_recording_proto_msgTypes[17]
+	mi := &file_recording_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2069,7 @@ func (x *GroupLocation) String() string {
 func (*GroupLocation) ProtoMessage() {}
 
 func (x *GroupLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[17]
+	mi := &file_recording_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2082,7 @@ func (x *GroupLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLocation.ProtoReflect.Descriptor instead.
 func (*GroupLocation) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{17}
+	return file_recording_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupLocation) GetGroup() []byte {
@@ -1927,7 +2131,7 @@ type Locations struct {
 
 func (x *Locations) Reset() {
 	*x = Locations{}
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2143,7 @@ func (x *Locations) String() string {
 func (*Locations) ProtoMessage() {}
 
 func (x *Locations) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2156,7 @@ func (x *Locations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locations.ProtoReflect.Descriptor instead.
 func (*Locations) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{18}
+	return file_recording_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Locations) GetFormatVersion() uint32 {
@@ -1988,7 +2192,7 @@ type SavedUpload struct {
 
 func (x *SavedUpload) Reset() {
 	*x = SavedUpload{}
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2204,7 @@ func (x *SavedUpload) String() string {
 func (*SavedUpload) ProtoMessage() {}
 
 func (x *SavedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2217,7 @@ func (x *SavedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedUpload.ProtoReflect.Descriptor instead.
 func (*SavedUpload) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{19}
+	return file_recording_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SavedUpload) GetGroup() []byte {
@@ -2082,7 +2286,7 @@ type SavedUploads struct {
 
 func (x *SavedUploads) Reset() {
 	*x = SavedUploads{}
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2298,7 @@ func (x *SavedUploads) String() string {
 func (*SavedUploads) ProtoMessage() {}
 
 func (x *SavedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2311,7 @@ func (x *SavedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedUploads.ProtoReflect.Descriptor instead.
 func (*SavedUploads) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{20}
+	return file_recording_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedUploads) GetFormatVersion() uint32 {
@@ -2137,7 +2341,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_recording_proto_msgTypes[21]
+	mi := &file_recording_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2353,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[21]
+	mi := &file_recording_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2366,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{21}
+	return file_recording_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedReceipts) GetFormatVersion() uint32 {
@@ -2204,7 +2408,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_recording_proto_msgTypes[22]
+	mi := &file_recording_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2420,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[22]
+	mi := &file_recording_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2433,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{22}
+	return file_recording_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeliveryReport) GetGroup() []byte {
@@ -2295,7 +2499,7 @@ type ArchiveRecord struct {
 
 func (x *ArchiveRecord) Reset() {
 	*x = ArchiveRecord{}
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2511,7 @@ func (x *ArchiveRecord) String() string {
 func (*ArchiveRecord) ProtoMessage() {}
 
 func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2524,7 @@ func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
 func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{23}
+	return file_recording_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchiveRecord) GetInfo() *BurstInfo {
@@ -2386,6 +2590,83 @@ func (x *ArchiveRecord) GetIsPinned() bool {
 	return false
 }
 
+type OrderStatusReply_Member struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Handset string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	// A value of receipt.Outcome.
+	Outcome          string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	AcknowledgedAtMs int64  `protobuf:"varint,3,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
+	ReadBackToken    uint64 `protobuf:"varint,4,opt,name=read_back_token,json=readBackToken,proto3" json:"read_back_token,omitempty"`
+	ReadBackAtMs     int64  `protobuf:"varint,5,opt,name=read_back_at_ms,json=readBackAtMs,proto3" json:"read_back_at_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *OrderStatusReply_Member) Reset() {
+	*x = OrderStatusReply_Member{}
+	mi := &file_recording_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderStatusReply_Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderStatusReply_Member) ProtoMessage() {}
+
+func (x *OrderStatusReply_Member) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderStatusReply_Member.ProtoReflect.Descriptor instead.
+func (*OrderStatusReply_Member) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *OrderStatusReply_Member) GetHandset() string {
+	if x != nil {
+		return x.Handset
+	}
+	return ""
+}
+
+func (x *OrderStatusReply_Member) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *OrderStatusReply_Member) GetAcknowledgedAtMs() int64 {
+	if x != nil {
+		return x.AcknowledgedAtMs
+	}
+	return 0
+}
+
+func (x *OrderStatusReply_Member) GetReadBackToken() uint64 {
+	if x != nil {
+		return x.ReadBackToken
+	}
+	return 0
+}
+
+func (x *OrderStatusReply_Member) GetReadBackAtMs() int64 {
+	if x != nil {
+		return x.ReadBackAtMs
+	}
+	return 0
+}
+
 // The newest bursts with after_token < token <= last_token.
 type ArchiveCall_Lookup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2398,7 +2679,7 @@ type ArchiveCall_Lookup struct {
 
 func (x *ArchiveCall_Lookup) Reset() {
 	*x = ArchiveCall_Lookup{}
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2691,7 @@ func (x *ArchiveCall_Lookup) String() string {
 func (*ArchiveCall_Lookup) ProtoMessage() {}
 
 func (x *ArchiveCall_Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2704,7 @@ func (x *ArchiveCall_Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Lookup.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Lookup) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 0}
+	return file_recording_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *ArchiveCall_Lookup) GetGroup() []byte {
@@ -2458,7 +2739,7 @@ type ArchiveCall_Read struct {
 
 func (x *ArchiveCall_Read) Reset() {
 	*x = ArchiveCall_Read{}
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2751,7 @@ func (x *ArchiveCall_Read) String() string {
 func (*ArchiveCall_Read) ProtoMessage() {}
 
 func (x *ArchiveCall_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2764,7 @@ func (x *ArchiveCall_Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Read.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Read) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 1}
+	return file_recording_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *ArchiveCall_Read) GetGroup() []byte {
@@ -2518,7 +2799,7 @@ type ArchiveCall_Copy struct {
 
 func (x *ArchiveCall_Copy) Reset() {
 	*x = ArchiveCall_Copy{}
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2811,7 @@ func (x *ArchiveCall_Copy) String() string {
 func (*ArchiveCall_Copy) ProtoMessage() {}
 
 func (x *ArchiveCall_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2824,7 @@ func (x *ArchiveCall_Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Copy.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Copy) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 2}
+	return file_recording_proto_rawDescGZIP(), []int{16, 2}
 }
 
 func (x *ArchiveCall_Copy) GetInfo() *BurstInfo {
@@ -2602,7 +2883,7 @@ type ArchiveCall_Search struct {
 
 func (x *ArchiveCall_Search) Reset() {
 	*x = ArchiveCall_Search{}
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2895,7 @@ func (x *ArchiveCall_Search) String() string {
 func (*ArchiveCall_Search) ProtoMessage() {}
 
 func (x *ArchiveCall_Search) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2908,7 @@ func (x *ArchiveCall_Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Search.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Search) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 3}
+	return file_recording_proto_rawDescGZIP(), []int{16, 3}
 }
 
 func (x *ArchiveCall_Search) GetGroup() string {
@@ -2679,7 +2960,7 @@ type ArchiveCall_Receipts struct {
 
 func (x *ArchiveCall_Receipts) Reset() {
 	*x = ArchiveCall_Receipts{}
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2972,7 @@ func (x *ArchiveCall_Receipts) String() string {
 func (*ArchiveCall_Receipts) ProtoMessage() {}
 
 func (x *ArchiveCall_Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2985,7 @@ func (x *ArchiveCall_Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Receipts.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Receipts) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 4}
+	return file_recording_proto_rawDescGZIP(), []int{16, 4}
 }
 
 func (x *ArchiveCall_Receipts) GetGroup() []byte {
@@ -2753,7 +3034,7 @@ type ArchiveCall_Ticket struct {
 
 func (x *ArchiveCall_Ticket) Reset() {
 	*x = ArchiveCall_Ticket{}
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +3046,7 @@ func (x *ArchiveCall_Ticket) String() string {
 func (*ArchiveCall_Ticket) ProtoMessage() {}
 
 func (x *ArchiveCall_Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +3059,7 @@ func (x *ArchiveCall_Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Ticket.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Ticket) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 5}
+	return file_recording_proto_rawDescGZIP(), []int{16, 5}
 }
 
 func (x *ArchiveCall_Ticket) GetGroup() []byte {
@@ -2808,7 +3089,7 @@ type ArchiveCall_Digests struct {
 
 func (x *ArchiveCall_Digests) Reset() {
 	*x = ArchiveCall_Digests{}
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3101,7 @@ func (x *ArchiveCall_Digests) String() string {
 func (*ArchiveCall_Digests) ProtoMessage() {}
 
 func (x *ArchiveCall_Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3114,7 @@ func (x *ArchiveCall_Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Digests.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Digests) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 6}
+	return file_recording_proto_rawDescGZIP(), []int{16, 6}
 }
 
 func (x *ArchiveCall_Digests) GetHourAtMs() int64 {
@@ -2863,7 +3144,7 @@ type ArchiveCall_Reports struct {
 
 func (x *ArchiveCall_Reports) Reset() {
 	*x = ArchiveCall_Reports{}
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +3156,7 @@ func (x *ArchiveCall_Reports) String() string {
 func (*ArchiveCall_Reports) ProtoMessage() {}
 
 func (x *ArchiveCall_Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3169,7 @@ func (x *ArchiveCall_Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Reports.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Reports) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 7}
+	return file_recording_proto_rawDescGZIP(), []int{16, 7}
 }
 
 func (x *ArchiveCall_Reports) GetReports() []*DeliveryReport {
@@ -2929,7 +3210,7 @@ type ArchiveCall_Extend struct {
 
 func (x *ArchiveCall_Extend) Reset() {
 	*x = ArchiveCall_Extend{}
-	mi := &file_recording_proto_msgTypes[32]
+	mi := &file_recording_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3222,7 @@ func (x *ArchiveCall_Extend) String() string {
 func (*ArchiveCall_Extend) ProtoMessage() {}
 
 func (x *ArchiveCall_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[32]
+	mi := &file_recording_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3235,7 @@ func (x *ArchiveCall_Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_Extend.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_Extend) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 8}
+	return file_recording_proto_rawDescGZIP(), []int{16, 8}
 }
 
 func (x *ArchiveCall_Extend) GetGroup() []byte {
@@ -2974,7 +3255,7 @@ type ArchiveCall_CatchUp struct {
 
 func (x *ArchiveCall_CatchUp) Reset() {
 	*x = ArchiveCall_CatchUp{}
-	mi := &file_recording_proto_msgTypes[33]
+	mi := &file_recording_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3267,7 @@ func (x *ArchiveCall_CatchUp) String() string {
 func (*ArchiveCall_CatchUp) ProtoMessage() {}
 
 func (x *ArchiveCall_CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[33]
+	mi := &file_recording_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3280,7 @@ func (x *ArchiveCall_CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall_CatchUp.ProtoReflect.Descriptor instead.
 func (*ArchiveCall_CatchUp) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{14, 9}
+	return file_recording_proto_rawDescGZIP(), []int{16, 9}
 }
 
 func (x *ArchiveCall_CatchUp) GetBootId() uint64 {
@@ -3020,7 +3301,7 @@ type SavedReceipts_Group struct {
 
 func (x *SavedReceipts_Group) Reset() {
 	*x = SavedReceipts_Group{}
-	mi := &file_recording_proto_msgTypes[35]
+	mi := &file_recording_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3313,7 @@ func (x *SavedReceipts_Group) String() string {
 func (*SavedReceipts_Group) ProtoMessage() {}
 
 func (x *SavedReceipts_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[35]
+	mi := &file_recording_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3326,7 @@ func (x *SavedReceipts_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts_Group.ProtoReflect.Descriptor instead.
 func (*SavedReceipts_Group) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{21, 0}
+	return file_recording_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *SavedReceipts_Group) GetName() string {
@@ -3066,7 +3347,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\xb8\x03\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xd3\x03\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3085,7 +3366,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x13present_frame_count\x18\f \x01(\rR\x11presentFrameCount\x12\x15\n" +
 	"\x06age_ms\x18\r \x01(\rR\x05ageMs\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x0e \x01(\bR\tisAwaited\"y\n" +
+	"is_awaited\x18\x0e \x01(\bR\tisAwaited\x12\x19\n" +
+	"\bis_order\x18\x14 \x01(\bR\aisOrder\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +
@@ -3157,7 +3439,7 @@ const file_recording_proto_rawDesc = "" +
 	"afterToken\x12\x1d\n" +
 	"\n" +
 	"last_token\x18\x04 \x01(\x04R\tlastToken\x12#\n" +
-	"\rgranted_token\x18\x05 \x01(\x04R\fgrantedToken\"\xf0\x02\n" +
+	"\rgranted_token\x18\x05 \x01(\x04R\fgrantedToken\"\xbe\x03\n" +
 	"\aReceipt\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.ringtalk.ReceiptTypeR\x04type\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
@@ -3170,14 +3452,38 @@ const file_recording_proto_rawDesc = "" +
 	"\x0eis_lower_bound\x18\b \x01(\bR\fisLowerBound\x120\n" +
 	"\x14replayed_frame_count\x18\t \x01(\rR\x12replayedFrameCount\x12*\n" +
 	"\x04join\x18\n" +
-	" \x01(\v2\x16.ringtalk.JoinIntervalR\x04join\"\x7f\n" +
+	" \x01(\v2\x16.ringtalk.JoinIntervalR\x04join\x12&\n" +
+	"\x0fread_back_token\x18\v \x01(\x04R\rreadBackToken\x12$\n" +
+	"\x0eanswered_at_ms\x18\f \x01(\x03R\fansweredAtMs\"\x9c\x01\n" +
 	"\x0fReceiptsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12-\n" +
 	"\breceipts\x18\x03 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\x12\x17\n" +
-	"\asent_at\x18\x04 \x01(\x03R\x06sentAt\"\x1f\n" +
+	"\asent_at\x18\x04 \x01(\x03R\x06sentAt\x12\x1b\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"\x1f\n" +
 	"\rReceiptsReply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"a\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"P\n" +
+	"\x12OrderStatusRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\x8b\x04\n" +
+	"\x10OrderStatusReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
+	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12\x1f\n" +
+	"\vheard_count\x18\x04 \x01(\rR\n" +
+	"heardCount\x12-\n" +
+	"\x12acknowledged_count\x18\x05 \x01(\rR\x11acknowledgedCount\x12&\n" +
+	"\x0fread_back_count\x18\x06 \x01(\rR\rreadBackCount\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\x12;\n" +
+	"\amembers\x18\b \x03(\v2!.ringtalk.OrderStatusReply.MemberR\amembers\x1a\xb9\x01\n" +
+	"\x06Member\x12\x18\n" +
+	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12,\n" +
+	"\x12acknowledged_at_ms\x18\x03 \x01(\x03R\x10acknowledgedAtMs\x12&\n" +
+	"\x0fread_back_token\x18\x04 \x01(\x04R\rreadBackToken\x12%\n" +
+	"\x0fread_back_at_ms\x18\x05 \x01(\x03R\freadBackAtMs\"a\n" +
 	"\vBurstNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
@@ -3327,7 +3633,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x1bRECORDING_REFUSAL_DISK_FULL\x10\x05\x12\x1f\n" +
 	"\x1bRECORDING_REFUSAL_TOO_LARGE\x10\x06\x12\"\n" +
 	"\x1eRECORDING_REFUSAL_EXCEEDS_HOLD\x10\a\x12\"\n" +
-	"\x1eRECORDING_REFUSAL_STORE_FAILED\x10\b*\xd7\x02\n" +
+	"\x1eRECORDING_REFUSAL_STORE_FAILED\x10\b*\xf2\x02\n" +
 	"\vReceiptType\x12\x1c\n" +
 	"\x18RECEIPT_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RECEIPT_TYPE_LIVE\x10\x01\x12\x18\n" +
@@ -3335,7 +3641,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x18RECEIPT_TYPE_OTHER_GROUP\x10\x03\x12\x1c\n" +
 	"\x18RECEIPT_TYPE_FRAMES_LOST\x10\x04\x12\x19\n" +
 	"\x15RECEIPT_TYPE_REPLAYED\x10\x05\x12\x1a\n" +
-	"\x16RECEIPT_TYPE_SOUND_OFF\x10\t\x12\x1a\n" +
+	"\x16RECEIPT_TYPE_SOUND_OFF\x10\t\x12\x19\n" +
+	"\x15RECEIPT_TYPE_ANSWERED\x10\f\x12\x1a\n" +
 	"\x16RECEIPT_TYPE_SUSPENDED\x10\n" +
 	"\x12\x17\n" +
 	"\x13RECEIPT_TYPE_JOINED\x10\x06\x12\x1b\n" +
@@ -3356,46 +3663,49 @@ func file_recording_proto_rawDescGZIP() []byte {
 }
 
 var file_recording_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_recording_proto_goTypes = []any{
-	(RecordingRefusal)(0),        // 0: ringtalk.RecordingRefusal
-	(ReceiptType)(0),             // 1: ringtalk.ReceiptType
-	(*BurstInfo)(nil),            // 2: ringtalk.BurstInfo
-	(*UploadFrames)(nil),         // 3: ringtalk.UploadFrames
-	(*UploadRequest)(nil),        // 4: ringtalk.UploadRequest
-	(*SequenceRange)(nil),        // 5: ringtalk.SequenceRange
-	(*UploadReply)(nil),          // 6: ringtalk.UploadReply
-	(*ListRequest)(nil),          // 7: ringtalk.ListRequest
-	(*ListReply)(nil),            // 8: ringtalk.ListReply
-	(*DownloadRequest)(nil),      // 9: ringtalk.DownloadRequest
-	(*DownloadReply)(nil),        // 10: ringtalk.DownloadReply
-	(*JoinInterval)(nil),         // 11: ringtalk.JoinInterval
-	(*Receipt)(nil),              // 12: ringtalk.Receipt
-	(*ReceiptsRequest)(nil),      // 13: ringtalk.ReceiptsRequest
-	(*ReceiptsReply)(nil),        // 14: ringtalk.ReceiptsReply
-	(*BurstNotice)(nil),          // 15: ringtalk.BurstNotice
-	(*ArchiveCall)(nil),          // 16: ringtalk.ArchiveCall
-	(*ArchiveResult)(nil),        // 17: ringtalk.ArchiveResult
-	(*StoreInterval)(nil),        // 18: ringtalk.StoreInterval
-	(*GroupLocation)(nil),        // 19: ringtalk.GroupLocation
-	(*Locations)(nil),            // 20: ringtalk.Locations
-	(*SavedUpload)(nil),          // 21: ringtalk.SavedUpload
-	(*SavedUploads)(nil),         // 22: ringtalk.SavedUploads
-	(*SavedReceipts)(nil),        // 23: ringtalk.SavedReceipts
-	(*DeliveryReport)(nil),       // 24: ringtalk.DeliveryReport
-	(*ArchiveRecord)(nil),        // 25: ringtalk.ArchiveRecord
-	(*ArchiveCall_Lookup)(nil),   // 26: ringtalk.ArchiveCall.Lookup
-	(*ArchiveCall_Read)(nil),     // 27: ringtalk.ArchiveCall.Read
-	(*ArchiveCall_Copy)(nil),     // 28: ringtalk.ArchiveCall.Copy
-	(*ArchiveCall_Search)(nil),   // 29: ringtalk.ArchiveCall.Search
-	(*ArchiveCall_Receipts)(nil), // 30: ringtalk.ArchiveCall.Receipts
-	(*ArchiveCall_Ticket)(nil),   // 31: ringtalk.ArchiveCall.Ticket
-	(*ArchiveCall_Digests)(nil),  // 32: ringtalk.ArchiveCall.Digests
-	(*ArchiveCall_Reports)(nil),  // 33: ringtalk.ArchiveCall.Reports
-	(*ArchiveCall_Extend)(nil),   // 34: ringtalk.ArchiveCall.Extend
-	(*ArchiveCall_CatchUp)(nil),  // 35: ringtalk.ArchiveCall.CatchUp
-	nil,                          // 36: ringtalk.ArchiveResult.DigestsEntry
-	(*SavedReceipts_Group)(nil),  // 37: ringtalk.SavedReceipts.Group
+	(RecordingRefusal)(0),           // 0: ringtalk.RecordingRefusal
+	(ReceiptType)(0),                // 1: ringtalk.ReceiptType
+	(*BurstInfo)(nil),               // 2: ringtalk.BurstInfo
+	(*UploadFrames)(nil),            // 3: ringtalk.UploadFrames
+	(*UploadRequest)(nil),           // 4: ringtalk.UploadRequest
+	(*SequenceRange)(nil),           // 5: ringtalk.SequenceRange
+	(*UploadReply)(nil),             // 6: ringtalk.UploadReply
+	(*ListRequest)(nil),             // 7: ringtalk.ListRequest
+	(*ListReply)(nil),               // 8: ringtalk.ListReply
+	(*DownloadRequest)(nil),         // 9: ringtalk.DownloadRequest
+	(*DownloadReply)(nil),           // 10: ringtalk.DownloadReply
+	(*JoinInterval)(nil),            // 11: ringtalk.JoinInterval
+	(*Receipt)(nil),                 // 12: ringtalk.Receipt
+	(*ReceiptsRequest)(nil),         // 13: ringtalk.ReceiptsRequest
+	(*ReceiptsReply)(nil),           // 14: ringtalk.ReceiptsReply
+	(*OrderStatusRequest)(nil),      // 15: ringtalk.OrderStatusRequest
+	(*OrderStatusReply)(nil),        // 16: ringtalk.OrderStatusReply
+	(*BurstNotice)(nil),             // 17: ringtalk.BurstNotice
+	(*ArchiveCall)(nil),             // 18: ringtalk.ArchiveCall
+	(*ArchiveResult)(nil),           // 19: ringtalk.ArchiveResult
+	(*StoreInterval)(nil),           // 20: ringtalk.StoreInterval
+	(*GroupLocation)(nil),           // 21: ringtalk.GroupLocation
+	(*Locations)(nil),               // 22: ringtalk.Locations
+	(*SavedUpload)(nil),             // 23: ringtalk.SavedUpload
+	(*SavedUploads)(nil),            // 24: ringtalk.SavedUploads
+	(*SavedReceipts)(nil),           // 25: ringtalk.SavedReceipts
+	(*DeliveryReport)(nil),          // 26: ringtalk.DeliveryReport
+	(*ArchiveRecord)(nil),           // 27: ringtalk.ArchiveRecord
+	(*OrderStatusReply_Member)(nil), // 28: ringtalk.OrderStatusReply.Member
+	(*ArchiveCall_Lookup)(nil),      // 29: ringtalk.ArchiveCall.Lookup
+	(*ArchiveCall_Read)(nil),        // 30: ringtalk.ArchiveCall.Read
+	(*ArchiveCall_Copy)(nil),        // 31: ringtalk.ArchiveCall.Copy
+	(*ArchiveCall_Search)(nil),      // 32: ringtalk.ArchiveCall.Search
+	(*ArchiveCall_Receipts)(nil),    // 33: ringtalk.ArchiveCall.Receipts
+	(*ArchiveCall_Ticket)(nil),      // 34: ringtalk.ArchiveCall.Ticket
+	(*ArchiveCall_Digests)(nil),     // 35: ringtalk.ArchiveCall.Digests
+	(*ArchiveCall_Reports)(nil),     // 36: ringtalk.ArchiveCall.Reports
+	(*ArchiveCall_Extend)(nil),      // 37: ringtalk.ArchiveCall.Extend
+	(*ArchiveCall_CatchUp)(nil),     // 38: ringtalk.ArchiveCall.CatchUp
+	nil,                             // 39: ringtalk.ArchiveResult.DigestsEntry
+	(*SavedReceipts_Group)(nil),     // 40: ringtalk.SavedReceipts.Group
 }
 var file_recording_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.UploadReply.refusal:type_name -> ringtalk.RecordingRefusal
@@ -3409,36 +3719,38 @@ var file_recording_proto_depIdxs = []int32{
 	1,  // 8: ringtalk.Receipt.type:type_name -> ringtalk.ReceiptType
 	11, // 9: ringtalk.Receipt.join:type_name -> ringtalk.JoinInterval
 	12, // 10: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
-	26, // 11: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
-	26, // 12: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
-	27, // 13: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
-	28, // 14: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
-	29, // 15: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
-	30, // 16: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
-	31, // 17: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
-	32, // 18: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
-	33, // 19: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
-	34, // 20: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
-	35, // 21: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
-	28, // 22: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
-	0,  // 23: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 24: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
-	12, // 25: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	36, // 26: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
-	18, // 27: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
-	19, // 28: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	21, // 29: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	37, // 30: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
-	2,  // 31: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	24, // 32: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 33: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	24, // 34: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	12, // 35: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	0,  // 11: ringtalk.OrderStatusReply.refusal:type_name -> ringtalk.RecordingRefusal
+	28, // 12: ringtalk.OrderStatusReply.members:type_name -> ringtalk.OrderStatusReply.Member
+	29, // 13: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
+	29, // 14: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
+	30, // 15: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
+	31, // 16: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
+	32, // 17: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
+	33, // 18: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
+	34, // 19: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
+	35, // 20: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
+	36, // 21: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
+	37, // 22: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
+	38, // 23: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
+	31, // 24: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
+	0,  // 25: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 26: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
+	12, // 27: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
+	39, // 28: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	20, // 29: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	21, // 30: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	23, // 31: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	40, // 32: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
+	2,  // 33: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	26, // 34: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 35: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	26, // 36: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	12, // 37: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -3447,7 +3759,7 @@ func file_recording_proto_init() {
 		return
 	}
 	file_recording_proto_msgTypes[6].OneofWrappers = []any{}
-	file_recording_proto_msgTypes[14].OneofWrappers = []any{
+	file_recording_proto_msgTypes[16].OneofWrappers = []any{
 		(*ArchiveCall_Lookup_)(nil),
 		(*ArchiveCall_Read_)(nil),
 		(*ArchiveCall_Copy_)(nil),
@@ -3460,14 +3772,14 @@ func file_recording_proto_init() {
 		(*ArchiveCall_CatchUp_)(nil),
 		(*ArchiveCall_Handover)(nil),
 	}
-	file_recording_proto_msgTypes[19].OneofWrappers = []any{}
+	file_recording_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recording_proto_rawDesc), len(file_recording_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ const (
 	//   - OverlayMember.capacity, and the weights that follow from it.
 	//   - FloorRequest.usable_replicas, FloorStatus.replica and LoadReservation.group. Version 3 ignores them.
 	//   - the confirmed end of a burst: FloorRequest.seal, KindEndQuery and KindEndReport.
+	//   - orders: FloorEntry.is_order, BatchIsOrder, answers in receipts, and OrderStatusRequest.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

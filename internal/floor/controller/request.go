@@ -227,6 +227,9 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	state := a.getState()
 	requestedPriority := request.Entry.Priority
 	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
+	// A member that may not queue ahead of others may not outrank their selection either.
+	request.Entry.IsOrder = request.RequestsOrder && request.Entry.Priority == floor.OrderPriority &&
+		a.floors.service.ring.ClusterVersion() >= wire.ProtocolVersion4
 	// Counting the proposals in progress keeps a flood of presses out of the log.
 	waitingCount := floor.CountOtherQueued(state, request.Entry) + a.pendingQueueCount - min(sender.pendingEnqueueCount, 1)
 	if a.pendingGrantCount > 0 && !state.GetHeld() {

@@ -75,7 +75,7 @@ func describeGrant(
 	}
 	info := &wire.BurstInfo{
 		Group: group.Name, Token: state.Token,
-		Talker: state.Grantee.GetHandset(), Priority: state.Grantee.GetPriority(),
+		Talker: state.Grantee.GetHandset(), Priority: state.Grantee.GetPriority(), IsOrder: state.Grantee.GetIsOrder(),
 		StartedAtMs: grantedAtMillis, GroupVersion: group.Version,
 		FrameLimit: uint32((group.MaxBurst + holdAllowance) / wire.FrameDuration),
 	}

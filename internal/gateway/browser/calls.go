@@ -16,6 +16,8 @@ const (
 	maxConcurrentCalls = 64
 	callTimeout        = 30 * time.Second
 	downloadPath       = "/browser/download/"
+	// maxAnswerAgeMillis keeps a page's wrong clock from overflowing a time.Duration.
+	maxAnswerAgeMillis = 365 * 24 * 3600 * 1000
 	// maxPongDelay is below the 3 s after which a page abandons its connection.
 	maxPongDelay = 2 * time.Second
 )
@@ -45,6 +47,14 @@ func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error
 		return s.listRecordings(ctx, call.Group, call.Token)
 	case "fetch_recording":
 		return s.fetchRecording(ctx, call.Group, call.Token)
+	case "order_status":
+		status, err := s.handset.FetchOrderStatus(ctx, call.Group, call.Token)
+		return status, explainRecordingError(err)
+	case "answer_order":
+		return nil, explainRecordingError(s.handset.AnswerOrder(ctx, client.OrderAnswer{
+			Group: call.Group, Token: call.Token, ReadBackToken: call.ReadBackToken,
+			Age: time.Duration(min(max(call.Age, 0), maxAnswerAgeMillis)) * time.Millisecond,
+		}))
 	case "renew":
 		return s.admin.callAPI(ctx, http.MethodPost, httpapi.RenewalPath, call.BearerToken, []byte(call.Content))
 	}

@@ -38,7 +38,9 @@ type pageMessage struct {
 	Delegation delegationFields `json:"delegation"`
 	// Alarm belongs to "alarm", "alarm_shown" and "acknowledge_alarm".
 	Alarm client.Alarm `json:"alarm"`
-	// Age belongs to "acknowledge_alarm". It is the time since the dispatcher's click.
+	// ReadBackToken belongs to "answer_order".
+	ReadBackToken uint64 `json:"readBackToken,string"`
+	// Age belongs to "acknowledge_alarm" and "answer_order". It is the time since the user's action.
 	Age float64 `json:"age"`
 	// Token, with Group, names the burst of a message about recordings. Reason belongs to "unheard".
 	Token  uint64        `json:"token,string"`
@@ -90,6 +92,7 @@ type pressFields struct {
 	NextSequence uint32           `json:"nextSequence"`
 	// SealedToken belongs to the last "release" of a hold that the page has had through this connection alone.
 	SealedToken uint64 `json:"sealedToken,string"`
+	IsOrder     bool   `json:"isOrder"`
 }
 
 type callFields struct {
@@ -129,6 +132,7 @@ type EventFields struct {
 	Reason      client.Reason    `json:"reason,omitempty"`
 	Talker      string           `json:"talker,omitempty"`
 	Priority    client.Priority  `json:"priority,omitempty"`
+	IsOrder     bool             `json:"isOrder,omitempty"`
 	LeaseExpiry int64            `json:"leaseExpiry,omitempty"`
 	Error       string           `json:"error,omitempty"`
 	Rejection   string           `json:"rejection,omitempty"`
@@ -146,7 +150,7 @@ func describeEvent(event client.Event, occurredAt client.Time) EventFields {
 	fields := EventFields{
 		Type: event.Type, Group: event.Group, Token: event.Token, Request: event.Request,
 		Position: event.Position, Reason: event.Reason, Talker: event.Talker, Priority: event.Priority,
-		FrameCount: event.FrameCount, Alarm: event.Alarm, Ticket: []byte(event.Ticket),
+		FrameCount: event.FrameCount, Alarm: event.Alarm, Ticket: []byte(event.Ticket), IsOrder: event.IsOrder,
 	}
 	if event.Lease > 0 {
 		fields.LeaseExpiry = convertToMillis(occurredAt.Add(event.Lease))

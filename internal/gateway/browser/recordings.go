@@ -21,6 +21,7 @@ type recordingFields struct {
 	Token       uint64          `json:"token,string"`
 	Talker      string          `json:"talker"`
 	Priority    client.Priority `json:"priority"`
+	IsOrder     bool            `json:"isOrder,omitempty"`
 	StartedAt   time.Time       `json:"startedAt"`
 	FrameCount  int             `json:"frameCount"`
 	IsComplete  bool            `json:"isComplete"`
@@ -30,7 +31,7 @@ type recordingFields struct {
 func describeRecording(info client.RecordingInfo) recordingFields {
 	return recordingFields{
 		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: info.Priority, StartedAt: info.StartedAt,
-		FrameCount: info.FrameCount, IsComplete: info.IsComplete, IsAvailable: info.IsAvailable,
+		FrameCount: info.FrameCount, IsComplete: info.IsComplete, IsAvailable: info.IsAvailable, IsOrder: info.IsOrder,
 	}
 }
 

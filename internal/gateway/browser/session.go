@@ -174,7 +174,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		})
 	case "replayed":
 		s.handset.ReportReplayedFrames(message.Group, message.Token, message.FrameCount)
-	case "call", "renew", "list_recordings", "fetch_recording":
+	case "call", "renew", "list_recordings", "fetch_recording", "answer_order", "order_status":
 		s.startCall(ctx, message)
 	case "read_reply":
 		s.sendReplyFragment(message.ID, message.FragmentSize)

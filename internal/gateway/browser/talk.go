@@ -51,7 +51,13 @@ func (s *session) openPress(press pressFields) {
 		inline.Abandon(press.Group)
 		s.pressInputs[press.Group] = &pressInput{request: press.Request}
 	})
-	if err := s.handset.Resume(press.Group, press.Request, press.Priority, press.NextSequence); err != nil {
+	var err error
+	if press.IsOrder {
+		err = s.handset.ResumeOrder(press.Group, press.Request, press.NextSequence)
+	} else {
+		err = s.handset.Resume(press.Group, press.Request, press.Priority, press.NextSequence)
+	}
+	if err != nil {
 		s.handset.Post(func(*client.InlineHandset) { delete(s.pressInputs, press.Group) })
 		s.page.sendEvent(EventFields{
 			Type: client.EventRefused, Group: press.Group, Request: press.Request, Reason: client.ReasonOffline,

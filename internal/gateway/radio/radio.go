@@ -221,7 +221,7 @@ func (r *radio) logEvent(event client.Event) {
 }
 
 func (r *radio) updateSelectedGroup() {
-	if group := cmp.Or(r.handset.Selection().Selected, r.config.Groups[0]); group != r.selectedGroup {
+	if group := cmp.Or(r.handset.Selection().GetTalkGroup(), r.config.Groups[0]); group != r.selectedGroup {
 		r.selectedGroup = group
 		r.output.queueTone(toneGroupChanged)
 	}

@@ -156,6 +156,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 	handleReplies[wire.ListReply](c, endpoint, wire.KindListReply)
 	handleReplies[wire.DownloadReply](c, endpoint, wire.KindDownloadReply)
 	handleReplies[wire.ReceiptsReply](c, endpoint, wire.KindReceiptsReply)
+	handleReplies[wire.OrderStatusReply](c, endpoint, wire.KindOrderStatusReply)
 	transport.HandleProto(endpoint, wire.KindBurstNotice, transport.FromServers, c.handleNotice)
 	return c
 }

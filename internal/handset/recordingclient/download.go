@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
@@ -60,36 +62,17 @@ func convertRefusal(refusal wire.RecordingRefusal) error {
 // List passes the newest bursts of group before beforeToken to done; zero selects the newest of all.
 // It retries until a server answers or cancel is called.
 func (c *Client) List(group string, beforeToken uint64, done func(*wire.ListReply, error)) (cancel func()) {
-	if len(c.requests) >= maxRequestCount {
-		done(nil, ErrTooManyRequests)
-		return func() {}
-	}
 	state, lastToken := c.findGroup(group), cmp.Or(beforeToken, math.MaxUint64)-1
-	var listing *request
-	transmit := func() {
-		if session := listing.beginAttempt(replyPolicy); session != nil {
-			session.SendProto(wire.KindListRequest, &wire.ListRequest{
-				Id: listing.id, Group: state.id.Bytes(), LastToken: lastToken, IncludesEarlierMemberships: true,
-			})
-		}
+	build := func(id uint64) proto.Message {
+		return &wire.ListRequest{Id: id, Group: state.id.Bytes(), LastToken: lastToken, IncludesEarlierMemberships: true}
 	}
-	listing = newRequest(state, transmit, func(reply *wire.ListReply) {
-		listing.close()
-		switch reply.Refusal {
-		case wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
-			for _, info := range reply.Bursts {
-				info.Group = group
-				state.noteComplete(info)
-			}
-			done(reply, nil)
-		case wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
-			listing.retryElsewhere()
-		default:
-			done(nil, convertRefusal(reply.Refusal))
+	return startQuery(state, wire.KindListRequest, build, func(reply *wire.ListReply, err error) {
+		for _, info := range reply.GetBursts() {
+			info.Group = group
+			state.noteComplete(info)
 		}
+		done(reply, err)
 	})
-	listing.startRound(0)
-	return listing.close
 }
 
 // Download passes the frames of a burst to done. It retries until it has them, a server refuses, or

@@ -41,6 +41,9 @@ func (c *Client) ObserveBatch(peer wire.ID, batch *wire.FrameBatch) {
 	}
 	c.lastLiveAudio = c.getTime()
 	state.preferServer(peer)
+	if batch.Flags&wire.BatchIsOrder != 0 {
+		state.noteOrder(batch.Token)
+	}
 	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > c.getTime()
 	if isPlayable {
 		state.recordPlayableToken(batch.Token)

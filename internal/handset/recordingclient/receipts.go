@@ -39,6 +39,10 @@ type receiptQueue struct {
 	isJoinUnreported bool
 	// isReportingCrash says that receipts may have those of an earlier run that was not closed.
 	isReportingCrash bool
+	// orderTokens has the latest orders.
+	orderTokens []uint64
+	// answerCallbacks has the function to call when each answer of this run is stored.
+	answerCallbacks map[*wire.Receipt]func(error)
 }
 
 type queuedReceipt struct {
@@ -161,7 +165,7 @@ func (g *groupState) queueReceipt(receipt queuedReceipt) {
 		g.receipts, g.sentReceiptCount = slices.Delete(g.receipts, index, index+1), max(g.sentReceiptCount-1, 0)
 	}
 	g.receipts = append(g.receipts, receipt)
-	if len(g.receipts) == 1 || receipt.Token == 0 {
+	if len(g.receipts) == 1 || receipt.Token == 0 || g.isUrgent(receipt) {
 		g.scheduleReceipts()
 	}
 }
@@ -172,6 +176,8 @@ func (g *groupState) scheduleReceipts() {
 	case len(g.receipts) == 0:
 		g.isJoinUnreported, g.isReportingCrash = false, false
 		g.receiptRequest.close()
+	case slices.ContainsFunc(g.receipts, g.isUrgent):
+		g.receiptRequest.startRound(0)
 	case g.join == nil || countReceiptsOfRequest(g.receipts) < len(g.receipts):
 		g.receiptRequest.startRound(unjoinedReceiptDelay)
 	default:
@@ -180,7 +186,11 @@ func (g *groupState) scheduleReceipts() {
 }
 
 func (g *groupState) sendOverdueReceipts() {
-	if session := g.receiptRequest.beginAttempt(receiptPolicy); session != nil {
+	policy := receiptPolicy
+	if slices.ContainsFunc(g.receipts, g.isUrgent) {
+		policy = urgentReceiptPolicy
+	}
+	if session := g.receiptRequest.beginAttempt(policy); session != nil {
 		g.transmitReceipts(session)
 	}
 }
@@ -207,21 +217,27 @@ func (g *groupState) transmitReceipts(session *transport.Session) {
 	g.receiptsSentAt = g.client.getTime()
 	request := &wire.ReceiptsRequest{Id: g.receiptRequest.id, Group: g.id.Bytes(), SentAt: int64(g.client.getTime())}
 	for _, queued := range g.receipts[:g.sentReceiptCount] {
-		if queued.Token == 0 {
+		if queued.HasTime() {
 			queued.AgeMs = uint64(g.client.env.Scheduler.Since(queued.createdAt).Milliseconds())
 		}
 		request.Receipts = append(request.Receipts, queued.Receipt)
 	}
-	session.SendProtoWithOptions(wire.KindReceiptsRequest, request, transport.SendOptions{IsDeferrable: true})
+	request.IsUrgent = slices.ContainsFunc(g.receipts, g.isUrgent)
+	session.SendProtoWithOptions(wire.KindReceiptsRequest, request, transport.SendOptions{IsDeferrable: !request.IsUrgent})
 }
 
 func (g *groupState) handleReceiptsReply(reply *wire.ReceiptsReply) {
 	if reply != nil {
 		g.addProvisionalReceipts(g.receipts[:g.sentReceiptCount])
+		for _, queued := range g.receipts[:g.sentReceiptCount] {
+			if done := g.answerCallbacks[queued.Receipt]; done != nil {
+				delete(g.answerCallbacks, queued.Receipt)
+				defer done(nil) // It may add a receipt.
+			}
+		}
 	}
 	// The next run would date a saved state by its own wall clock. Any other receipt can be repeated without effect.
-	isState := func(queued queuedReceipt) bool { return queued.Token == 0 }
-	if slices.ContainsFunc(g.receipts[:g.sentReceiptCount], isState) {
+	if slices.ContainsFunc(g.receipts[:g.sentReceiptCount], queuedReceipt.HasTime) {
 		g.client.scheduleReceiptSave()
 	}
 	g.receipts = slices.Delete(g.receipts, 0, g.sentReceiptCount)

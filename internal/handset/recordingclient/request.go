@@ -67,6 +67,36 @@ func handleReplies[T any, P reply[T]](c *Client, endpoint *transport.Endpoint, k
 	})
 }
 
+// startQuery repeats the request that build returns until a server answers or refuses it, or cancel is called.
+func startQuery[T any, P interface {
+	reply[T]
+	GetRefusal() wire.RecordingRefusal
+}](group *groupState, kind wire.Kind, build func(id uint64) proto.Message, done func(P, error)) (cancel func()) {
+	if len(group.client.requests) >= maxRequestCount {
+		done(nil, ErrTooManyRequests)
+		return func() {}
+	}
+	var query *request
+	transmit := func() {
+		if session := query.beginAttempt(replyPolicy); session != nil {
+			session.SendProto(kind, build(query.id))
+		}
+	}
+	query = newRequest(group, transmit, func(reply P) {
+		query.close()
+		switch reply.GetRefusal() {
+		case wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
+			done(reply, nil)
+		case wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
+			query.retryElsewhere()
+		default:
+			done(nil, convertRefusal(reply.GetRefusal()))
+		}
+	})
+	query.startRound(0)
+	return query.close
+}
+
 // startRound sends a new request after delay.
 func (r *request) startRound(delay time.Duration) {
 	r.register()

@@ -51,9 +51,12 @@ func (g *groupState) encodeReceipts() *wire.SavedReceipts_Group {
 	saved := &wire.SavedReceipts_Group{Name: g.name}
 	for _, queued := range due {
 		receipt := queued.Receipt
-		if receipt.Token == 0 {
+		if receipt.HasTime() {
 			changedAt := c.env.WallClock().Add(-c.env.Scheduler.Since(queued.createdAt))
-			receipt = &wire.Receipt{Type: receipt.Type, Join: receipt.Join, ChangedAtMs: changedAt.UnixMilli()}
+			receipt = &wire.Receipt{
+				Type: receipt.Type, Token: receipt.Token, ReadBackToken: receipt.ReadBackToken, Join: receipt.Join,
+				ChangedAtMs: changedAt.UnixMilli(),
+			}
 		}
 		saved.Receipts = append(saved.Receipts, receipt)
 	}

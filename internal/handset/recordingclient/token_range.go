@@ -149,8 +149,8 @@ func (r *tokenRange) advance() {
 		r.request.Start(r.getPlayoutEnd().Sub(c.getTime()))
 	case r.completeInfo != nil:
 		r.applyInfo(r.completeInfo, false)
-	case r.isPlayedWhole() && silence < correctionTimeout && !r.hasPlayoutReport:
-		r.request.Start(correctionTimeout - silence)
+	case r.isPlayedWhole() && silence < r.getCorrectionTimeout() && !r.hasPlayoutReport:
+		r.request.Start(r.getCorrectionTimeout() - silence)
 	case r.isPlayedWhole():
 		r.resolveAsLive()
 	default:
@@ -180,7 +180,7 @@ func (r *tokenRange) buildQuery() *wire.ListRequest {
 
 func (r *tokenRange) resolveAsLive() {
 	if isPending := r.group.client.isOutputPending; isPending != nil && isPending(r.getPlayoutEnd()) {
-		r.request.Start(correctionTimeout) // ReportUnheard can still follow.
+		r.request.Start(r.getCorrectionTimeout()) // ReportUnheard can still follow.
 		return
 	}
 	r.reportOutcome(r.frameCount)
@@ -261,6 +261,9 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 // applyInfo resolves a range of one token, or selects what it waits for.
 func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	c := r.group.client
+	if info.IsOrder {
+		r.group.noteOrder(info.Token)
+	}
 	r.mayPrecedeAssignment = false // A later membership must not hide a burst that was listed.
 	age := time.Duration(info.AgeMs) * time.Millisecond
 	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt)

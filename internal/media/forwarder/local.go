@@ -83,7 +83,7 @@ func (f *localFeed) StartBurst(burst *wire.FrameBatch) {
 	batch := &f.pending.Batch
 	talker, frames := batch.Talker[:0], batch.Frames[:0]
 	talker, *batch = append(talker, burst.Talker...), *burst
-	batch.Flags, batch.Talker, batch.Frames = 0, talker, frames
+	batch.Flags, batch.Talker, batch.Frames = burst.Flags&wire.BatchIsOrder, talker, frames
 	f.isPlaying, f.isStarting = true, true
 }
 

@@ -188,7 +188,7 @@ func (b *Buffer) Insert(now clock.Time, batch *wire.FrameBatch, origin Origin) (
 
 func (b *Buffer) startBurst(now clock.Time, batch *wire.FrameBatch) {
 	b.burst.Group, b.burst.Token, b.burst.Priority = batch.Group, batch.Token, batch.Priority
-	b.burst.Talker = append(b.burst.Talker[:0], batch.Talker...)
+	b.burst.Talker, b.burst.Flags = append(b.burst.Talker[:0], batch.Talker...), batch.Flags&wire.BatchIsOrder
 	b.nextSequence, b.endOrigins, b.lastArrival, b.hasPaused = 0, 0, now, false
 	b.lastCapture, b.lastDeadline = now, now.Add(PlayoutDeadline)
 	if b.slots == nil {

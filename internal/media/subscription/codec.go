@@ -62,7 +62,7 @@ func (c *Codec) EncodeSpan(
 	now clock.Time, buffer *Buffer, span Span, options EncodeOptions, send func(message []byte),
 ) {
 	batch := &buffer.burst
-	batch.Flags, batch.Frames = options.Flags, batch.Frames[:0]
+	batch.Flags, batch.Frames = options.Flags|batch.Flags&wire.BatchIsOrder, batch.Frames[:0]
 	bodySize := 0
 	// reserve sends the pending batch unless size more bytes at sequence can continue it.
 	reserve := func(sequence uint32, size int) {

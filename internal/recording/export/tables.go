@@ -31,10 +31,11 @@ var (
 	indexColumns = []string{
 		"file", "started_at", "duration_ms", "group", "talker", "token", "priority", "frame_count",
 		"missing_frame_count", "is_complete", "format", "frame_sizes", "error", "talker_display_name", "sha256",
+		"is_order",
 	}
 	heardColumns = []string{
 		"file", "group", "token", "handset", "display_name", "outcome", "played_frame_count", "frame_count",
-		"is_replayed", "explanation", "since", "checked_at",
+		"is_replayed", "explanation", "since", "checked_at", "acknowledged_at", "read_back_at", "read_back_token",
 	}
 )
 
@@ -95,12 +96,17 @@ func (a audience) formatRows(item *item) (rows [][]string) {
 		a.Deliveries = append(a.Deliveries, others)
 	}
 	for _, delivery := range a.Deliveries {
+		var readBackToken string
+		if delivery.ReadBackToken != 0 {
+			readBackToken = fmt.Sprint(delivery.ReadBackToken)
+		}
 		rows = append(rows, []string{
 			item.File, item.Group, fmt.Sprint(item.Token),
 			delivery.Handset, delivery.DisplayName, string(delivery.Outcome),
 			strconv.Itoa(delivery.PlayedFrameCount),
 			strconv.Itoa(delivery.FrameCount), strconv.FormatBool(delivery.IsReplayed),
 			delivery.Explanation, formatTime(delivery.Since), formatTime(a.CheckedAt),
+			formatTime(delivery.AcknowledgedAt), formatTime(delivery.ReadBackAt), readBackToken,
 		})
 	}
 	return rows
@@ -114,7 +120,7 @@ func listIndexRows(items []*item, exports []incompleteExport) (rows [][]string, 
 			item.Group, item.Talker, fmt.Sprint(item.Token), strconv.Itoa(item.Priority),
 			strconv.Itoa(item.FrameCount), strconv.Itoa(item.MissingFrameCount), strconv.FormatBool(item.IsComplete),
 			strings.TrimPrefix(path.Ext(item.File), "."),
-			item.FrameSizes, item.Failure, item.TalkerDisplayName, item.SHA256,
+			item.FrameSizes, item.Failure, item.TalkerDisplayName, item.SHA256, strconv.FormatBool(item.IsOrder),
 		})
 		if item.Failure != "" {
 			failureCount++

@@ -42,6 +42,7 @@ type Entry struct {
 	// TalkerDisplayName is the talker's display name at StartedAt. The admin API sets it.
 	TalkerDisplayName string    `json:"talker_display_name,omitempty"`
 	Priority          int       `json:"priority"`
+	IsOrder           bool      `json:"is_order,omitempty"`
 	StartedAt         time.Time `json:"started_at"`
 	ExpiresAt         time.Time `json:"expires_at"`
 	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
@@ -73,7 +74,7 @@ func describeEntry(info *wire.BurstInfo) Entry {
 		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: int(info.Priority),
 		StartedAt: time.UnixMilli(info.StartedAtMs).UTC(), ExpiresAt: time.UnixMilli(info.ExpiresAtMs).UTC(),
 		FrameCount: int(info.FrameCount), MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
-		IsComplete: info.IsComplete(),
+		IsComplete: info.IsComplete(), IsOrder: info.IsOrder,
 	}
 }
 

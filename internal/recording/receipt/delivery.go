@@ -55,6 +55,11 @@ type Delivery struct {
 	// PlayedFrameCount counts the frames that were played live.
 	PlayedFrameCount int `json:"played_frame_count"`
 	FrameCount       int `json:"frame_count"`
+	// AcknowledgedAt and ReadBackAt are the times of the handset's first such answers to an order, or zero.
+	AcknowledgedAt time.Time `json:"acknowledged_at,omitzero"`
+	ReadBackAt     time.Time `json:"read_back_at,omitzero"`
+	// ReadBackToken names the burst of the same group that the handset has reported as its read-back.
+	ReadBackToken uint64 `json:"read_back_token,omitempty,string"`
 	// Explanation is a sentence for a dispatcher.
 	Explanation string `json:"explanation"`
 }
@@ -123,11 +128,22 @@ func (s *Service) collectEvidence(group string, token uint64, handset []byte, do
 		done(nil, err)
 		return
 	}
-	id := wire.GroupID(group)
-	s.Bursts.ListBursts(ingest.NewBurstKey(id, token, replication.AskStoresOrEveryone), func(l *ingest.Listing) {
+	s.findBurst(group, token, func(info *wire.BurstInfo, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		statesUntil := getPlayoutEndMillis(info) + wire.StateDateTolerance.Milliseconds()
+		s.collectReceipts(info, handset, statesUntil, done)
+	})
+}
+
+func (s *Service) findBurst(group string, token uint64, done func(*wire.BurstInfo, error)) {
+	key := ingest.NewBurstKey(wire.GroupID(group), token, replication.AskStoresOrEveryone)
+	s.Bursts.ListBursts(key, func(l *ingest.Listing) {
 		switch {
 		case len(l.Bursts) > 0 && l.Bursts[0].StartedAtMs != 0 && (l.Bursts[0].IsComplete() || !l.MayLackConfirmed):
-			s.collectReceipts(proto.CloneOf(l.Bursts[0]), handset, done)
+			done(proto.CloneOf(l.Bursts[0]), nil)
 		case l.IsPartial:
 			done(nil, fmt.Errorf("the servers that store burst %d of group %q do not answer", token, group))
 		default:
@@ -136,14 +152,17 @@ func (s *Service) collectEvidence(group string, token uint64, handset []byte, do
 	})
 }
 
-func (s *Service) collectReceipts(info *wire.BurstInfo, handset []byte, done func(*evidence, error)) {
+// collectReceipts also reads the handsets' states up to the Unix time statesUntil. Zero selects none.
+func (s *Service) collectReceipts(
+	info *wire.BurstInfo, handset []byte, statesUntil int64, done func(*evidence, error),
+) {
 	e := &evidence{
 		info: info, receipts: map[wire.ID][]*wire.Receipt{},
 		isRecent: s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds(),
 	}
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: &wire.ArchiveCall_Receipts{
 		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token,
-		FromMs: info.StartedAtMs, ToMs: getPlayoutEndMillis(info) + wire.StateDateTolerance.Milliseconds(),
+		FromMs: info.StartedAtMs, ToMs: statesUntil,
 	}}}
 	s.Store.AskStores(replication.NewDispatcherQuery(info.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
 		for _, receipt := range result.Receipts {

@@ -52,6 +52,9 @@ func (e *evidence) judge(handset string) Delivery {
 		*phrase += "; it has reported no replay"
 	}
 	delivery.Explanation = fmt.Sprintf("%s %s.", handset, live.phrase)
+	if e.info.IsOrder {
+		delivery.addAnswers(receipts)
+	}
 	return delivery
 }
 
@@ -128,7 +131,7 @@ func selectCounts(receipts []*wire.Receipt, joins joinHistory) (counts []*wire.R
 			receipt = proto.CloneOf(receipt)
 			receipt.IsLowerBound = false
 		}
-		if receipt.Token != 0 && receipt.Type != wire.ReceiptType_RECEIPT_TYPE_REPLAYED {
+		if receipt.Token != 0 && receipt.Type != wire.ReceiptType_RECEIPT_TYPE_REPLAYED && !receipt.IsAnswer() {
 			counts = append(counts, receipt)
 		}
 	}

@@ -23,24 +23,41 @@ const (
 	// Servers send their reports at multiples of reportInterval on the wall clock, so that a store
 	// merges those of several servers with one write.
 	reportInterval = 3 * time.Second
+	// urgentReportInterval replaces reportInterval for the receipts of orders, whose talkers wait for them.
+	urgentReportInterval = 100 * time.Millisecond
 	// maxReportBytes bounds the receipts that wait for their stores.
 	maxReportBytes = 16 << 20
 )
 
 // reportQueue collects the receipts of this server's handsets into reports, until two stores have them.
 type reportQueue struct {
-	batches         []*reportBatch
-	batchesByStores map[[replication.CopyCount]wire.ID]*reportBatch
-	open            map[reportKey]*wire.DeliveryReport
+	ordinary, urgent *reportLane
 	// byteCount includes the batches that are being stored.
 	byteCount int
 	// refusedCount is the number of batches that no store has accepted at the first attempt, and that are retried.
 	refusedCount int
-	timer        *clock.Timer
 	// receiptCounts has each handset's receipts until countsExpireAt.
 	receiptCounts  map[wire.ID]int
 	countsExpireAt clock.Time
 	buffer         []byte
+}
+
+// reportLane has the batches that are sent to their stores at one time.
+type reportLane struct {
+	isUrgent        bool
+	batches         []*reportBatch
+	batchesByStores map[[replication.CopyCount]wire.ID]*reportBatch
+	open            map[reportKey]*wire.DeliveryReport
+	timer           *clock.Timer
+}
+
+func (s *Service) newReportLane(isUrgent bool) *reportLane {
+	lane := &reportLane{
+		isUrgent: isUrgent, batchesByStores: map[[replication.CopyCount]wire.ID]*reportBatch{},
+		open: map[reportKey]*wire.DeliveryReport{},
+	}
+	lane.timer = s.env.Scheduler.NewTimer(func() { s.flushReports(lane) })
+	return lane
 }
 
 type reportKey struct {
@@ -56,7 +73,7 @@ type reportBatch struct {
 	acknowledgements []acknowledgement
 	// hasAcknowledgedReceipts says that the batch may be the last copy of some receipts.
 	hasAcknowledgedReceipts bool
-	isRefused               bool
+	isRefused, isUrgent     bool
 }
 
 type acknowledgement struct {
@@ -83,7 +100,10 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 		s.Endpoint.CountDrop(transport.DropOverloaded)
 		return
 	}
-	sentAt := s.getWallMillis()
+	lane, sentAt := q.ordinary, s.getWallMillis()
+	if request.IsUrgent {
+		lane = q.urgent
+	}
 	if localTime, _ := session.ConvertPeerTime(clock.Time(request.SentAt)); request.SentAt != 0 {
 		sentAt -= min(max(s.env.Scheduler.Since(localTime), 0), transport.IdleTimeout).Milliseconds()
 	}
@@ -99,18 +119,19 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 			receipts := slices.DeleteFunc(request.Receipts, func(receipt *wire.Receipt) bool {
 				return expiries[receipt] <= sentAt
 			})
-			mustBeDurable := len(receipts) > 0 && (s.Overlay.Self().State != overlay.StateActive || q.refusedCount > 0)
+			isAtRisk := s.Overlay.Self().State != overlay.StateActive || q.refusedCount > 0
+			mustBeDurable := len(receipts) > 0 && (isAtRisk || request.IsUrgent)
 			for _, receipt := range receipts {
-				s.addReceipt(id, receipt, sentAt, expiries[receipt])
+				s.addReceipt(lane, id, receipt, sentAt, expiries[receipt])
 				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
-				s.scheduleReportFlush()
+				s.scheduleReportFlush(lane)
 			}
 			if reply := (acknowledgement{session, request.Id}); mustBeDurable {
-				batch := s.getReportBatch(id)
+				batch := s.getReportBatch(lane, id)
 				batch.acknowledgements = append(batch.acknowledgements, reply)
 			} else {
 				if len(receipts) > 0 {
-					s.getReportBatch(id).hasAcknowledgedReceipts = true
+					s.getReportBatch(lane, id).hasAcknowledgedReceipts = true
 				}
 				reply.send()
 			}
@@ -120,28 +141,31 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 
 // normalizeReceipt gives receipt its stored form.
 func normalizeReceipt(receipt *wire.Receipt, handset string, sentAt int64) {
-	changedAt := int64(0)
-	if receipt.Token == 0 {
-		changedAt = sentAt - int64(min(receipt.AgeMs, uint64(sentAt)))
+	changedAt, answeredAt := int64(0), int64(0)
+	if createdAt := sentAt - int64(min(receipt.AgeMs, uint64(sentAt))); receipt.Token == 0 {
+		changedAt = createdAt
+	} else if receipt.IsAnswer() {
+		answeredAt = max(createdAt, 1)
 	}
 	*receipt = wire.Receipt{
 		Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount,
 		IsLowerBound: receipt.IsLowerBound, ReplayedFrameCount: receipt.ReplayedFrameCount,
 		ChangedAtMs: changedAt, Handset: handset, Join: receipt.Join,
+		ReadBackToken: receipt.ReadBackToken, AnsweredAtMs: answeredAt,
 	}
 	if receipt.Join != nil {
 		receipt.Join.ProtoReflect().SetUnknown(nil)
 	}
 }
 
-func (s *Service) addReceipt(id wire.ID, receipt *wire.Receipt, sentAt, expiresAt int64) {
+func (s *Service) addReceipt(lane *reportLane, id wire.ID, receipt *wire.Receipt, sentAt, expiresAt int64) {
 	q := &s.reports
 	key := reportKey{id, receipt.Token, archive.TruncateToHour(receipt.ChangedAtMs)}
-	report := q.open[key]
+	report := lane.open[key]
 	if report == nil {
 		report = &wire.DeliveryReport{Group: id.Bytes(), Token: key.token, HourAtMs: key.hour}
-		batch := s.getReportBatch(id)
-		q.open[key], batch.reports = report, append(batch.reports, report)
+		batch := s.getReportBatch(lane, id)
+		lane.open[key], batch.reports = report, append(batch.reports, report)
 	}
 	report.ReportedAtMs, report.ExpiresAtMs = sentAt, max(report.ExpiresAtMs, expiresAt)
 	q.buffer, _ = proto.MarshalOptions{}.MarshalAppend(q.buffer[:0], receipt) // The name is valid UTF-8.
@@ -150,7 +174,7 @@ func (s *Service) addReceipt(id wire.ID, receipt *wire.Receipt, sentAt, expiresA
 	q.byteCount += len(report.Receipts)
 }
 
-func (s *Service) getReportBatch(id wire.ID) *reportBatch {
+func (s *Service) getReportBatch(lane *reportLane, id wire.ID) *reportBatch {
 	var stores [replication.CopyCount]wire.ID
 	for index, replica := range s.Locations.LocateRange(id).Replicas {
 		if index < replication.CopyCount {
@@ -158,27 +182,30 @@ func (s *Service) getReportBatch(id wire.ID) *reportBatch {
 		}
 	}
 	slices.SortFunc(stores[:], wire.ID.Compare)
-	q := &s.reports
-	if q.batchesByStores[stores] == nil {
-		q.batchesByStores[stores] = &reportBatch{group: id}
-		q.batches = append(q.batches, q.batchesByStores[stores])
+	if lane.batchesByStores[stores] == nil {
+		lane.batchesByStores[stores] = &reportBatch{group: id, isUrgent: lane.isUrgent}
+		lane.batches = append(lane.batches, lane.batchesByStores[stores])
 	}
-	return q.batchesByStores[stores]
+	return lane.batchesByStores[stores]
 }
 
-func (s *Service) scheduleReportFlush() {
+func (s *Service) scheduleReportFlush(lane *reportLane) {
+	interval := reportInterval
+	if lane.isUrgent {
+		interval = urgentReportInterval
+	}
 	if s.Overlay.Self().State != overlay.StateActive {
-		s.reports.timer.ResetIfEarlier(s.env.Scheduler.Now())
-	} else if !s.reports.timer.IsArmed() {
-		s.reports.timer.ResetAfter(reportInterval - time.Duration(s.env.WallClock().UnixNano())%reportInterval)
+		lane.timer.ResetIfEarlier(s.env.Scheduler.Now())
+	} else if !lane.timer.IsArmed() {
+		lane.timer.ResetAfter(interval - time.Duration(s.env.WallClock().UnixNano())%interval)
 	}
 }
 
-func (s *Service) flushReports() {
-	batches := s.reports.batches
-	s.reports.batches = nil
-	clear(s.reports.batchesByStores)
-	clear(s.reports.open)
+func (s *Service) flushReports(lane *reportLane) {
+	batches := lane.batches
+	lane.batches = nil
+	clear(lane.batchesByStores)
+	clear(lane.open)
 	for _, batch := range batches {
 		s.storeReports(batch)
 	}
@@ -189,7 +216,8 @@ func (s *Service) flushReports() {
 func (s *Service) storeReports(batch *reportBatch) {
 	copies := replication.Placement{Group: batch.group, Policy: replication.PlaceNewReport}
 	copies.Send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
-		s.Store.SendReports(server, &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes()}, done)
+		request := &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes(), IsUrgent: batch.isUrgent}
+		s.Store.SendReports(server, request, done)
 	}
 	s.Store.PlaceCopies(copies, func(storedCount int, refusal wire.RecordingRefusal) {
 		if storedCount == 0 && (refusal == unavailable || batch.hasAcknowledgedReceipts) {

@@ -29,23 +29,24 @@ type Layers struct {
 // Service collects the receipts of one server's handsets, and reads those of any handset.
 type Service struct {
 	Layers
-	env     machine.Environment
-	reports reportQueue
+	env           machine.Environment
+	reports       reportQueue
+	statusQueries map[burstKey]*statusQuery
 }
 
 // New registers the service with layers.
 func New(env machine.Environment, layers Layers) *Service {
-	s := &Service{Layers: layers, env: env}
+	s := &Service{Layers: layers, env: env, statusQueries: map[burstKey]*statusQuery{}}
 	s.reports = reportQueue{
-		batchesByStores: map[[replication.CopyCount]wire.ID]*reportBatch{}, open: map[reportKey]*wire.DeliveryReport{},
-		receiptCounts: map[wire.ID]int{}, timer: env.Scheduler.NewTimer(s.flushReports),
+		ordinary: s.newReportLane(false), urgent: s.newReportLane(true), receiptCounts: map[wire.ID]int{},
 	}
 	layers.Overlay.OnMemberChange(func(server wire.ID) {
 		if server == layers.Overlay.SelfID() && layers.Overlay.Self().State != overlay.StateActive {
-			s.scheduleReportFlush()
+			s.scheduleReportFlush(s.reports.ordinary)
 		}
 	})
 	transport.HandleProto(layers.Endpoint, wire.KindReceiptsRequest, transport.FromHandsets, s.handleReceiptsRequest)
+	transport.HandleProto(layers.Endpoint, wire.KindOrderStatusRequest, transport.FromHandsets, s.handleStatusRequest)
 	return s
 }
 

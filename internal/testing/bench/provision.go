@@ -61,6 +61,9 @@ func (h *host) putGroups(ctx context.Context, groups ...workload.Group) error {
 	var changes []directory.GroupChange
 	for _, group := range groups {
 		change := directory.GroupChange{Name: group.Name, IsIncident: group.IsIncident}
+		if group.IsBroadcast {
+			change.IsBroadcast = new(true)
+		}
 		for _, member := range group.Members {
 			change.Members = append(change.Members, directory.MemberSpec{Name: h.plan.Handsets[member.Handset].Name})
 		}

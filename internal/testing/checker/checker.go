@@ -140,4 +140,5 @@ func (a *analysis) checkGroup(group *groupHistory) {
 	for _, member := range group.sortedMembers {
 		a.checkListener(group, member)
 	}
+	a.checkOrders(group)
 }

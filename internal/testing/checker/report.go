@@ -25,6 +25,7 @@ type Report struct {
 	Alarm          Distribution `json:"alarm_ms"`
 	// AlarmOutsideFaults omits the alarms that were raised or under way in a fault window.
 	AlarmOutsideFaults Distribution `json:"alarm_outside_faults_ms"`
+	Orders             OrderFigures `json:"orders,omitzero"`
 	// Reconnect is the time from a handset's restart until it receives all of its groups.
 	Reconnect Distribution `json:"reconnect_ms"`
 

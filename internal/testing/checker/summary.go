@@ -58,6 +58,9 @@ func (r *Report) FormatSummary() string {
 	if r.CatchUp.Count > 0 {
 		addLine("  unrecovered", "%d pairs", r.UnrecoveredPairs)
 	}
+	if r.Orders.Count > 0 {
+		addLine("orders", "%v", r.Orders)
+	}
 	addDistribution("alarm", r.Alarm)
 	if r.AlarmCount > 0 {
 		addDistribution("  outside faults", r.AlarmOutsideFaults)

@@ -49,6 +49,8 @@ var (
 	ruleUnraisedAlarm         = rule{"P6", "unraised_alarm"}
 	ruleUnrecoveredBurst      = rule{"P7", "unrecovered_burst"}
 	rulePartialRecovery       = rule{"P7", "partial_recovery"}
+	ruleOverstatedOrder       = rule{"P7", "overstated_order"}
+	ruleLostAcknowledgement   = rule{"P7", "lost_acknowledgement"}
 	ruleOverloadRefusal       = rule{"P8", "overload_refusal"}
 	ruleOverloadCost          = rule{"P8", "overload_cost"}
 	ruleLastingOverload       = rule{"P9", "lasting_overload"}

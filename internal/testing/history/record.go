@@ -47,6 +47,10 @@ const (
 	TypeRestriction  Type = "restriction"   // Action; Handset and Group, or empty for all; EndTime if it ends
 	TypeGroupLimits  Type = "group_limits"  // Group, MaxBurst, QueueLimit; 0 is the default; confirmed at Time
 
+	TypeOrderAcknowledged Type = "order_acknowledged"  // Handset, Group, Token
+	TypeOrderAnswerStored Type = "order_answer_stored" // Handset, Group, Token; the acknowledgement is confirmed
+	TypeOrderStatus       Type = "order_status"        // Handset, Group, Token, Status; asked at Time, and answered at EndTime
+
 	TypeConnected Type = "connected" // Handset; it receives all of its groups, for the first time since its restart
 	TypeOverload  Type = "overload"  // EndTime; the workload may exceed the servers' capacity
 
@@ -114,6 +118,8 @@ type Record struct {
 	// Groups may have no majority from Time to EndTime. If Certain is set, they have none.
 	Groups  []string `json:"groups,omitzero"`
 	Certain bool     `json:"certain,omitzero"`
+
+	Status *OrderStatus `json:"status,omitzero"`
 
 	Model *LinkModel `json:"model,omitzero"`
 	Site  string     `json:"site,omitzero"`

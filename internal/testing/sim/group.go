@@ -11,8 +11,9 @@ import (
 
 // Group is a talk group.
 type Group struct {
-	Name       string
-	IsIncident bool
+	Name        string
+	IsIncident  bool
+	IsBroadcast bool
 	// Members names the handsets that may join.
 	Members []string
 }
@@ -53,7 +54,11 @@ func (c *Cluster) beginStoringGroups(groups []*Group, done func()) {
 }
 
 func (g *Group) buildChange() directory.GroupChange {
-	return directory.GroupChange{Name: g.Name, IsIncident: g.IsIncident, Members: directory.NewMembers(g.Members...)}
+	change := directory.GroupChange{Name: g.Name, IsIncident: g.IsIncident, Members: directory.NewMembers(g.Members...)}
+	if g.IsBroadcast {
+		change.IsBroadcast = new(true)
+	}
+	return change
 }
 
 func (c *Cluster) waitForSubscriptions(handsets []*Handset) error {

@@ -74,6 +74,7 @@ func (c *Cluster) createHandset(config HandsetConfig, role identity.Role) *Hands
 	}
 	created.user = user.New(device{created}, history.NewRecorder(config.Name, &c.sink), c.config.FrameBytes)
 	created.user.CatchUp, created.user.RecordsAlarms = c.config.CatchUp, c.recordsAlarms
+	created.user.Orders = device{created}
 	return created
 }
 

@@ -163,6 +163,7 @@ func (s *scenario) sampleUser() *Handset { return sampleElement(s.random, s.Hand
 func (s *scenario) pressRandomly() {
 	config := PressConfig{
 		Priority: sampleElement[handset.Priority](s.random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3),
+		IsOrder:  true,
 		Duration: sampleDuration(s.random, wire.FrameDuration,
 			sampleElement(s.random, 300*time.Millisecond, 2*time.Second, 10*time.Second)),
 		CancelAfter: sampleElement(s.random, 50*time.Millisecond, 2*time.Second, 10*time.Second, 0, 0),

@@ -24,6 +24,8 @@ type PressConfig struct {
 	CancelAfter time.Duration
 	// IsSilent holds the floor without sending frames.
 	IsSilent bool
+	// IsOrder makes a press of handset.PriorityHigh an order.
+	IsOrder bool
 }
 
 // NewPressConfig returns how the user carries out a press of a workload.
@@ -33,6 +35,8 @@ func NewPressConfig(planned workload.Press, talk workload.Talk) PressConfig {
 	}
 	if planned.IsEmergency {
 		config.Priority = handset.PriorityEmergency
+	} else if planned.IsOrder {
+		config.Priority, config.IsOrder = handset.PriorityHigh, true
 	}
 	return config
 }
@@ -67,7 +71,11 @@ func (u *User) PressButton(group string, config PressConfig) *Press {
 	if priority == handset.PriorityEmergency {
 		u.RecordAlarm()
 	}
-	u.device.Press(group, priority)
+	if config.IsOrder && priority == handset.PriorityHigh && u.Orders != nil {
+		u.Orders.PressOrder(group)
+	} else {
+		u.device.Press(group, priority)
+	}
 	if config.CancelAfter > 0 {
 		u.device.CallAfter(config.CancelAfter, func() {
 			if !press.IsGranted() {

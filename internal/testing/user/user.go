@@ -33,16 +33,22 @@ type User struct {
 	RecordsAlarms bool
 	// AlarmCount is the number of recorded alarms.
 	AlarmCount uint64
+	// Orders is nil if the device has none.
+	Orders OrderDevice
 
 	device  Device
 	payload []byte
 	// presses holds the open ones. A group has at most one.
 	presses []*Press
+	// orderTokens has the latest order of each group.
+	orderTokens map[string]uint64
 }
 
 // New returns a user whose frames have frameBytes.
 func New(device Device, recorder *history.Recorder, frameBytes int) *User {
-	return &User{Recorder: recorder, device: device, payload: make([]byte, frameBytes)}
+	return &User{
+		Recorder: recorder, device: device, payload: make([]byte, frameBytes), orderTokens: map[string]uint64{},
+	}
 }
 
 func (u *User) readTime() history.Time { return history.ConvertDuration(u.device.ReadTime()) }
@@ -84,6 +90,7 @@ func (u *User) RecordAlarm() {
 // HandleEvent records event, and lets the open press in its group react.
 func (u *User) HandleEvent(now history.Time, event handset.Event) {
 	u.RecordEvent(now, event)
+	u.followOrders(event)
 	if u.RecordsAlarms && event.Type == handset.EventAlarmChanged && event.Alarm.State == alarm.StateStored {
 		u.RecordAlarmStored(now, event.Alarm.Sequence)
 	}

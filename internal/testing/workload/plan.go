@@ -22,7 +22,7 @@ type Plan struct {
 	Servers []Server
 	// Handsets holds the initial handsets, followed by the relays that join through churn.
 	Handsets []Handset
-	// Groups holds the standing groups by rank, followed by the incident groups.
+	// Groups holds the standing groups by rank, followed by the incidents and the broadcast groups.
 	Groups []Group
 	// Presses and Departures are ordered by time.
 	Presses    []Press
@@ -59,13 +59,15 @@ type Membership struct {
 
 // Group is one standing or incident group.
 type Group struct {
-	Name       string
-	IsIncident bool
+	Name        string
+	IsIncident  bool
+	IsBroadcast bool
 	// CreateAt is BeforeStart for a standing group.
 	CreateAt time.Duration
 	// Members is ordered by join time.
 	Members           []Membership
 	RequestsPerSecond float64
+	OrderFraction     float64
 }
 
 // Each aspect of the plan has its own random stream, so that changing one key, such as
@@ -77,6 +79,9 @@ const (
 	churnStream
 	pressStream
 	firstFaultStream
+	// These follow the streams of all faults.
+	broadcastStream = 1 << 32
+	orderStream     = broadcastStream + 1
 )
 
 // NewPlan expands a workload that Parse returned.
@@ -86,6 +91,7 @@ func NewPlan(workload *Workload) *Plan {
 	plan.planHandsets()
 	plan.planStandingGroups()
 	plan.planIncidents()
+	plan.planBroadcasts()
 	plan.planChurn()
 	plan.planPresses()
 	return plan

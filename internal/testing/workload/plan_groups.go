@@ -65,6 +65,7 @@ func (p *Plan) planStandingGroups() {
 			Name:              fmt.Sprintf("group-%d", index+1),
 			CreateAt:          BeforeStart,
 			RequestsPerSecond: workload.Talk.RequestsPerSecond * activityShares[index],
+			OrderFraction:     workload.Talk.OrderFraction,
 		})
 		for len(p.Groups[index].Members) < size {
 			handset := sampler.drawHandset()
@@ -100,6 +101,7 @@ func (p *Plan) planIncidents() {
 			IsIncident:        true,
 			CreateAt:          incident.At.Duration(),
 			RequestsPerSecond: incident.RequestsPerSecond,
+			OrderFraction:     p.Workload.Talk.OrderFraction,
 		})
 		for order, handset := range random.Perm(p.Workload.Handsets)[:incident.InitialMembers+incident.Members] {
 			joinAt := incident.At
@@ -108,6 +110,19 @@ func (p *Plan) planIncidents() {
 					incident.JoinWindow*Seconds(order-incident.InitialMembers+1)/Seconds(incident.Members)
 			}
 			p.addMembership(Membership{Handset: handset, Group: len(p.Groups) - 1, JoinAt: joinAt.Duration()})
+		}
+	}
+}
+
+func (p *Plan) planBroadcasts() {
+	random := p.newRandom(broadcastStream)
+	for index, broadcast := range p.Workload.Broadcasts {
+		p.Groups = append(p.Groups, Group{
+			Name: fmt.Sprintf("broadcast-%d", index+1), IsBroadcast: true, CreateAt: BeforeStart,
+			RequestsPerSecond: broadcast.RequestsPerSecond, OrderFraction: broadcast.OrderFraction,
+		})
+		for _, handset := range random.Perm(p.Workload.Handsets)[:broadcast.Members] {
+			p.addMembership(Membership{Handset: handset, Group: len(p.Groups) - 1, JoinAt: BeforeStart})
 		}
 	}
 }

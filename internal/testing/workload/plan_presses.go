@@ -29,6 +29,8 @@ type Press struct {
 	// FrameCount is the length of the burst if the floor is granted and not taken away.
 	FrameCount  int
 	IsEmergency bool
+	// IsOrder has no effect with IsEmergency.
+	IsOrder bool
 }
 
 func (t Talk) computeBurstSigma() float64 {
@@ -66,12 +68,16 @@ func (p *Plan) planPresses() {
 		}
 	}
 	slices.SortStableFunc(p.Presses, func(a, b Press) int { return cmp.Compare(a.At, b.At) })
+	orders := p.newRandom(orderStream)
+	for index, press := range p.Presses {
+		p.Presses[index].IsOrder = orders.Float64() < p.Groups[press.Group].OrderFraction
+	}
 }
 
 func (p *pressPlanner) planPoissonProcess(group Group) {
 	workload := p.plan.Workload
 	for at := Seconds(max(group.CreateAt, 0).Seconds()); ; {
-		if interval := Seconds(p.timing.ExpFloat64() / group.RequestsPerSecond); group.IsIncident {
+		if interval := Seconds(p.timing.ExpFloat64() / group.RequestsPerSecond); group.IsIncident || group.IsBroadcast {
 			at += interval
 		} else {
 			at = workload.Talk.addInterval(at, interval)

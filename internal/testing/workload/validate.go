@@ -69,6 +69,12 @@ func (w *Workload) Validate() error {
 	for index, incident := range w.Incidents {
 		failures = append(failures, w.validateIncident(incident, fmt.Sprintf("incidents[%d].", index)))
 	}
+	for index, broadcast := range w.Broadcasts {
+		prefix := fmt.Sprintf("broadcasts[%d].", index)
+		failures = append(failures, checkRange(prefix+"members", broadcast.Members, 2, w.Handsets),
+			checkRange(prefix+"requests_per_s", broadcast.RequestsPerSecond, 0, 1000),
+			checkRange(prefix+"order_fraction", broadcast.OrderFraction, 0, 1))
+	}
 	for index, fault := range w.Faults {
 		failures = append(failures, w.validateFault(fault, fmt.Sprintf("faults[%d].", index)))
 	}
@@ -105,6 +111,7 @@ func (t Talk) validate() error {
 		checkRange("talk.frame_bytes", t.FrameBytes, minFrameBytes, wire.MaxFramePayloadSize),
 		checkRange("talk.emergency_fraction", t.EmergencyFraction, 0, 1),
 		checkRange("talk.cancel_after_ms", t.CancelAfter, 0, Milliseconds(maxDuration*1000)),
+		checkRange("talk.order_fraction", t.OrderFraction, 0, 1),
 		checkRange("talk.simultaneous_fraction", t.SimultaneousFraction, 0, 1),
 	)
 }
@@ -175,6 +182,10 @@ func (w *Workload) validateTotals() error {
 	for _, incident := range w.Incidents {
 		pressCount += incident.RequestsPerSecond * float64(w.Duration)
 		membershipCount += incident.InitialMembers + incident.Members
+	}
+	for _, broadcast := range w.Broadcasts {
+		pressCount += broadcast.RequestsPerSecond * float64(w.Duration)
+		membershipCount += broadcast.Members
 	}
 	for _, fault := range w.Faults {
 		if fault.Action == ActionAdd {

@@ -14,6 +14,7 @@ export const TONES = {
   notLive: { waveform: "sawtooth", noteSeconds: 0.07, frequencies: [330, 0, 330, 0, 330] },
   alarmSent: { waveform: "sine", noteSeconds: 0.06, frequencies: [523, 0, 523] },
   acknowledged: { waveform: "sine", noteSeconds: 0.18, frequencies: [523, 659, 784] },
+  order: { waveform: "triangle", noteSeconds: 0.1, frequencies: [1175, 0, 1175, 0, 1568] },
   emergency: { waveform: "square", noteSeconds: 0.06, frequencies: [1400, 950, 1400, 950] },
 } as const;
 

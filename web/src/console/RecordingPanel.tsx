@@ -119,6 +119,7 @@ function convertEntry({ started_at, frame_count, is_complete, ...entry }: Record
   return {
     ...entry,
     priority: entry.priority as Priority,
+    isOrder: entry.is_order,
     talkerLabel: formatBothNames(entry.talker, entry.talker_display_name),
     startedAt: started_at,
     frameCount: frame_count,

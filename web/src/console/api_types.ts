@@ -105,6 +105,9 @@ export interface Delivery {
   is_replayed: boolean;
   played_frame_count: number;
   frame_count: number;
+  acknowledged_at?: string;
+  read_back_at?: string;
+  read_back_token?: string;
   explanation: string;
 }
 
@@ -247,6 +250,7 @@ export interface Recording {
   talker: string;
   talker_display_name?: string;
   priority: number;
+  is_order?: boolean;
   started_at: string;
   expires_at: string;
   frame_count: number;
@@ -261,6 +265,7 @@ export interface RecordingEntry {
   talker: string;
   talker_display_name?: string;
   priority: number;
+  is_order?: boolean;
   started_at: string;
   expires_at: string;
   frame_count: number;

@@ -17,6 +17,8 @@ import { Transmitter } from "./floor/transmitter";
 import { DisplayNames } from "./group/display_names";
 import { FloorWatch } from "./group/floor_watch";
 import { Membership, type MembershipListener } from "./group/membership";
+import { GivenOrders } from "./order/given_orders";
+import { HeardOrders } from "./order/heard_orders";
 import {
   Priority,
   type Floor,
@@ -44,6 +46,8 @@ export class Session implements ConnectionListener, MembershipListener {
   readonly alarms: AlarmCenter;
   readonly names: DisplayNames;
   readonly outcomes: BurstOutcomes;
+  readonly heardOrders: HeardOrders;
+  readonly givenOrders: GivenOrders;
   status: "connecting" | "online" | "offline" = "connecting";
   /** True from an outage until a press could be granted again. A connection alone does not show that. */
   isRecovering = false;
@@ -79,6 +83,9 @@ export class Session implements ConnectionListener, MembershipListener {
     this.membership = new Membership(account, this);
     this.floors = new FloorWatch(this.pool, this.membership);
     this.outcomes = new BurstOutcomes(account);
+    this.heardOrders = new HeardOrders(account, this.membership, this.pool);
+    this.givenOrders = new GivenOrders(account, this.pool);
+    this.membership.onChoice = () => this.heardOrders.skipReadBack();
     this.reception = new Reception(account, this.membership, speaker);
     this.alarms = new AlarmCenter(account.name, this.pool, this, signal);
     this.transmitter = new Transmitter(
@@ -124,6 +131,11 @@ export class Session implements ConnectionListener, MembershipListener {
     return this.speaker.isBlocked ? "sound_off" : undefined;
   }
 
+  /** The group of the next press. Equals client.Selection.GetTalkGroup. */
+  get talkGroup(): string | undefined {
+    return this.heardOrders.findAwaitedReadBack()?.group ?? this.membership.selection.selected;
+  }
+
   isJoined(group: string): boolean {
     return (
       this.status === "online" && this.pool.connections.some(({ joinedGroups }) => joinedGroups.has(group))
@@ -135,14 +147,20 @@ export class Session implements ConnectionListener, MembershipListener {
     return this.floors.getFloor(group);
   }
 
-  /** Requests the floor of the selected group while control, such as a key or a button, is down. */
+  /** Requests the floor of talkGroup while control, such as a key or a button, is down. */
   pressTalk(control: string): void {
     // A dispatcher queues ahead of crews.
     this.pressControl(control, this.membership.isDispatcher ? Priority.high : Priority.normal);
   }
 
+  /** Is pressTalk for an order. */
+  pressOrder(control: string): void {
+    this.pressControl(control, Priority.high, true);
+  }
+
   /** Raises an alarm, which needs no group, connection or floor, and with a control pre-empts like pressTalk. */
   pressEmergency(control: string | undefined): void {
+    this.heardOrders.skipReadBack();
     this.membership.selectEmergencyGroup();
     this.alarms.raiseAlarm(this.membership.selection.selected ?? "");
     if (control === undefined) return;
@@ -248,14 +266,15 @@ export class Session implements ConnectionListener, MembershipListener {
     this.nextRefreshAt = 0;
   }
 
-  private pressControl(control: string, priority: Priority): void {
-    const { selected } = this.membership.selection;
-    if (selected) this.transmitter.pressButton(control, selected, priority);
+  private pressControl(control: string, priority: Priority, requestsOrder = false): void {
+    if (this.talkGroup) this.transmitter.pressButton(control, this.talkGroup, priority, requestsOrder);
   }
 
   private handlePressChange(press: Press): void {
     if (press.phase === "requesting") this.updatePrimary();
     if (press.phase === "holding") this.reception.handleOwnHold(press.group, press.token);
+    this.heardOrders.handlePress(press);
+    this.givenOrders.handlePress(press);
     this.notifyChange();
   }
 
@@ -316,6 +335,7 @@ export class Session implements ConnectionListener, MembershipListener {
     const isUplinkBusy = isButtonDown || this.pool.connections.some(({ unsentUpload }) => unsentUpload);
     this.transmitter.bursts.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);
+    this.updateOrders();
     if (readClock() < this.nextRefreshAt) return;
     this.reception.catchUp.saveChanges(readClock());
     this.membership.expireChanges();
@@ -329,6 +349,26 @@ export class Session implements ConnectionListener, MembershipListener {
         .renewIfDue()
         .catch((error: unknown) => console.warn("Renewing the certificate failed:", error));
     this.notifyChange();
+  }
+
+  private updateOrders(): void {
+    const { lastHeard, catchUp } = this.reception;
+    if (lastHeard?.burst.isOrder && lastHeard.burst.isAudible) {
+      const { talker, token, startedAt } = lastHeard.burst;
+      this.heardOrders.notePlaying({
+        group: lastHeard.group,
+        token: String(token),
+        talker,
+        startedAt: startedAt.toISOString(),
+      });
+    }
+    // An order that the user plays from the history, and had not missed, asks for no answer.
+    const replay = this.speaker.replay.current;
+    if (replay?.phase === "playing" && replay.recording.isOrder && catchUp.isMissed(replay.recording))
+      this.heardOrders.notePlaying(replay.recording);
+    if (this.status !== "online") return;
+    void this.heardOrders.sendAnswers();
+    this.givenOrders.pollStatuses();
   }
 
   private reportOtherTabs(): void {

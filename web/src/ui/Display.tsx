@@ -49,6 +49,9 @@ export function Display({ session }: { session: Session }) {
           group !== getTalkGroup(session) && <span class="badge">Scan</span>
         )}
         {session.membership.isIncident(group) && <span class="badge incident">Incident</span>}
+        {session.reception.getReceiver(group).activeBurst?.isOrder && (
+          <span class="badge recording">Order</span>
+        )}
         {view.state === "emergency" && <span class="badge emergency">Emergency</span>}
       </div>
       <p class="display-floor" role="status">

@@ -152,6 +152,7 @@ export function RecordingRow({
         </small>
         {note && <small class="warning">{note}</small>}
       </div>
+      {recording.isOrder && <span class="badge">Order</span>}
       {recording.priority === Priority.emergency && <span class="badge emergency">Emergency</span>}
       {!(recording.isComplete && recording.isAvailable) && (
         <span class="badge">{recording.isAvailable ? "Incomplete" : "Not recorded"}</span>

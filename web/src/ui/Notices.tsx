@@ -1,10 +1,13 @@
 import { ChevronUp } from "lucide-preact";
 import { useRef, useState } from "preact/hooks";
+import type { GivenOrder } from "../core/account/account_format";
 import type { Alarm } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "./Dialog";
 import { useReportOutcome } from "./Toast";
-import { listNotices, type Notice } from "./notice_list";
+import { OrderDialog } from "./OrderDialog";
+import type { Notice } from "./notice";
+import { listNotices } from "./notice_list";
 import { countSpareRows } from "./screen";
 import { useSettled } from "./settling";
 
@@ -13,9 +16,11 @@ export function Notices({ session }: { session: Session }) {
   const reportOutcome = useReportOutcome();
   const [isExpanded, setExpanded] = useState(false);
   const [withdrawalTarget, setWithdrawalTarget] = useState<Pick<Alarm, "id" | "sequence">>();
+  const [shownOrder, showOrder] = useState<GivenOrder>();
   const { own, board } = session.alarms;
   const notices = listNotices(session, {
     reportOutcome,
+    showOrder,
     confirmWithdrawal: ({ id, sequence }) => setWithdrawalTarget({ id, sequence }),
   });
   const limit = Math.max(1, countSpareRows() - board.openCount);
@@ -42,6 +47,9 @@ export function Notices({ session }: { session: Session }) {
         >
           {isExpanded ? <ChevronUp /> : `+${excessCount}`}
         </button>
+      )}
+      {shownOrder && (
+        <OrderDialog session={session} order={shownOrder} onClose={() => showOrder(undefined)} />
       )}
       {withdrawnAlarm && (
         <Confirmation

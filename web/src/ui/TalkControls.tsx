@@ -23,6 +23,7 @@ export function TalkControls({ session }: { session: Session }) {
         session={session}
         group={(isDispatcher ? undefined : session.reception.lastHeard?.group) ?? getTalkGroup(session)}
       />
+      {isDispatcher && <OrderButton session={session} />}
       <EmergencyButton session={session} />
     </div>
   );
@@ -79,7 +80,8 @@ function TalkButton({ session }: { session: Session }) {
   const isRefused = getRejection(session) !== undefined;
   const icon = isReceiveOnly || isRefused ? <MicOff /> : <Mic />;
   const restriction = group === undefined ? "No group" : "Listen only";
-  const memberLabel = isReceiveOnly ? restriction : "Hold to talk";
+  const purpose = session.heardOrders.findAwaitedReadBack() ? "Hold to read back" : "Hold to talk";
+  const memberLabel = isReceiveOnly ? restriction : purpose;
   const idleLabel = isRefused ? "No access" : memberLabel;
   return (
     <button
@@ -105,6 +107,25 @@ function TalkButton({ session }: { session: Session }) {
       ) : (
         <kbd>{loadTalkKey() ?? "Space"}</kbd>
       )}
+    </button>
+  );
+}
+
+function OrderButton({ session }: { session: Session }) {
+  const { press } = session.transmitter;
+  return (
+    <button
+      class="button order-button"
+      title="Hold to give an order. It outranks other speech, and you see who heard it."
+      aria-pressed={press?.isOpen && press.requestsOrder ? true : undefined}
+      {...useHoldHandlers(
+        "order",
+        ["Enter", " "],
+        (control) => session.pressOrder(control),
+        (control, eventTime) => session.transmitter.releaseButton(control, eventTime),
+      )}
+    >
+      Order
     </button>
   );
 }

@@ -1,5 +1,5 @@
 // Each notice is derived from the present state whenever it is rendered, so none can become outdated.
-import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap, type LucideIcon } from "lucide-preact";
+import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap } from "lucide-preact";
 import { isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarm/alarms";
 import { getAlarmKey, type Alarm } from "../core/protocol/protocol";
 import { replayOldestMissedBurst } from "../core/replay";
@@ -12,26 +12,11 @@ import {
 } from "../view/page_view";
 import { formatCount, formatTime } from "../view/text";
 import { isUpdateInstalled } from "./installation";
+import type { Notice, NoticeHandlers } from "./notice";
+import { listOrderNotices } from "./order_notices";
 
 const RELOAD_ACTION = { label: "Reload", run: () => location.reload() };
 const SIGN_IN_ACTION = { label: "Enter a code", run: () => void (location.hash = "code=") };
-
-/** Stays on the screen until its cause is over or the user has dealt with it. */
-export interface Notice {
-  id: string;
-  kind: "danger" | "warning" | "success";
-  /** Whether the user must say or do something because of it. It then precedes all but the dangers. */
-  needsAction?: boolean;
-  Icon: LucideIcon;
-  text: string;
-  detail?: string;
-  action?: { label: string; run: () => void };
-}
-
-interface NoticeHandlers {
-  reportOutcome: (action: Promise<unknown>) => void;
-  confirmWithdrawal: (alarm: Alarm) => void;
-}
 
 /** Returns the most urgent first. */
 export function listNotices(session: Session, handlers: NoticeHandlers): Notice[] {
@@ -53,6 +38,7 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
       .filter((alarm) => !alarm.isWithdrawn)
       .map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     ...session.alarms.board.lateWithdrawals.map((alarm) => buildWithdrawalNotice(session, alarm)),
+    ...listOrderNotices(session, handlers),
     buildTalkGroupNotice(session),
     ...buildOutcomeNotices(session),
     ...otherAlarms
@@ -167,7 +153,8 @@ function buildReplayNotice({ speaker }: Session): Notice | undefined {
 
 function buildMissedNotice(session: Session, { reportOutcome }: NoticeHandlers): Notice | undefined {
   const { catchUp } = session.reception;
-  if (catchUp.missedBursts.length === 0) return undefined;
+  // Each missed order has a notice of its own.
+  if (catchUp.missedBursts.every((burst) => burst.isOrder && !burst.wasReplayed)) return undefined;
   const play = { label: "Play oldest", run: () => reportOutcome(replayOldestMissedBurst(session)) };
   return {
     id: "missed",

@@ -117,10 +117,10 @@ function describePress(
   }
 }
 
-/** Returns the group of the open press, which a new incident does not interrupt, or else the selected group. */
+/** Returns the group of the open press, which a new incident does not interrupt, or else that of the next. */
 export function getTalkGroup(session: Session): string | undefined {
   const press = session.transmitter.press;
-  return press?.isOpen ? press.group : session.membership.selection.selected;
+  return press?.isOpen ? press.group : session.talkGroup;
 }
 
 /** A handset's display follows the scan while another group is audible. A console shows each group in its tile. */

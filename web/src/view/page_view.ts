@@ -103,7 +103,12 @@ export function describeOwnAlarm(session: Session, alarm: Alarm): string {
 }
 
 /** Says why the talk button moved by itself, in terms of the present groups and press. */
-export function describeTalkGroupChange({ account, membership, transmitter }: Session): string | undefined {
+export function describeTalkGroupChange({
+  account,
+  membership,
+  transmitter,
+  talkGroup,
+}: Session): string | undefined {
   if (!account.talkGroupChange) return undefined;
   const { previousGroup, cause } = account.talkGroupChange;
   const { selected } = membership.selection;
@@ -120,6 +125,7 @@ export function describeTalkGroupChange({ account, membership, transmitter }: Se
         receive_only: `You can only listen in ${previousGroup}.`,
       }[cause];
   if (!selected) return `${causeText} You have no group to talk in.`;
+  if (talkGroup !== selected) return `${causeText} After your read-back, Talk goes to ${selected}.`;
   const { press } = transmitter;
   return press?.isOpen && press.group !== selected
     ? `${causeText} This press stays in ${press.group}; the next goes to ${selected}.`

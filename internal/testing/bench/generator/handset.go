@@ -135,6 +135,7 @@ func (h *simulatedHandset) handleEvent(event client.Event) {
 		h.user.HandleEvent(eventTime, handset.Event{
 			Type: handset.EventType(event.Type), Group: event.Group, Token: event.Token,
 			Reason: handset.Reason(event.Reason), Lease: event.Lease, FrameCount: event.FrameCount,
+			IsOrder: event.IsOrder,
 		})
 		membership.handleEvent(event)
 	}

@@ -57,6 +57,41 @@ export interface Account {
   unreportedReplays?: Replay[];
   /** The same for the bursts that were played whole and live, whose tokens are closed. */
   unreportedPlayouts?: Replay[];
+  /** Both are oldest first. */
+  heardOrders?: HeardOrder[];
+  givenOrders?: GivenOrder[];
+}
+
+/** An order of which the user has heard some, until it is dismissed and its answers are stored. */
+export interface HeardOrder {
+  group: string;
+  token: string;
+  talker: string;
+  /** In RFC 3339. */
+  startedAt: string;
+  /** The Date.now() at which it last played. */
+  heardAt: number;
+  acknowledgement?: OrderAnswer;
+  readBack?: OrderAnswer;
+  skipsReadBack?: boolean;
+  isDismissed?: boolean;
+}
+
+export interface OrderAnswer {
+  /** A Date.now() value. */
+  answeredAt: number;
+  readBackToken?: string;
+  isStored?: boolean;
+}
+
+/** One of the page's own orders, until it is dismissed. */
+export interface GivenOrder {
+  group: string;
+  token: string;
+  /** In RFC 3339. */
+  startedAt: string;
+  /** False if the servers granted only ordinary speech. */
+  isOrder: boolean;
 }
 
 /** Why the talk button left previousGroup without the user's action. */
@@ -139,6 +174,8 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   burstOutcomes: checkList(checkObject({ ...BURST_FIELDS, storage: isString })),
   unreportedReplays: isReportList,
   unreportedPlayouts: isReportList,
+  heardOrders: checkList(checkObject({ ...BURST_FIELDS, talker: isString, heardAt: isNumber })),
+  givenOrders: checkList(checkObject(BURST_FIELDS)),
 };
 
 /** Returns value without its malformed fields, or undefined if it names no enrollment. */

@@ -7,6 +7,8 @@ const BURST_FIELDS = [
   "unreportedReplays",
   "unreportedPlayouts",
   "playingBursts",
+  "heardOrders",
+  "givenOrders",
 ] as const;
 
 type BurstEntry = NonNullable<Account[(typeof BURST_FIELDS)[number]]>[number];

@@ -60,6 +60,8 @@ export class Press {
   readonly frames: CapturedFrame[] = [];
   /** The readClock() at which the user released the last control. */
   releasedAt = Infinity;
+  /** The grant may be for ordinary speech despite requestsOrder. */
+  isOrder = false;
   /** The group may limit the member to less than the requested priority. */
   grantedPriority: Priority | undefined;
   private readonly lease = new Lease();
@@ -83,6 +85,7 @@ export class Press {
     private readonly request: number,
     readonly priority: Priority,
     private readonly onPhaseChange: () => void,
+    readonly requestsOrder = false,
   ) {}
 
   get isOpen(): boolean {
@@ -209,6 +212,7 @@ export class Press {
       route.isGranted = true;
       this.ticket ??= event.ticket;
       this.grantedPriority = event.priority;
+      this.isOrder = event.isOrder ?? false;
       this.handleGrant(BigInt(event.token));
     } else if (event.type === "queued") {
       this.position = event.position ?? 0;
@@ -283,7 +287,14 @@ export class Press {
       firstSequence: nextSequence,
       nextSequence,
     });
-    connection.send({ type: "press", group, request, priority, nextSequence });
+    connection.send({
+      type: "press",
+      group,
+      request,
+      priority,
+      nextSequence,
+      ...(this.requestsOrder && { isOrder: true }),
+    });
   }
 
   private abandonPreviousRoutes(): void {

@@ -47,11 +47,11 @@ export class Transmitter {
       : undefined;
   }
 
-  pressButton(control: string, group: string, priority: Priority): void {
+  pressButton(control: string, group: string, priority: Priority, requestsOrder = false): void {
     const wasButtonDown = this.isButtonDown;
     this.heldControls.add(control);
     if (wasButtonDown && this.press?.isOpen && priority <= this.press.priority) return;
-    this.microphone.flushCapture(() => this.startPress(group, priority));
+    this.microphone.flushCapture(() => this.startPress(group, priority, requestsOrder));
   }
 
   /** Releases control, or every control if it is undefined. eventTime is the readUptime() of the input. */
@@ -98,13 +98,14 @@ export class Transmitter {
     this.isLive = isLive;
   }
 
-  private startPress(group: string, priority: Priority): void {
+  private startPress(group: string, priority: Priority, requestsOrder: boolean): void {
     this.press?.end();
     const deviceReady = this.microphone.acquireDevice(() => press.end("no_microphone"));
-    const press: Press = new Press(group, ++this.lastRequest, priority, () => {
+    const handleChange = () => {
       if (press.phase === "holding") void deviceReady.then(() => this.startCapture(press));
       this.handlePhaseChange(press);
-    });
+    };
+    const press: Press = new Press(group, ++this.lastRequest, priority, handleChange, requestsOrder);
     this.press = press;
     this.onChange(press);
   }

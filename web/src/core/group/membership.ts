@@ -25,6 +25,8 @@ export class Membership {
   isConfirmed = false;
   /** Has the groups in which an emergency is known not to pre-empt. */
   priorityLimits = new Map<string, Priority>();
+  /** Called when the user selects a group. */
+  onChoice: (() => void) | undefined;
   private profileVersion = "";
   private profileGroups: string[];
   /**
@@ -105,6 +107,7 @@ export class Membership {
   }
 
   selectGroup(group: string): void {
+    this.onChoice?.();
     this.account.talkGroupChange = undefined;
     this.setSelection({ ...this.selection, selected: group }, true);
   }

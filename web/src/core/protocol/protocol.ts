@@ -109,6 +109,7 @@ export interface RecordingInfo {
   /** The talker's name with its display name at startedAt. Only a console's search knows it. */
   talkerLabel?: string;
   priority: Priority;
+  isOrder?: boolean;
   /** In RFC 3339. */
   startedAt: string;
   frameCount: number;
@@ -152,6 +153,7 @@ export interface HandsetEvent {
   reason?: string;
   talker?: string;
   priority?: Priority;
+  isOrder?: boolean;
   /** On the gateway's clock. */
   leaseExpiry?: number;
   /** A "burst_ended" has it only if the talker has stated the end, so that no upload can extend the burst. */
@@ -229,7 +231,9 @@ export type Call =
   | { type: "call"; method: string; path: string; body?: unknown }
   | { type: "renew"; bearerToken: string; content: string }
   | { type: "download"; path: string }
-  | { type: "list_recordings" | "fetch_recording"; group: string; token: string };
+  | { type: "list_recordings" | "fetch_recording" | "order_status"; group: string; token: string }
+  /** The reply says that the answer is stored. Without readBackToken it is an acknowledgement. */
+  | { type: "answer_order"; group: string; token: string; readBackToken?: string; age: number };
 
 /** A call, or one step in the transfer of a large message. */
 export type Request =
@@ -279,7 +283,14 @@ export type PageMessage =
   /** The page is unloading, and has reported all that it played. */
   | { type: "mode"; mode: "primary"; isClosing: true }
   | { type: "selection"; selection: Selection; revision: number }
-  | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
+  | {
+      type: "press";
+      group: string;
+      request: number;
+      priority: Priority;
+      nextSequence: number;
+      isOrder?: boolean;
+    }
   /** request is set if the press was made through another gateway, and sealedToken if no other has had its frames. */
   | { type: "release"; group: string; request?: number; sealedToken?: string }
   /** The page will play no further frame up to token. */

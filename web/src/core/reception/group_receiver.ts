@@ -9,6 +9,7 @@ const FRAME_LIFETIME_MS = 385;
 export class Burst {
   talker = "";
   isEmergency = false;
+  isOrder = false;
   isActive = false;
   /** Whether the talker has stated its end, so that frameCount is final. */
   hasEnded = false;
@@ -67,6 +68,7 @@ export class GroupReceiver {
     const isFirstAnnouncement = burst.talker === "";
     burst.talker = event.talker ?? "";
     burst.isEmergency = event.priority === Priority.emergency;
+    burst.isOrder = event.isOrder ?? false;
     burst.isActive = true;
     return isFirstAnnouncement ? burst : undefined;
   }

@@ -134,6 +134,7 @@ export class Reception {
   private selectGain(group: string, burst: Burst, isTalking: boolean): number {
     const { selected, mixesAudio } = this.membership.selection;
     if (group === selected || burst.isEmergency || this.membership.isBroadcast(group)) return 1;
+    if (burst.isOrder && !isTalking) return 1;
     // Some tile of a large console is always active, so its replays take precedence over unselected groups.
     if (mixesAudio) return this.speaker.replay.current ? 0 : UNSELECTED_GAIN;
     // A handset is half-duplex: scanned groups must not reach the open microphone.
@@ -147,7 +148,9 @@ export class Reception {
       start,
       start + recording.frameCount * FRAME_DURATION_MS,
     );
+    const wasListed = this.catchUp.isMissed(recording);
     this.catchUp.applyReport(recording, wasSuspended ? "suspended" : reason);
+    if (recording.isOrder && !wasListed && this.catchUp.isMissed(recording)) this.speaker.playTone("order");
     if (recording.talker !== this.account.name && this.catchUp.isPlayedCountKnown(recording))
       this.reports.scheduleFirstReport(recording, wasSuspended);
   }

@@ -94,6 +94,10 @@ export class CatchUp {
     saveAccount(this.account);
   }
 
+  isMissed(burst: BurstName): boolean {
+    return this.missedBursts.some((missed) => getBurstKey(missed) === getBurstKey(burst));
+  }
+
   /** Prefers a complete recording, because an incomplete one stays missed after its replay. */
   findOldestPlayable(): MissedEntry | undefined {
     const playable = this.missedBursts.filter((burst) => burst.isAvailable && !burst.refusal);
