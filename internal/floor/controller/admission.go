@@ -39,7 +39,7 @@ func (a *arbiter) classifyPress(requestedPriority, allowedPriority uint32) admis
 	switch {
 	case requestedPriority >= floor.EmergencyPriority:
 		return admission.ClassEmergency
-	case allowedPriority > 1 || a.floors.service.directory.GetGroup(a.group).IsIncident:
+	case allowedPriority > 1 || a.floors.service.directory.GetGroup(a.group).IsPreferred():
 		return admission.ClassPreferred
 	}
 	return admission.ClassOrdinary

@@ -59,6 +59,9 @@ type Group struct {
 	isExcluded map[string]bool
 }
 
+// IsPreferred reports whether overload refuses the presses of g last.
+func (g *Group) IsPreferred() bool { return g.IsIncident || g.IsBroadcast }
+
 // MemberCount returns the number of members, connected or not.
 func (g *Group) MemberCount() int { return len(g.Members) }
 
