@@ -35,6 +35,13 @@ func (d *district) connect(name string, config client.Config) *client.Handset {
 	config.Credentials, err = d.cluster.IssueHandset(name, identity.RoleCrew)
 	require.NoError(d, err)
 	config.Servers, config.AlarmStore = d.cluster.ListAddressStrings(), &client.MemoryAlarmStore{}
+	if config.OnEvent == nil {
+		config.OnEvent = func(event client.Event) {
+			if event.Type == client.EventRefused {
+				d.Errorf("the press of %s was refused: %s", name, event.Reason)
+			}
+		}
+	}
 	handset, err := d.loop.Connect(config)
 	require.NoError(d, err)
 	go func() { _ = handset.Run(d.Context()) }()
@@ -70,7 +77,7 @@ func (d *district) measure(isDone func() bool) time.Duration {
 // talk sends frameCount frames once the open press in group is granted, and returns the token.
 func (d *district) talk(talker *client.Handset, group string, frameCount int) uint64 {
 	ticks := time.Tick(client.FrameDuration)
-	for sentCount, deadline := 0, time.Now().Add(time.Minute); sentCount < frameCount; <-ticks {
+	for sentCount, deadline := 0, time.Now().Add(10*time.Second); sentCount < frameCount; <-ticks {
 		if talker.SendFrame(group, make([]byte, 60)) == nil {
 			sentCount++
 		} else if time.Now().After(deadline) {
