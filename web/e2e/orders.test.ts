@@ -37,7 +37,7 @@ test("the talker sees who heard an order, and a crew that missed it gets it when
 
   await ann.setCoverage(false);
   await ann.clickButton("Acknowledge");
-  await ann.waitForText(".notice", "NOT SENT yet");
+  await ann.waitForText(".notice", "NOT CONFIRMED yet");
   await ann.page.reload();
   await ann.setCoverage(true);
   await ann.waitForText(".notice", "Your acknowledgement: sent.");

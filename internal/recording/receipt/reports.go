@@ -79,6 +79,8 @@ type reportBatch struct {
 type acknowledgement struct {
 	session   *transport.Session
 	requestID uint64
+	// needsBothCopies is set for an answer to an order, whose user is told that it is stored. Its handset repeats it.
+	needsBothCopies bool
 }
 
 func (a acknowledgement) send() {
@@ -126,7 +128,8 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
 				s.scheduleReportFlush(lane)
 			}
-			if reply := (acknowledgement{session, request.Id}); mustBeDurable {
+			reply := acknowledgement{session, request.Id, slices.ContainsFunc(receipts, (*wire.Receipt).IsAnswer)}
+			if mustBeDurable {
 				batch := s.getReportBatch(lane, id)
 				batch.acknowledgements = append(batch.acknowledgements, reply)
 			} else {
@@ -235,7 +238,8 @@ func (s *Service) storeReports(batch *reportBatch) {
 			s.reports.byteCount -= len(report.Receipts)
 		}
 		for _, reply := range batch.acknowledgements {
-			if storedCount > 0 && !reply.session.IsClosed() {
+			isStored := refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED || !reply.needsBothCopies
+			if storedCount > 0 && isStored && !reply.session.IsClosed() {
 				reply.send()
 			}
 		}

@@ -69,7 +69,7 @@ export function describeOrderOrigin(
 /** Says what has become of the user's answers, and where Talk goes. */
 export function describeAnswers({ heardOrders }: Session, order: HeardOrder): string {
   const answers = [order.acknowledgement && "acknowledgement", order.readBack && "read-back"].filter(Boolean);
-  const result = hasUnsentAnswer(order) ? "NOT SENT yet, still trying" : "sent";
+  const result = hasUnsentAnswer(order) ? "NOT CONFIRMED yet, still trying" : "sent";
   const parts = [
     answers.length > 0 && `Your ${answers.join(" and ")}: ${result}.`,
     heardOrders.findAwaitedReadBack() === order && `Talk reads it back in ${order.group}.`,
