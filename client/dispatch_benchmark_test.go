@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	handsetsPerLoop   = 200
 	crewsPerGroup     = 50
 	allCallFrameCount = 150
 )
@@ -24,8 +25,9 @@ const (
 // district is a dispatcher and crews, each of which has a home group with a talker of its own.
 type district struct {
 	*testing.B
-	cluster *localcluster.Cluster
-	loop    *client.Loop
+	cluster      *localcluster.Cluster
+	loops        []*client.Loop
+	handsetCount int
 	// joinCount counts the crews' EventJoined, and wholeCount the all-calls that a crew has played whole.
 	joinCount, wholeCount atomic.Int64
 }
@@ -42,7 +44,14 @@ func (d *district) connect(name string, config client.Config) *client.Handset {
 			}
 		}
 	}
-	handset, err := d.loop.Connect(config)
+	if d.handsetCount%handsetsPerLoop == 0 {
+		loop, err := client.StartLoop(client.LoopConfig{CoalesceInterval: 2 * time.Millisecond})
+		require.NoError(d, err)
+		d.Cleanup(func() { _ = loop.Close() })
+		d.loops = append(d.loops, loop)
+	}
+	d.handsetCount++
+	handset, err := d.loops[len(d.loops)-1].Connect(config)
 	require.NoError(d, err)
 	go func() { _ = handset.Run(d.Context()) }()
 	return handset
@@ -67,11 +76,8 @@ func (d *district) connectCrew(name string) *client.Handset {
 	})
 }
 
-// measure returns the time until isDone.
-func (d *district) measure(isDone func() bool) time.Duration {
-	start := time.Now()
+func (d *district) waitUntil(isDone func() bool) {
 	require.Eventually(d, isDone, time.Minute, 20*time.Millisecond)
-	return time.Since(start)
 }
 
 // talk sends frameCount frames once the open press in group is granted, and returns the token.
@@ -99,10 +105,6 @@ func BenchmarkAllCallOrder(b *testing.B) {
 
 func runAllCallOrder(b *testing.B, crewCount int) {
 	d := &district{B: b, cluster: clustertest.Start(b, localcluster.Config{})}
-	var err error
-	d.loop, err = client.StartLoop(client.LoopConfig{CoalesceInterval: 2 * time.Millisecond})
-	require.NoError(b, err)
-	defer d.loop.Close()
 	admin := d.cluster.Servers()[0].Admin
 	changeProfiles := func(changes []directory.HandsetChange) {
 		for batch := range slices.Chunk(changes, 1000) {
@@ -132,7 +134,7 @@ func runAllCallOrder(b *testing.B, crewCount int) {
 		home := groups[index].Name
 		talkers = append(talkers, d.connect("talker-"+home, client.Config{Selection: client.Selection{Selected: home}}))
 	}
-	d.measure(func() bool { return d.joinCount.Load() >= int64(2*crewCount) })
+	d.waitUntil(func() bool { return d.joinCount.Load() >= int64(2*crewCount) })
 	time.Sleep(15 * time.Second) // The servers' measured load decays after the mass connection.
 
 	for _, talker := range talkers {
@@ -142,7 +144,7 @@ func runAllCallOrder(b *testing.B, crewCount int) {
 		go d.talk(talker, home, allCallFrameCount+50)
 	}
 	time.Sleep(500 * time.Millisecond)
-	_, err = dana.PressOrder("all-call")
+	_, err := dana.PressOrder("all-call")
 	require.NoError(b, err)
 	token := d.talk(dana, "all-call", allCallFrameCount)
 	receiptDelay, status := time.Duration(0), client.OrderStatus{}
@@ -160,7 +162,7 @@ func runAllCallOrder(b *testing.B, crewCount int) {
 		change.Profile.IsSelectionLocked = true
 	}
 	changeProfiles(profiles)
-	d.measure(func() bool {
+	d.waitUntil(func() bool {
 		crews = slices.DeleteFunc(crews, func(crew *client.Handset) bool { return crew.Selection().Assigned.IsLocked })
 		return len(crews) == 0
 	})
