@@ -242,7 +242,9 @@ type FloorEntry struct {
 	// How long after its capture a frame of this hold may be played.
 	FrameLifetimeMs uint32 `protobuf:"varint,5,opt,name=frame_lifetime_ms,json=frameLifetimeMs,proto3" json:"frame_lifetime_ms,omitempty"`
 	// The alarm of this emergency press has been raised. Otherwise a server raises it.
-	HasAlarm      bool `protobuf:"varint,20,opt,name=has_alarm,json=hasAlarm,proto3" json:"has_alarm,omitempty"`
+	HasAlarm bool `protobuf:"varint,20,opt,name=has_alarm,json=hasAlarm,proto3" json:"has_alarm,omitempty"`
+	// The burst is an order. Only a controller sets it, from protocol version 4.
+	IsOrder       bool `protobuf:"varint,21,opt,name=is_order,json=isOrder,proto3" json:"is_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *FloorEntry) GetFrameLifetimeMs() uint32 {
 func (x *FloorEntry) GetHasAlarm() bool {
 	if x != nil {
 		return x.HasAlarm
+	}
+	return false
+}
+
+func (x *FloorEntry) GetIsOrder() bool {
+	if x != nil {
+		return x.IsOrder
 	}
 	return false
 }
@@ -413,8 +422,10 @@ type FloorRequest struct {
 	// Until the grant, since protocol version 4: the first four bytes of the ID of each replica that could carry the
 	// burst of a small group alone, in the handset's order of preference. FloorStatus.replica names one of them.
 	UsableReplicas []uint32 `protobuf:"fixed32,31,rep,packed,name=usable_replicas,json=usableReplicas,proto3" json:"usable_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks for FloorEntry.is_order. A controller of protocol version 3 would copy that field to the log.
+	RequestsOrder bool `protobuf:"varint,40,opt,name=requests_order,json=requestsOrder,proto3" json:"requests_order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FloorRequest) Reset() {
@@ -585,6 +596,13 @@ func (x *FloorRequest) GetUsableReplicas() []uint32 {
 		return x.UsableReplicas
 	}
 	return nil
+}
+
+func (x *FloorRequest) GetRequestsOrder() bool {
+	if x != nil {
+		return x.RequestsOrder
+	}
+	return false
 }
 
 // FloorStatus is the controller's answer to a FloorRequest. With FLOOR_PHASE_UNKNOWN, a former
@@ -1187,7 +1205,7 @@ var File_floor_proto protoreflect.FileDescriptor
 
 const file_floor_proto_rawDesc = "" +
 	"\n" +
-	"\vfloor.proto\x12\bringtalk\x1a\x0frecording.proto\x1a\x0eturnover.proto\"\xc1\x01\n" +
+	"\vfloor.proto\x12\bringtalk\x1a\x0frecording.proto\x1a\x0eturnover.proto\"\xdc\x01\n" +
 	"\n" +
 	"FloorEntry\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x1a\n" +
@@ -1195,13 +1213,14 @@ const file_floor_proto_rawDesc = "" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\rR\bpriority\x12*\n" +
 	"\x11frame_lifetime_ms\x18\x05 \x01(\rR\x0fframeLifetimeMs\x12\x1b\n" +
-	"\thas_alarm\x18\x14 \x01(\bR\bhasAlarm\"@\n" +
+	"\thas_alarm\x18\x14 \x01(\bR\bhasAlarm\x12\x19\n" +
+	"\bis_order\x18\x15 \x01(\bR\aisOrder\"@\n" +
 	"\n" +
 	"FloorEpoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9e\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc5\x05\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1225,7 +1244,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x11sent_at_hop_count\x18\x11 \x01(\rR\x0esentAtHopCount\x12'\n" +
 	"\x04seal\x18\x18 \x01(\v2\x13.ringtalk.BurstSealR\x04seal\x12!\n" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\x12'\n" +
-	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\"\xd3\x03\n" +
+	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\x12%\n" +
+	"\x0erequests_order\x18( \x01(\bR\rrequestsOrder\"\xd3\x03\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
