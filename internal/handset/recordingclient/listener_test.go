@@ -141,6 +141,19 @@ func TestLeaveExplainsOnlyABurstThatIsPlaying(t *testing.T) {
 	}
 }
 
+func TestBurstInProgressAtAJoinWasInAnotherGroupOnlyIfTheRunPrecededIt(t *testing.T) {
+	for runAge, expected := range map[time.Duration]Reason{0: ReasonOffline, 10 * time.Second: ReasonOtherGroup} {
+		f := newFixture(t, Config{})
+		f.startedAt = f.getTime()
+		f.advanceTime(runAge)
+		f.Join("south")
+		south := wire.GroupID("south")
+		f.ObserveBatch(wire.ServerID("east"),
+			&wire.FrameBatch{Group: south, Token: 1, FirstSequence: 100, Frames: make([]wire.Frame, 1)})
+		assert.Equal(t, expected, f.groups[south].findTokenRange(1).getReason(), "runAge is %s", runAge)
+	}
+}
+
 func TestBurstThatAnEarlierRunMayHavePlayedGetsALowerBound(t *testing.T) {
 	for name, test := range map[string]struct {
 		age                  time.Duration

@@ -74,10 +74,10 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch, isPlayable bool) *tok
 		g.reopenToken(batch.Token)
 	}
 	observed := g.isolateToken(batch.Token)
-	isInProgressAtJoin := now.Sub(g.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
-	if observed != nil && observed.lastArrival == 0 && isInProgressAtJoin {
+	burstAge := time.Duration(batch.FirstSequence) * wire.FrameDuration
+	if observed != nil && observed.lastArrival == 0 && now.Sub(g.joinedAt) < burstAge {
 		observed.reason = ReasonOtherGroup
-		if g.isResumed && !g.hasLeft {
+		if precedesRun := now.Sub(g.client.startedAt) < burstAge; (g.isResumed || precedesRun) && !g.hasLeft {
 			observed.reason = ReasonOffline
 		}
 	}
