@@ -117,8 +117,8 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 }
 
 // getRunQueueLoad returns the utilization that the wait for a processor shows. A process that its neighbors starve is
-// rarely busy, but its timers are late in every sample, which a stall of the host does not cause. It limits
-// handshakes but not the capacity: one such server would refuse the presses of every group that it carries.
+// rarely busy, but its timers are late in every sample, which a stall of the host does not cause. It does not
+// limit the capacity: one such server would refuse the presses of every group that it carries.
 func (g *gauge) getRunQueueLoad() float64 {
 	return min(g.lateness.sustained/maxRunQueueDelay.Seconds(), 1)
 }

@@ -6,8 +6,6 @@ import "ringtalk/internal/network/transport"
 const (
 	minHandshakeRate     = 25
 	initialHandshakeRate = 200
-	// minStarvedHandshakeRate replaces minHandshakeRate on a host whose many servers have no processor time left.
-	minStarvedHandshakeRate = 4
 	// The factors apply per sample.
 	handshakeRateIncrease = 1.15
 	handshakeRateDecrease = 0.7
@@ -34,10 +32,7 @@ func mayOverflow(start, end *transport.Stats, carriedRate float64) bool {
 // server has carried them, so that a mass reconnection takes only what calls leave.
 func (s *Service) updateHandshakeRate(completedRate, carriedRate float64, isOverflowing bool) {
 	rate, isUsed := s.handshakeRate, s.endpoint.HasHandshakeBacklog() || completedRate > s.handshakeRate/2
-	minRate := min(rate*handshakeRateIncrease, minHandshakeRate)
 	switch {
-	case s.gauge.getRunQueueLoad() >= maxHandshakeUtilization:
-		rate, minRate = min(rate, max(completedRate, minHandshakeRate))*handshakeRateDecrease, minStarvedHandshakeRate
 	case isOverflowing || s.link.isCongested():
 		rate *= handshakeRateDecrease
 	case s.gauge.hasReached(maxHandshakeLoad):
@@ -51,7 +46,7 @@ func (s *Service) updateHandshakeRate(completedRate, carriedRate float64, isOver
 	default:
 		rate = min(rate*handshakeRateIncrease, max(rate/handshakeRateIncrease, initialHandshakeRate))
 	}
-	s.setHandshakeRate(min(max(rate, minRate), transport.MaxHandshakeRate))
+	s.setHandshakeRate(min(max(rate, minHandshakeRate), transport.MaxHandshakeRate))
 }
 
 func (s *Service) setHandshakeRate(rate float64) {

@@ -24,6 +24,8 @@ const (
 	maxInitialRetryInterval = 400 * time.Millisecond
 	// After a cookie, the initiation is in the acceptor's queue, and the interval grows from maxRetryInterval to this.
 	maxQueuedRetryInterval = 5 * time.Second
+	// The first initiation with a cookie is repeated sooner, because it is not queued if it was lost.
+	cookieRetryInterval = 400 * time.Millisecond
 	// urgencyDuration outlasts the interval between the attempts of an urgent request.
 	urgencyDuration = 2 * time.Second
 	// rejectedRetryInterval is the delay before a rejected session dials again.
@@ -230,7 +232,9 @@ func (d *dialer) handleCookie(cookie []byte) {
 	if field := d.packet[cookieOffset:ephemeralOffset]; !bytes.Equal(field, cookie) {
 		copy(field, cookie)
 		d.queuedAt = d.session.endpoint.now()
-		d.transmit()
+		if d.transmit(); d.session.endpoint.GetRetryDelay() == 0 {
+			d.timer.ResetIfEarlier(d.queuedAt.Add(d.session.endpoint.env.AddJitter(cookieRetryInterval)))
+		}
 	}
 }
 

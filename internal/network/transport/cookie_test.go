@@ -8,11 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/simnet"
 )
 
-// After a cookie, the dialer assumes that its initiation is queued, and repeats it only after about 2 s.
 func TestLostInitiationAfterACookieDelaysAHandshakeByUnderOneSecond(t *testing.T) {
 	f := newFixture(t, 1)
 	f.queueHandshakes()
@@ -27,6 +25,5 @@ func TestLostInitiationAfterACookieDelaysAHandshakeByUnderOneSecond(t *testing.T
 	}
 	require.True(t, f.RunUntil(func() bool { return isDropped }, time.Second))
 	f.server.SetHandshakeRate(MaxHandshakeRate)
-	isEstablished := f.RunUntil(session.IsEstablished, time.Second)
-	knownissue.ExpectFailure(t, "seeds-9", func(t knownissue.T) { assert.True(t, isEstablished) })
+	assert.True(t, f.RunUntil(session.IsEstablished, time.Second))
 }
