@@ -88,6 +88,28 @@ Of the first ten overload seeds, the earlier design fails 7, with 432 late recon
 `heard`. The last, 3700344, loses a lease under two cuts, also with the estimate off. Those workloads were not repeated after the second commit, except `busy_stalls`.
 The detection of one crash still takes under 250 ms, also after a long pause.
 
+## Mass connection
+
+Session 2. The starved server's handshake throttle is deleted. Simulated, with 2,700 handsets that connect within 1 s to 30 servers on three shared cores,
+twelve calls in progress lost 0.05% of their frames with it and 0.04% without it.
+
+| 60 servers on three cores, 3,600 handsets, one seed | Reconnection p50, p99, maximum in s |
+|---|---|
+| With the throttle | 8.2, 23.5, 28.2 |
+| Without it | 7.4, 19.4, 24.4 |
+| Without it, and a redirected handset enters through one replica before it dials the other two | 6.8, 19.3, 24.1 |
+
+`connection_surge.json` now has a 99th percentile of 24.2, 24.5 and 23.6 s in three new seeds, and no violation.
+
+- The entry through one replica gains nothing, because its handshakes queue with the others' second and third ones. It is not in the tree.
+- Pacing the handshakes by the lateness of their own timer (linear and quadratic, four settings) protected no call, and raised the 99th percentile from 3 s to 12 to 19 s.
+  My first workload had misled me: the checker expects audio 1 s after a handset's return, so its losses were those of the returning handsets, not of calls in progress.
+- Asking a parent for all frames while another parent's handshake waits made K55 worse on limited links: 14,800 lost frames instead of 11,800.
+- A handset sends about 100 initiations for its 7.5 handshakes. The kernel discards most of them, and the servers' time goes to the handshakes and to the refreshes of the connected.
+
+The question for separate machines: do 400,000 handsets connect to 1,000 servers within 120 s, with every range keeping its majority, and again after all have restarted at once?
+One machine has neither the memory nor the cores. The workload is `largest_ring_connection.json`.
+
 ## Wrong turns
 
 - **Lateness as utilization.** A replica that stalls for 60% of the time then had no capacity, and refused every press of its groups.
