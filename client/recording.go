@@ -70,6 +70,8 @@ var (
 	ErrNotEntitled = recordingclient.ErrNotEntitled
 	// ErrNoRecording means that the burst has no frames, has expired, or was not recorded.
 	ErrNoRecording = recordingclient.ErrNoRecording
+	// ErrRecordingLost means that both copies were destroyed before their expiry. It also matches ErrNoRecording.
+	ErrRecordingLost = recordingclient.ErrRecordingLost
 	// ErrTooManyRequests means that 1,024 requests are pending.
 	ErrTooManyRequests = recordingclient.ErrTooManyRequests
 )

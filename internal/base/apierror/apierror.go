@@ -13,6 +13,7 @@ type Code string
 const (
 	CodeInvalid   Code = "invalid"
 	CodeNotFound  Code = "not_found"
+	CodeGone      Code = "gone"
 	CodeConflict  Code = "conflict"
 	CodeForbidden Code = "forbidden"
 )
@@ -29,6 +30,7 @@ const (
 	ReasonAccessExpired Reason = "access_expired"
 	ReasonRevoked       Reason = "revoked"
 	ReasonAwaitsRestore Reason = "awaits_restore"
+	ReasonRecordingLost Reason = "recording_lost"
 )
 
 // Error is a definite refusal: nothing was changed. After any other error from a change, such as

@@ -30,6 +30,7 @@ const (
 	//   - FloorRequest.usable_replicas, FloorStatus.replica and LoadReservation.group. Version 3 ignores them.
 	//   - the confirmed end of a burst: FloorRequest.seal, KindEndQuery and KindEndReport.
 	//   - orders: FloorEntry.is_order, BatchIsOrder, answers in receipts, and OrderStatusRequest.
+	//   - the consent to a suspension, FloorCommand.tracks_recordings, and the audit log's offers and packed transfers.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

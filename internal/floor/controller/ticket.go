@@ -35,6 +35,7 @@ func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
 	}
 	s, groupID := f.service, wire.ParseID(command.Group)
 	command.GrantedAtMs = s.ring.GetRingTime().UnixMilli()
+	command.TracksRecordings = s.ring.ClusterVersion() >= wire.ProtocolVersion4
 	if group := s.directory.GetGroup(groupID); group != nil {
 		command.RetentionS = int64(s.directory.ResolveRetention(group.Retention) / time.Second)
 	}
@@ -60,6 +61,9 @@ func (f *rangeFloors) defineBurst(state *wire.FloorState, command *wire.FloorCom
 	}
 	group := f.service.directory.GetGroup(wire.ParseID(state.Group))
 	state.Burst = describeGrant(state, group, command.GrantedAtMs, time.Duration(command.RetentionS)*time.Second)
+	if command.TracksRecordings {
+		floor.TrackRecording(state)
+	}
 	if !containsKey(state.TicketKeys, command.TicketKey) {
 		keptKeys := state.TicketKeys[max(len(state.TicketKeys)-maxTicketKeyCount+1, 0):]
 		state.TicketKeys = append(slices.Clone(keptKeys), command.TicketKey)

@@ -90,6 +90,8 @@ func explainRecordingError(err error) error {
 		return nil
 	case errors.Is(err, client.ErrNotEntitled):
 		status = http.StatusForbidden
+	case errors.Is(err, client.ErrRecordingLost):
+		status = http.StatusGone
 	case errors.Is(err, client.ErrNoRecording):
 		status = http.StatusNotFound
 	}

@@ -29,7 +29,17 @@ var (
 	ErrNotEntitled     = errors.New("the handset is not entitled to this recording")
 	ErrNoRecording     = errors.New("the recording does not exist or has expired")
 	ErrTooManyRequests = errors.New("too many requests for recordings are pending")
+	// ErrRecordingLost also matches ErrNoRecording.
+	ErrRecordingLost error = lostError{}
 )
+
+type lostError struct{}
+
+func (lostError) Error() string {
+	return "the recording was lost together with the servers that stored it"
+}
+
+func (lostError) Unwrap() error { return ErrNoRecording }
 
 // Reason says why a burst was not stored or was missed.
 type Reason string

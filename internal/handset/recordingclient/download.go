@@ -52,11 +52,20 @@ type download struct {
 	shortfallCount int
 }
 
+func isAbsence(refusal wire.RecordingRefusal) bool {
+	return refusal == wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND ||
+		refusal == wire.RecordingRefusal_RECORDING_REFUSAL_LOST
+}
+
 func convertRefusal(refusal wire.RecordingRefusal) error {
-	if refusal == wire.RecordingRefusal_RECORDING_REFUSAL_NOT_ENTITLED {
+	switch refusal {
+	case wire.RecordingRefusal_RECORDING_REFUSAL_NOT_ENTITLED:
 		return ErrNotEntitled
+	case wire.RecordingRefusal_RECORDING_REFUSAL_LOST:
+		return ErrRecordingLost
+	default:
+		return ErrNoRecording
 	}
-	return ErrNoRecording
 }
 
 // List passes the newest bursts of group before beforeToken to done; zero selects the newest of all.
@@ -218,7 +227,7 @@ func (d *download) handleReply(reply *wire.DownloadReply) {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		d.requested = nil
 		d.retryElsewhere()
-	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND && d.mayFindMore():
+	case isAbsence(reply.Refusal) && d.mayFindMore():
 		d.restartElsewhere()
 	default:
 		d.remove()

@@ -38,14 +38,11 @@ func (b *Burst) mergeListing(l *Listing) {
 			b.awaitedUntil = max(b.awaitedUntil, l.startedAt.Add(awaitedLifetime))
 		}
 	}
-	switch {
-	case len(sources) == 0 && l.IsPartial:
-		b.finishGathering(unavailable)
-	case len(sources) == 0:
-		b.finishGathering(notFound)
-	default:
-		b.readSources(l.ListingKey, sources, accepted)
+	if len(sources) == 0 {
+		b.finishGathering(l.explainAbsence())
+		return
 	}
+	b.readSources(l.ListingKey, sources, accepted)
 }
 
 // readSources reads one server after the other until the burst is complete.
@@ -150,8 +147,10 @@ func (s *Service) LoadBurst(
 			refusal = unavailable
 		case b.info.PresentFrameCount == 0 && b.IsPartial, !b.info.IsComplete() && b.MayLackConfirmed:
 			refusal = unavailable
-		case b.info.PresentFrameCount == 0:
+		case b.info.PresentFrameCount == 0 && b.info.IsComplete():
 			refusal = notFound
+		case b.info.PresentFrameCount == 0:
+			refusal = b.explainAbsence()
 		}
 		b.frames.acquireAudio()
 		done(b, refusal)

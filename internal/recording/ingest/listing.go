@@ -11,6 +11,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/recording/replication"
 )
 
@@ -68,6 +69,20 @@ type coverage struct {
 	IsPartial bool
 	// MayLackConfirmed says that they may have both copies of a version that was confirmed as stored.
 	MayLackConfirmed bool
+	// IsAbsenceALoss is that of any answer's wire.ArchiveResult.
+	IsAbsenceALoss bool
+}
+
+// explainAbsence returns the refusal for a burst of which no server that has answered has a frame.
+func (c coverage) explainAbsence() wire.RecordingRefusal {
+	switch {
+	case c.IsPartial:
+		return unavailable
+	case c.IsAbsenceALoss:
+		return lost
+	default:
+		return notFound
+	}
 }
 
 type source struct {
@@ -134,8 +149,8 @@ func (s *Service) runListing(l *Listing) {
 			s.runListing(l)
 			return
 		}
-		l.finishedAt, l.coverage = s.getTime(),
-			coverage{s.Store.MayHideRecords(silent), s.Store.MayHideBothCopies(silent)}
+		l.finishedAt = s.getTime()
+		l.IsPartial, l.MayLackConfirmed = s.Store.MayHideRecords(silent), s.Store.MayHideBothCopies(silent)
 		if len(l.nextWaiters) > 0 {
 			s.startListing(l.ListingKey, l.nextWaiters...)
 		}
@@ -147,6 +162,7 @@ func (s *Service) runListing(l *Listing) {
 }
 
 func (l *Listing) addResult(server wire.ID, result *wire.ArchiveResult) (isFinished bool) {
+	l.IsAbsenceALoss = l.IsAbsenceALoss || result.IsAbsenceALoss
 	for _, info := range result.Bursts {
 		l.sources[info.Token] = append(l.sources[info.Token], source{server, info})
 		sources := l.sources[info.Token]
@@ -191,6 +207,7 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 	id := wire.ParseID(query.Group)
 	finish := func(result *wire.ArchiveResult) {
 		result.Bursts = s.mergeLocalBursts(query, result.Bursts)
+		result.IsAbsenceALoss = query.AfterToken+1 == query.LastToken && s.isAbsenceALoss(id, query.LastToken)
 		for index, info := range result.Bursts {
 			result.Bursts[index] = s.addTiming(id, info)
 			if b := s.findBurst(id, info.Token); b != nil && !info.IsComplete() && caller != s.Overlay.SelfID() {
@@ -207,6 +224,13 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 		return
 	}
 	s.Store.LookUpBursts(query, ListingLimit, finish)
+}
+
+// isAbsenceALoss reports whether the local replica expects a recording of token, and a failure may have destroyed
+// both copies. Without such a failure, the hold had no speech, or its talker has not uploaded it.
+func (s *Service) isAbsenceALoss(id wire.ID, token uint64) bool {
+	return floor.ExpectsRecording(s.Controller.GetFloor(id), token, s.getWallMillis()) &&
+		(floor.PrecedesGeneration(token, s.Locations.LocateRange(id).Generation) || s.Store.HasLostTwoPartners())
 }
 
 // addTiming returns info, or a copy with AgeMs and IsAwaited if the local replica showed the hold. AgeMs is a

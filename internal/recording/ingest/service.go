@@ -41,6 +41,7 @@ const (
 	unavailable = wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE
 	notEntitled = wire.RecordingRefusal_RECORDING_REFUSAL_NOT_ENTITLED
 	notFound    = wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND
+	lost        = wire.RecordingRefusal_RECORDING_REFUSAL_LOST
 	notRecorded = wire.RecordingRefusal_RECORDING_REFUSAL_RECORDING_OFF
 	tooLarge    = wire.RecordingRefusal_RECORDING_REFUSAL_TOO_LARGE
 	exceedsHold = wire.RecordingRefusal_RECORDING_REFUSAL_EXCEEDS_HOLD

@@ -165,7 +165,13 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 }
 
 // NewNotFoundError returns the error for a burst that no store has.
-func NewNotFoundError(group string, token uint64) error {
+func NewNotFoundError(group string, token uint64, isLost bool) error {
+	if isLost {
+		refusal := apierror.New(apierror.CodeGone,
+			"the recording of group %q with token %d was lost together with the servers that stored it", group, token)
+		refusal.Reason = apierror.ReasonRecordingLost
+		return refusal
+	}
 	return newRefusal(apierror.CodeNotFound, "group %q has no recording with token %d; it may have expired", group,
 		token)
 }
@@ -178,8 +184,8 @@ func (s *Service) Fetch(group string, token uint64, done func(Recording, error))
 			case accepted:
 				frames, err := wire.ParseAudio(b.GetAudio())
 				done(Recording{describeEntry(b.GetInfo()), wire.PadFrames(frames, b.GetInfo())}, err)
-			case notFound:
-				done(Recording{}, NewNotFoundError(group, token))
+			case notFound, wire.RecordingRefusal_RECORDING_REFUSAL_LOST:
+				done(Recording{}, NewNotFoundError(group, token, refusal != notFound))
 			default:
 				done(Recording{},
 					fmt.Errorf("burst %d of group %q is in progress, or its servers do not answer", token, group))

@@ -147,7 +147,7 @@ func (s *Service) findBurst(group string, token uint64, done func(*wire.BurstInf
 		case l.IsPartial:
 			done(nil, fmt.Errorf("the servers that store burst %d of group %q do not answer", token, group))
 		default:
-			done(nil, query.NewNotFoundError(group, token))
+			done(nil, query.NewNotFoundError(group, token, l.IsAbsenceALoss))
 		}
 	})
 }

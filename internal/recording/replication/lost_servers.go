@@ -88,6 +88,21 @@ func (s *Store) announceRepairedLosses() {
 	}
 }
 
+// HasLostTwoPartners reports whether two servers that may have shared records were both removed without a drain,
+// and neither had replaced the other's copies.
+func (s *Store) HasLostTwoPartners() bool {
+	lostIDs := wire.SortedIDs(s.lost.numbers)
+	hadOnlyCopies := func(server, partner wire.ID) bool {
+		member, _ := s.Overlay.GetMember(server)
+		return member.RepairedLossNumber < s.lost.numbers[partner]
+	}
+	return slices.ContainsFunc(lostIDs, func(first wire.ID) bool {
+		return slices.ContainsFunc(lostIDs, func(second wire.ID) bool {
+			return s.areSeparate(first, second) && hadOnlyCopies(first, second) && hadOnlyCopies(second, first)
+		})
+	})
+}
+
 // listUnreplacedStores returns the lost servers whose records may have their only copy on one of silent.
 func (s *Store) listUnreplacedStores(silent []wire.ID) []wire.ID {
 	if len(silent) == 0 {

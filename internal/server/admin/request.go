@@ -50,6 +50,7 @@ type noContent struct{}
 var statusByCode = map[apierror.Code]int{
 	apierror.CodeInvalid:   http.StatusBadRequest,
 	apierror.CodeNotFound:  http.StatusNotFound,
+	apierror.CodeGone:      http.StatusGone,
 	apierror.CodeConflict:  http.StatusConflict,
 	apierror.CodeForbidden: http.StatusForbidden,
 }

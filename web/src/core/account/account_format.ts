@@ -101,7 +101,7 @@ export interface TalkGroupChange {
 }
 
 /** Why a recording cannot be played, however often that is tried. */
-export type ReplayRefusal = "forbidden" | "not_found" | "undecodable";
+export type ReplayRefusal = "forbidden" | "not_found" | "lost" | "undecodable";
 
 export type MissedEntry = MissedBurst & { refusal?: ReplayRefusal; wasReplayed?: boolean };
 

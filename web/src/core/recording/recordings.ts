@@ -5,11 +5,12 @@ import type { RecordingInfo } from "../protocol/protocol";
 import { RejectionError } from "../protocol/rejection";
 
 export const UNAVAILABLE_TEXT = "The recordings cannot be reached right now. Try again shortly.";
-const REFUSALS_BY_STATUS: Record<number, ReplayRefusal> = { 403: "forbidden", 404: "not_found" };
+const REFUSALS_BY_STATUS: Record<number, ReplayRefusal> = { 403: "forbidden", 404: "not_found", 410: "lost" };
 
 export const REFUSAL_TEXTS: Record<ReplayRefusal, string> = {
   forbidden: "Only those who were members then, and still are, may hear this.",
   not_found: "This recording has expired, or was not stored.",
+  lost: "This recording was lost together with the servers that stored it.",
   undecodable: "This recording has no audio that the page can play.",
 };
 
