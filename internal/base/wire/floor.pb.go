@@ -765,11 +765,13 @@ type FloorCommand struct {
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// With an operation that may grant, from protocol version 2: the controller's Unix time, the group's
 	// retention, and the key of the ticket.
-	GrantedAtMs   int64  `protobuf:"varint,8,opt,name=granted_at_ms,json=grantedAtMs,proto3" json:"granted_at_ms,omitempty"`
-	RetentionS    int64  `protobuf:"varint,9,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
-	TicketKey     []byte `protobuf:"bytes,10,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrantedAtMs int64  `protobuf:"varint,8,opt,name=granted_at_ms,json=grantedAtMs,proto3" json:"granted_at_ms,omitempty"`
+	RetentionS  int64  `protobuf:"varint,9,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	TicketKey   []byte `protobuf:"bytes,10,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
+	// From protocol version 4: a grant also updates FloorState.recorded_spans.
+	TracksRecordings bool `protobuf:"varint,30,opt,name=tracks_recordings,json=tracksRecordings,proto3" json:"tracks_recordings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FloorCommand) Reset() {
@@ -872,6 +874,13 @@ func (x *FloorCommand) GetTicketKey() []byte {
 	return nil
 }
 
+func (x *FloorCommand) GetTracksRecordings() bool {
+	if x != nil {
+		return x.TracksRecordings
+	}
+	return false
+}
+
 // FloorOutcome records how the latest finished request of a handset instance ended.
 type FloorOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +955,9 @@ type FloorState struct {
 	// The definition of the latest burst. It is outdated unless it has the latest token.
 	Burst *BurstInfo `protobuf:"bytes,9,opt,name=burst,proto3" json:"burst,omitempty"`
 	// The secrets that authenticate the group's tickets, oldest first.
-	TicketKeys    [][]byte `protobuf:"bytes,10,rep,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"`
+	TicketKeys [][]byte `protobuf:"bytes,10,rep,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"`
+	// The tokens whose recordings may not have expired yet, in ascending order.
+	RecordedSpans []*RecordedSpan `protobuf:"bytes,30,rep,name=recorded_spans,json=recordedSpans,proto3" json:"recorded_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1062,75 @@ func (x *FloorState) GetTicketKeys() [][]byte {
 	return nil
 }
 
+func (x *FloorState) GetRecordedSpans() []*RecordedSpan {
+	if x != nil {
+		return x.RecordedSpans
+	}
+	return nil
+}
+
+// RecordedSpan is a run of tokens that were granted while their group was recorded.
+type RecordedSpan struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstToken uint64                 `protobuf:"varint,1,opt,name=first_token,json=firstToken,proto3" json:"first_token,omitempty"`
+	LastToken  uint64                 `protobuf:"varint,2,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
+	// None of their recordings expires earlier.
+	ExpiresAtMs   int64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedSpan) Reset() {
+	*x = RecordedSpan{}
+	mi := &file_floor_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedSpan) ProtoMessage() {}
+
+func (x *RecordedSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_floor_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedSpan.ProtoReflect.Descriptor instead.
+func (*RecordedSpan) Descriptor() ([]byte, []int) {
+	return file_floor_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordedSpan) GetFirstToken() uint64 {
+	if x != nil {
+		return x.FirstToken
+	}
+	return 0
+}
+
+func (x *RecordedSpan) GetLastToken() uint64 {
+	if x != nil {
+		return x.LastToken
+	}
+	return 0
+}
+
+func (x *RecordedSpan) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // FloorSnapshot is the floor state machine of one range.
 type FloorSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1066,7 +1146,7 @@ type FloorSnapshot struct {
 
 func (x *FloorSnapshot) Reset() {
 	*x = FloorSnapshot{}
-	mi := &file_floor_proto_msgTypes[7]
+	mi := &file_floor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1158,7 @@ func (x *FloorSnapshot) String() string {
 func (*FloorSnapshot) ProtoMessage() {}
 
 func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[7]
+	mi := &file_floor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1171,7 @@ func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorSnapshot.ProtoReflect.Descriptor instead.
 func (*FloorSnapshot) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{7}
+	return file_floor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FloorSnapshot) GetFormatVersion() uint32 {
@@ -1138,7 +1218,7 @@ type FloorDescription struct {
 
 func (x *FloorDescription) Reset() {
 	*x = FloorDescription{}
-	mi := &file_floor_proto_msgTypes[8]
+	mi := &file_floor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1230,7 @@ func (x *FloorDescription) String() string {
 func (*FloorDescription) ProtoMessage() {}
 
 func (x *FloorDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[8]
+	mi := &file_floor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1243,7 @@ func (x *FloorDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorDescription.ProtoReflect.Descriptor instead.
 func (*FloorDescription) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{8}
+	return file_floor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FloorDescription) GetEpoch() uint64 {
@@ -1261,7 +1341,7 @@ const file_floor_proto_rawDesc = "" +
 	" \x01(\bR\x19refusesUnacknowledgedCopy\x12\x16\n" +
 	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
 	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x18\n" +
-	"\areplica\x18\x1f \x01(\fR\areplica\"\xf1\x04\n" +
+	"\areplica\x18\x1f \x01(\fR\areplica\"\x9e\x05\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +
@@ -1278,7 +1358,8 @@ const file_floor_proto_rawDesc = "" +
 	"retentionS\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\n" +
-	" \x01(\fR\tticketKey\"\xf9\x01\n" +
+	" \x01(\fR\tticketKey\x12+\n" +
+	"\x11tracks_recordings\x18\x1e \x01(\bR\x10tracksRecordings\"\xf9\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ENQUEUE\x10\x01\x12\x1f\n" +
@@ -1291,7 +1372,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x19OPERATION_CREATE_ROOT_KEY\x10\b\"d\n" +
 	"\fFloorOutcome\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12(\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xfc\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xbb\x03\n" +
 	"\n" +
 	"FloorState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
@@ -1307,7 +1388,14 @@ const file_floor_proto_rawDesc = "" +
 	"\x05burst\x18\t \x01(\v2\x13.ringtalk.BurstInfoR\x05burst\x12\x1f\n" +
 	"\vticket_keys\x18\n" +
 	" \x03(\fR\n" +
-	"ticketKeys\"\xa1\x01\n" +
+	"ticketKeys\x12=\n" +
+	"\x0erecorded_spans\x18\x1e \x03(\v2\x16.ringtalk.RecordedSpanR\rrecordedSpans\"r\n" +
+	"\fRecordedSpan\x12\x1f\n" +
+	"\vfirst_token\x18\x01 \x01(\x04R\n" +
+	"firstToken\x12\x1d\n" +
+	"\n" +
+	"last_token\x18\x02 \x01(\x04R\tlastToken\x12\"\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xa1\x01\n" +
 	"\rFloorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -1357,7 +1445,7 @@ func file_floor_proto_rawDescGZIP() []byte {
 }
 
 var file_floor_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_floor_proto_goTypes = []any{
 	(Reason)(0),                 // 0: ringtalk.Reason
 	(FloorPhase)(0),             // 1: ringtalk.FloorPhase
@@ -1369,14 +1457,15 @@ var file_floor_proto_goTypes = []any{
 	(*FloorCommand)(nil),        // 7: ringtalk.FloorCommand
 	(*FloorOutcome)(nil),        // 8: ringtalk.FloorOutcome
 	(*FloorState)(nil),          // 9: ringtalk.FloorState
-	(*FloorSnapshot)(nil),       // 10: ringtalk.FloorSnapshot
-	(*FloorDescription)(nil),    // 11: ringtalk.FloorDescription
-	(*BurstSeal)(nil),           // 12: ringtalk.BurstSeal
-	(*BurstInfo)(nil),           // 13: ringtalk.BurstInfo
+	(*RecordedSpan)(nil),        // 10: ringtalk.RecordedSpan
+	(*FloorSnapshot)(nil),       // 11: ringtalk.FloorSnapshot
+	(*FloorDescription)(nil),    // 12: ringtalk.FloorDescription
+	(*BurstSeal)(nil),           // 13: ringtalk.BurstSeal
+	(*BurstInfo)(nil),           // 14: ringtalk.BurstInfo
 }
 var file_floor_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.FloorRequest.entry:type_name -> ringtalk.FloorEntry
-	12, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
+	13, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
 	3,  // 2: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
 	4,  // 3: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
 	1,  // 4: ringtalk.FloorStatus.phase:type_name -> ringtalk.FloorPhase
@@ -1390,16 +1479,17 @@ var file_floor_proto_depIdxs = []int32{
 	0,  // 12: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
 	3,  // 13: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
 	8,  // 14: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
-	13, // 15: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
-	9,  // 16: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
-	3,  // 17: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
-	3,  // 18: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
-	10, // 19: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 15: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
+	10, // 16: ringtalk.FloorState.recorded_spans:type_name -> ringtalk.RecordedSpan
+	9,  // 17: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
+	3,  // 18: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
+	3,  // 19: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
+	11, // 20: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_floor_proto_init() }
@@ -1415,7 +1505,7 @@ func file_floor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_floor_proto_rawDesc), len(file_floor_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

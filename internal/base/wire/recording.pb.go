@@ -38,6 +38,8 @@ const (
 	RecordingRefusal_RECORDING_REFUSAL_TOO_LARGE     RecordingRefusal = 6
 	RecordingRefusal_RECORDING_REFUSAL_EXCEEDS_HOLD  RecordingRefusal = 7
 	RecordingRefusal_RECORDING_REFUSAL_STORE_FAILED  RecordingRefusal = 8
+	// Both copies are lost. A handset of protocol version 3 takes it for RECORDING_REFUSAL_NOT_FOUND.
+	RecordingRefusal_RECORDING_REFUSAL_LOST RecordingRefusal = 9
 )
 
 // Enum value maps for RecordingRefusal.
@@ -52,6 +54,7 @@ var (
 		6: "RECORDING_REFUSAL_TOO_LARGE",
 		7: "RECORDING_REFUSAL_EXCEEDS_HOLD",
 		8: "RECORDING_REFUSAL_STORE_FAILED",
+		9: "RECORDING_REFUSAL_LOST",
 	}
 	RecordingRefusal_value = map[string]int32{
 		"RECORDING_REFUSAL_UNSPECIFIED":   0,
@@ -63,6 +66,7 @@ var (
 		"RECORDING_REFUSAL_TOO_LARGE":     6,
 		"RECORDING_REFUSAL_EXCEEDS_HOLD":  7,
 		"RECORDING_REFUSAL_STORE_FAILED":  8,
+		"RECORDING_REFUSAL_LOST":          9,
 	}
 )
 
@@ -1855,8 +1859,10 @@ type ArchiveResult struct {
 	LatestExpiryMs int64 `protobuf:"varint,12,opt,name=latest_expiry_ms,json=latestExpiryMs,proto3" json:"latest_expiry_ms,omitempty"`
 	// Of CatchUp: since the callee's store failed, a run of the caller has confirmed that their shared copies are replaced.
 	AreCopiesReplaced bool `protobuf:"varint,13,opt,name=are_copies_replaced,json=areCopiesReplaced,proto3" json:"are_copies_replaced,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Of a Lookup of one burst: if no server has it, it has been lost, and has not expired.
+	IsAbsenceALoss bool `protobuf:"varint,20,opt,name=is_absence_a_loss,json=isAbsenceALoss,proto3" json:"is_absence_a_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveResult) Reset() {
@@ -1976,6 +1982,13 @@ func (x *ArchiveResult) GetLatestExpiryMs() int64 {
 func (x *ArchiveResult) GetAreCopiesReplaced() bool {
 	if x != nil {
 		return x.AreCopiesReplaced
+	}
+	return false
+}
+
+func (x *ArchiveResult) GetIsAbsenceALoss() bool {
+	if x != nil {
+		return x.IsAbsenceALoss
 	}
 	return false
 }
@@ -3548,7 +3561,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
-	"\x06method\"\xc4\x04\n" +
+	"\x06method\"\xef\x04\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -3565,7 +3578,8 @@ const file_recording_proto_rawDesc = "" +
 	" \x01(\bR\x0fknowsEarlierRun\x12#\n" +
 	"\rawaited_peers\x18\v \x03(\fR\fawaitedPeers\x12(\n" +
 	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x12.\n" +
-	"\x13are_copies_replaced\x18\r \x01(\bR\x11areCopiesReplaced\x1a:\n" +
+	"\x13are_copies_replaced\x18\r \x01(\bR\x11areCopiesReplaced\x12)\n" +
+	"\x11is_absence_a_loss\x18\x14 \x01(\bR\x0eisAbsenceALoss\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"g\n" +
@@ -3623,7 +3637,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x06report\x18\a \x01(\v2\x18.ringtalk.DeliveryReportR\x06report\x12 \n" +
 	"\fis_in_digest\x18\b \x01(\bR\n" +
 	"isInDigest\x12\x1b\n" +
-	"\tis_pinned\x18\t \x01(\bR\bisPinned*\xcc\x02\n" +
+	"\tis_pinned\x18\t \x01(\bR\bisPinned*\xe8\x02\n" +
 	"\x10RecordingRefusal\x12!\n" +
 	"\x1dRECORDING_REFUSAL_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dRECORDING_REFUSAL_UNAVAILABLE\x10\x01\x12\"\n" +
@@ -3633,7 +3647,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x1bRECORDING_REFUSAL_DISK_FULL\x10\x05\x12\x1f\n" +
 	"\x1bRECORDING_REFUSAL_TOO_LARGE\x10\x06\x12\"\n" +
 	"\x1eRECORDING_REFUSAL_EXCEEDS_HOLD\x10\a\x12\"\n" +
-	"\x1eRECORDING_REFUSAL_STORE_FAILED\x10\b*\xf2\x02\n" +
+	"\x1eRECORDING_REFUSAL_STORE_FAILED\x10\b\x12\x1a\n" +
+	"\x16RECORDING_REFUSAL_LOST\x10\t*\xf2\x02\n" +
 	"\vReceiptType\x12\x1c\n" +
 	"\x18RECEIPT_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RECEIPT_TYPE_LIVE\x10\x01\x12\x18\n" +

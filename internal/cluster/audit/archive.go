@@ -154,7 +154,7 @@ func (a *Archive) flushRecords() {
 }
 
 func (a *Archive) storeRecords(records []*wire.AuditRecord, done func(error)) {
-	now, retained := a.env.WallClock(), a.selectRetained(records)
+	now, retained := a.env.WallClock(), selectRecordsSince(records, a.computeCutoff())
 	runJob(a, func() (struct{}, error) { return struct{}{}, a.table.storeRecords(&storage.Batch{}, retained, now) },
 		func(_ struct{}, err error) { done(err) })
 }
@@ -208,8 +208,14 @@ func (a *Archive) AcceptTransfer(transfer Transfer, done func(cursor uint64, err
 		done(0, errBusy)
 		return
 	}
-	now, records := a.env.WallClock(), a.selectRetained(encodeEntries(transfer.Entries))
-	runJob(a, func() (uint64, error) { return a.table.acceptTransfer(transfer, records, now) }, done)
+	now, cutoff := a.env.WallClock(), a.computeCutoff()
+	runJob(a, func() (uint64, error) {
+		records, err := transfer.decodeRecords(cutoff)
+		if err != nil {
+			return 0, err
+		}
+		return a.table.acceptTransfer(transfer, records, now)
+	}, done)
 }
 
 func encodeEntries(entries []Entry) (records []*wire.AuditRecord) {
@@ -221,8 +227,8 @@ func encodeEntries(entries []Entry) (records []*wire.AuditRecord) {
 
 func (a *Archive) computeCutoff() time.Time { return a.env.WallClock().Add(-a.config.Retention) }
 
-func (a *Archive) selectRetained(records []*wire.AuditRecord) []*wire.AuditRecord {
-	cutoffMillis := a.computeCutoff().UnixMilli()
+func selectRecordsSince(records []*wire.AuditRecord, cutoff time.Time) []*wire.AuditRecord {
+	cutoffMillis := cutoff.UnixMilli()
 	return slices.DeleteFunc(slices.Clone(records), func(record *wire.AuditRecord) bool {
 		return record.TimeMs < cutoffMillis
 	})

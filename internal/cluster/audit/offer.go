@@ -5,17 +5,16 @@ import (
 	"slices"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/storage"
 )
 
 // Every replica of a range archives the range's records, so an archivist already has most of what another archive
-// would send it. An offer skips those records for about a tenth of their bytes.
+// would send it. An offer skips those records for a fraction of their bytes.
 
 const (
 	// An offered record is its arrival number and its key.
 	offeredKeySize    = 24
 	offeredRecordSize = 8 + offeredKeySize
-	// MaxOfferedCount makes an offer as large as a full Transfer.
+	// MaxOfferedCount makes an offer as large as a page.
 	MaxOfferedCount = maxPageBytes / offeredRecordSize
 )
 
@@ -57,8 +56,7 @@ func (o Offer) GetLastArrival() uint64 {
 
 func (t *table) readOffer(after uint64, maxCount int) (Offer, error) {
 	offer := Offer{After: after}
-	bounds := storage.Bounds{Lower: joinKey(arrivalPrefix, encodeNumber(after+1)), Upper: joinKey(arrivalPrefix + 1)}
-	err := t.Scan(bounds, func(arrivalKey, key []byte) bool {
+	err := t.Scan(selectArrivalsAfter(after), func(arrivalKey, key []byte) bool {
 		if len(key) == offeredKeySize {
 			offer.Records = append(append(offer.Records, arrivalKey[1:]...), key...)
 		}

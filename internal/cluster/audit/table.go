@@ -57,6 +57,8 @@ type Transfer struct {
 	After   uint64  `json:"after"`
 	Through uint64  `json:"through"`
 	Entries []Entry `json:"entries"`
+	// Packed has stored records, each after its length. A server of protocol version 3 would ignore it.
+	Packed []byte `json:"packed,omitempty"`
 }
 
 // CountBytes approximates the size of the transfer in a message.
@@ -65,7 +67,7 @@ func (t Transfer) CountBytes() (byteCount int) {
 		byteCount += len(entry.Actor) + len(entry.Action) + len(entry.Target) + len(entry.Detail) + entryOverhead
 		byteCount += proto.Size(entry.Members)
 	}
-	return byteCount
+	return byteCount + len(t.Packed)
 }
 
 // IsFull reports whether the size of a page, not the end of the archive, has probably ended the transfer.
@@ -79,6 +81,8 @@ func joinKey(prefix byte, parts ...[]byte) []byte {
 }
 
 func encodeNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+
+func decodeArrivalKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
 // CheckTable returns the error with which Open would fail on disk.
 func CheckTable(disk storage.Table) error {
@@ -100,7 +104,7 @@ func openTable(disk storage.Table) (*table, error) {
 	}
 	arrivals := storage.Bounds{Lower: joinKey(arrivalPrefix), Upper: joinKey(arrivalPrefix + 1), IsDescending: true}
 	return t, t.Scan(arrivals, func(key, _ []byte) bool {
-		t.lastArrival = binary.BigEndian.Uint64(key[1:])
+		t.lastArrival = decodeArrivalKey(key)
 		return false
 	})
 }
@@ -210,13 +214,12 @@ func (t *table) scanRecords(
 
 func (t *table) readTransfer(after uint64) (Transfer, error) {
 	transfer := Transfer{After: after, Through: t.lastArrival}
-	bounds := storage.Bounds{Lower: joinKey(arrivalPrefix, encodeNumber(after+1)), Upper: joinKey(arrivalPrefix + 1)}
-	lastKey, err := t.scanRecords(bounds, func(entry Entry) (bool, bool) {
+	lastKey, err := t.scanRecords(selectArrivalsAfter(after), func(entry Entry) (bool, bool) {
 		transfer.Entries = append(transfer.Entries, entry)
 		return true, true
 	})
 	if lastKey != nil {
-		transfer.Through = binary.BigEndian.Uint64(lastKey[1:])
+		transfer.Through = decodeArrivalKey(lastKey)
 	}
 	return transfer, err
 }

@@ -27,8 +27,10 @@ const (
 	archivistRange wire.RangeID = 0
 
 	transferMethod method.Name[audit.Transfer, uint64] = "audit_transfer"
-	offerMethod    method.Name[audit.Offer, uint64]    = "audit_offer"
-	pageMethod     method.Name[pageQuery, pageAnswer]  = "audit_page"
+	// packedMethod and offerMethod need protocol version 4.
+	packedMethod method.Name[audit.Transfer, uint64] = "audit_packed_transfer"
+	offerMethod  method.Name[audit.Offer, uint64]    = "audit_offer"
+	pageMethod   method.Name[pageQuery, pageAnswer]  = "audit_page"
 
 	// copyDelay lets records share a transfer.
 	copyDelay = 200 * time.Millisecond
@@ -112,6 +114,7 @@ func Open(env machine.Environment, layers Layers, config audit.Config) (s *Servi
 	s.Directory.SetAuditWriter(newCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchPage)
 	registerArchiveMethod(s, transferMethod, s.Archive.AcceptTransfer)
+	registerArchiveMethod(s, packedMethod, s.Archive.AcceptTransfer)
 	registerArchiveMethod(s, offerMethod, s.Archive.AcceptOffer)
 	registerArchiveMethod(s, pageMethod, func(query pageQuery, done func(pageAnswer, error)) {
 		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {
@@ -221,10 +224,12 @@ func (s *Service) continueCopy(archivist wire.ID, progress *copyProgress) {
 	switch progress.isInProgress = true; {
 	case !progress.isCursorKnown:
 		step.sendTransfer(audit.Transfer{}, nil)
-	case progress.offeredCount > 0 && s.Overlay.ClusterVersion() >= wire.ProtocolVersion4:
+	case s.Overlay.ClusterVersion() < wire.ProtocolVersion4:
+		s.Archive.ReadTransfer(progress.cursor, step.sendTransfer)
+	case progress.offeredCount > 0:
 		s.Archive.ReadOffer(progress.cursor, progress.offeredCount, step.sendOffer)
 	default:
-		s.Archive.ReadTransfer(progress.cursor, step.sendTransfer)
+		s.Archive.ReadPackedTransfer(progress.cursor, step.sendTransfer)
 	}
 }
 
@@ -245,7 +250,11 @@ func (c copyStep) sendTransfer(transfer audit.Transfer, err error) {
 	if transfer.IsFull() {
 		c.progress.offeredCount = minOfferedCount
 	}
-	transferMethod.Call(s.Methods, c.archivist, transfer, func(cursor uint64, err error) {
+	selected := transferMethod
+	if transfer.Packed != nil {
+		selected = packedMethod
+	}
+	selected.Call(s.Methods, c.archivist, transfer, func(cursor uint64, err error) {
 		c.finish(transfer.CountBytes(), cursor, err)
 	})
 }
