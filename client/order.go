@@ -98,6 +98,12 @@ func (h *Handset) AcknowledgeOrder(ctx context.Context, group string, token uint
 	return h.AnswerOrder(ctx, OrderAnswer{Group: group, Token: token})
 }
 
+// GetLatestOrder returns the order that the handset has played last, live or with Replay. token is zero without one.
+func (h *Handset) GetLatestOrder() (group string, token uint64) {
+	h.runOnLoop(func() { group, token = h.scanner.latestOrder.Group, h.scanner.latestOrder.Token })
+	return group, token
+}
+
 // OrderAnswer is an acknowledgement or a read-back.
 type OrderAnswer struct {
 	Group string
@@ -154,6 +160,7 @@ func (s *scanner) noteHeardFrame(frame Frame) {
 // awaitReadBack keeps Talk in the group of an order that the user hears. A broadcast never moves Talk, and
 // nothing moves that of a console.
 func (s *scanner) awaitReadBack(group string, token uint64) {
+	s.latestOrder = OrderAnswer{Group: group, Token: token}
 	isBroadcast := slices.Contains(s.selection.Assigned.BroadcastGroups, group)
 	if s.readBack.report == nil || isBroadcast || s.selection.MixesAudio {
 		return

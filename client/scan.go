@@ -67,6 +67,7 @@ type scanner struct {
 	certificateRole string
 	groups          map[string]*scannedGroup
 	readBack        readBack
+	latestOrder     OrderAnswer
 }
 
 func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {

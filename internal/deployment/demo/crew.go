@@ -32,6 +32,9 @@ type crew struct {
 	lastToken    atomic.Uint64
 	missedTokens chan uint64
 	replayEnds   chan struct{}
+	// heardOrders receives the token of each order that the crew has heard to its end, live or as a recording.
+	heardOrders chan uint64
+	orderToken  uint64
 }
 
 func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
@@ -44,7 +47,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 		return err
 	}
 	c.outcomes, c.missedTokens = make(chan bool, 1), make(chan uint64, maxMissedCount)
-	c.replayEnds = make(chan struct{}, 1)
+	c.replayEnds, c.heardOrders = make(chan struct{}, 1), make(chan uint64, maxMissedCount)
 	servers := cluster.Servers()
 	handset, err := client.Connect(client.Config{
 		Credentials: credentials, Servers: cluster.ListAddressStrings(), Site: servers[c.index%len(servers)].Site,
@@ -59,6 +62,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 		return err
 	}
 	go c.replayMissedBursts(ctx, handset)
+	go c.acknowledgeOrders(ctx, handset)
 	if c.index == absentCrewIndex {
 		go c.leaveRepeatedly(ctx, handset)
 	} else {
@@ -68,6 +72,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 }
 
 func (c *crew) handleEvent(event client.Event) {
+	c.noteOrder(event)
 	var text string
 	switch event.Type {
 	case client.EventAlarmChanged:

@@ -158,8 +158,9 @@ func printInstructions(output io.Writer, cluster *localcluster.Cluster, codes ma
 	for index, user := range browserUsers {
 		fmt.Fprintf(output, "  %-10s %s/#code=%s\n", user.name, urls[index%len(urls)], codes[user.name])
 	}
-	fmt.Fprintf(output, "Everyone hears the dispatcher in %q. On the console, a click on a member edits its profile.\n",
-		allCallGroup)
+	fmt.Fprintf(output, "Everyone hears the dispatcher in %q. On the console, a click on a member edits its profile.\n"+
+		"Hold Order in %q: its simulated crews acknowledge, and their next bursts are the read-backs.\n",
+		allCallGroup, sampleGroups[1].name)
 	fmt.Fprintf(output, "\nAdminister from another terminal:\n  export RINGTALK_URL=%s RINGTALK_CREDENTIALS=%s\n  ringtalk status\n  ringtalk group show %s\n  ringtalk recording list\n  ringtalk alarm list\n",
 		strings.Join(urls[:min(len(urls), 3)], ","), cluster.Deployment.GetOperatorPath(), sampleGroups[1].name)
 	fmt.Fprintln(output, "\nHandset credentials for your own programs:")

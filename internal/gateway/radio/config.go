@@ -13,15 +13,18 @@ import (
 
 // The actions of keys and commands.
 const (
-	actionTalk      = "talk"
-	actionCarrier   = "carrier"
-	actionEmergency = "emergency"
-	actionWithdraw  = "withdraw"
-	actionReplay    = "replay"
-	actionNextGroup = "next_group"
+	actionTalk        = "talk"
+	actionCarrier     = "carrier"
+	actionEmergency   = "emergency"
+	actionWithdraw    = "withdraw"
+	actionReplay      = "replay"
+	actionNextGroup   = "next_group"
+	actionAcknowledge = "acknowledge"
 )
 
-var keyActions = []string{actionTalk, actionCarrier, actionEmergency, actionWithdraw, actionReplay, actionNextGroup}
+var keyActions = []string{
+	actionTalk, actionCarrier, actionEmergency, actionWithdraw, actionReplay, actionNextGroup, actionAcknowledge,
+}
 
 // Config is the radio's configuration file, which docs/radio.md describes.
 type Config struct {

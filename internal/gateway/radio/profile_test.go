@@ -2,6 +2,7 @@ package radio
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,4 +32,23 @@ func TestFollowsItsProfileAndHearsABroadcast(t *testing.T) {
 	f.waitForText(f.log, "group that cannot be selected")
 	f.speakIntoRadio(f.speech)
 	f.waitForRecordedSpeech("south", 1)
+}
+
+func TestReadsBackAndAcknowledgesAnOrderInAScannedGroup(t *testing.T) {
+	f := startFixture(t)
+	f.startRadio(voiceConfig)
+	_, err := f.crew.PressOrder("south")
+	require.NoError(t, err)
+	order := f.waitForEvent(client.EventGranted)
+	playInRealTime(f.speech[:25], func([]int16) { require.NoError(t, f.crew.SendFrame("south", []byte{0xf8})) })
+	f.crew.Release("south")
+	f.waitForEvent(client.EventBurstStored)
+	f.speakIntoRadio(f.speech)
+	f.waitForRecordedSpeech("south", 1)
+	f.writeLine("commands", "acknowledge")
+	f.waitForText(f.log, "order acknowledged")
+	require.Eventually(t, func() bool {
+		status, err := f.crew.FetchOrderStatus(t.Context(), "south", order.Token)
+		return err == nil && status.AcknowledgedCount == 1 && status.ReadBackCount == 1
+	}, testTimeout, 100*time.Millisecond)
 }

@@ -54,6 +54,8 @@ func (r *radio) handleKey(source, action string, isDown bool) {
 		r.getProxy(r.selectedGroup).WithdrawAlarms()
 	case actionReplay:
 		r.requestReplay()
+	case actionAcknowledge:
+		r.acknowledgeOrder()
 	case actionNextGroup:
 		groups := r.listSelectableGroups()
 		r.selectGroup(groups[(slices.Index(groups, r.selectedGroup)+1)%len(groups)])
