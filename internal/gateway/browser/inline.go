@@ -36,6 +36,8 @@ func (s *session) prepareCommand(message pageMessage) func(*client.InlineHandset
 	switch {
 	case message.Type == "played":
 		return func(inline *client.InlineHandset) { inline.ReportPlayed(group, token, frameCount) }
+	case message.Type == "confirm_end":
+		return func(inline *client.InlineHandset) { inline.ConfirmEnd(group, token) }
 	case message.Type == "ping" && message.Output == "" && s.user.isListening.Load() && !s.page.isDelegationDue():
 		sentAt, linkDelay, isLate := message.SentAt, message.LinkDelay, message.IsLate
 		return func(*client.InlineHandset) { s.answerPing(sentAt, linkDelay, isLate) }

@@ -122,6 +122,13 @@ type eventMessage struct {
 	Event *EventFields `json:"event"`
 }
 
+// pongMessage is the most frequent message to an idle page.
+type pongMessage struct {
+	Type   string  `json:"type"`
+	SentAt float64 `json:"sentAt"`
+	Now    int64   `json:"now"`
+}
+
 // EventFields is a client.Event whose lease is an absolute time.
 type EventFields struct {
 	Type        client.EventType `json:"type"`
