@@ -29,6 +29,7 @@ const (
 	maxBatchInterval     = 115 * time.Millisecond
 	maxKeepaliveInterval = 60 * time.Millisecond
 	announcementGrace    = 40 * time.Millisecond
+	minDelayGain         = 5 * time.Millisecond
 	listeningDuration    = 500 * time.Millisecond
 )
 
@@ -41,6 +42,8 @@ type pool struct {
 	dialedAt            map[string]client.Time
 	backoff, spareDelay time.Duration
 	isLate              bool
+	// formerPrimaries has the connections that have been replaced as the primary one.
+	formerPrimaries []*connection
 	// lateAt is when the primary connection was last late, and completeAt when no connection was missing.
 	tickedAt, nextDialAt, lateAt, completeAt client.Time
 }
@@ -120,6 +123,7 @@ func (p *pool) choosePrimary() {
 	if p.primary != nil && p.primary.isClosed() {
 		p.primary = nil
 	}
+	p.preferFasterConnection()
 	for _, c := range p.connections {
 		difference := c.computeRank(selected) - p.primary.computeRank(selected)
 		if difference > 0 || difference == 0 && selected.isCutOff(p.primary) && selected.floorAvailability[c] {
@@ -127,7 +131,20 @@ func (p *pool) choosePrimary() {
 		}
 	}
 	if previous != nil && previous != p.primary {
-		p.lateAt = p.page.invokedAt
+		p.lateAt, p.formerPrimaries = p.page.invokedAt, append(p.formerPrimaries, previous)
+	}
+}
+
+// preferFasterConnection applies after a failover, which leaves the page with a gateway in another site.
+func (p *pool) preferFasterConnection() {
+	if len(p.formerPrimaries) == 0 || !p.primary.isUsable() || slices.ContainsFunc(p.connections, p.carriesPress) {
+		return
+	}
+	for _, c := range p.connections {
+		isCandidate := c.isUsable() && !c.isLeaving() && !slices.Contains(p.formerPrimaries, c) && !c.lacksGroupOf(p.primary)
+		if isCandidate && c.estimateDelay()+minDelayGain < p.primary.estimateDelay() {
+			p.primary = c
+		}
 	}
 }
 
@@ -233,6 +250,9 @@ func (p *pool) findBulkConnection() (found *connection) {
 }
 
 func (p *pool) addServers(listed []browser.Server) {
+	if listed[0].URL == p.servers[0].URL {
+		p.servers[0] = listed[0]
+	}
 	unlisted := slices.DeleteFunc(slices.Clone(p.servers[1:]), func(known browser.Server) bool {
 		return slices.ContainsFunc(listed, func(server browser.Server) bool { return server.URL == known.URL })
 	})
@@ -250,7 +270,10 @@ func (p *pool) dialServer(now client.Time) {
 		return
 	}
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
-	candidates, siteCounts, stayingCount := slices.Clone(p.servers), map[string]int{}, 0
+	candidates, siteRanks, stayingCount := slices.Clone(p.servers), map[string]int{}, 0
+	if site := p.servers[0].Site; site != "" {
+		siteRanks[site] = -1
+	}
 	for _, c := range p.connections {
 		if c.isUsable() && !c.isDraining {
 			stayingCount++
@@ -259,7 +282,7 @@ func (p *pool) dialServer(now client.Time) {
 			return server.URL == c.server.URL
 		})
 		if !c.isLeaving() {
-			siteCounts[c.server.Site] = 1
+			siteRanks[c.server.Site] = 1
 		} else if len(candidates) > 0 && candidates[0] == p.servers[0] {
 			candidates = append(candidates[1:], p.servers[0])
 		}
@@ -268,7 +291,7 @@ func (p *pool) dialServer(now client.Time) {
 		return
 	}
 	server := slices.MinFunc(candidates, func(a, b browser.Server) int {
-		return cmp.Or(cmp.Compare(getDialTime(a), getDialTime(b)), siteCounts[a.Site]-siteCounts[b.Site])
+		return cmp.Or(cmp.Compare(getDialTime(a), getDialTime(b)), siteRanks[a.Site]-siteRanks[b.Site])
 	})
 	query := ""
 	if stayingCount >= connectionCount {

@@ -34,6 +34,9 @@ const MAX_REFUSAL_DELAY_MS = 4000;
 /** One in this many attempts dials nevertheless, in case a proxy blocks only the probes. */
 const UNPROBED_ATTEMPT_INTERVAL = 50;
 
+/** A link must be this much faster in each direction to make a page that has lost its first gateway move again. */
+const MIN_DELAY_GAIN_MS = 5;
+
 /** What the pool must know of the latest press. */
 export interface PressActivity {
   readonly awaitsGateway: boolean;
@@ -47,6 +50,8 @@ export class ConnectionPool {
   /** Carries presses and admin calls. */
   primary: Connection | undefined;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
+  private readonly formerPrimaries = new WeakSet<Connection>();
+  private hasChangedPrimary = false;
   private readonly lastDialedAt = new Map<string, number>();
   /** The dials and probes of each URL since its last WebSocket that was not refused. */
   private readonly attemptCounts = new Map<string, number>();
@@ -90,6 +95,7 @@ export class ConnectionPool {
         this.attemptCounts.delete(connection.server.url);
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
+    if (this.hasChangedPrimary && !this.connections.some(carriesPress)) this.preferFasterConnection();
     const unreachableServers = selectCutOffServers(this.connections).filter((server) => this.canDial(server));
     this.cutOffServers.maintainConnections(unreachableServers, this.connections, elapsedTime);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
@@ -108,7 +114,12 @@ export class ConnectionPool {
 
   /** Chooses the primary connection for group, and tells each gateway whether to send audio. */
   assignModes(group: string): void {
+    const previous = this.primary;
     this.choosePrimary(group);
+    if (previous && previous !== this.primary) {
+      this.formerPrimaries.add(previous);
+      this.hasChangedPrimary = true;
+    }
     const { primary, connections } = this;
     const wasLate = this.standbyPolicy.isPrimaryLate;
     const standbyMode = this.standbyPolicy.selectStandbyMode(primary, connections, readClock());
@@ -130,6 +141,20 @@ export class ConnectionPool {
     const reachesFloor = (connection: Connection) =>
       connection.floors.get(group)?.isAvailable && rankConnection(connection, group) >= primaryRank;
     this.primary = this.connections.find(reachesFloor) ?? this.primary;
+  }
+
+  /** A standby is in another site, so after a failover the replacement of the first gateway may be the faster one. */
+  private preferFasterConnection(): void {
+    const { primary } = this;
+    if (!primary?.isUsable) return;
+    const isFaster = (other: Connection) =>
+      other.isUsable &&
+      !other.isLeaving &&
+      !this.formerPrimaries.has(other) &&
+      hasAllGroups(other, primary) &&
+      other.offset.estimateDelay() + MIN_DELAY_GAIN_MS < primary.offset.estimateDelay();
+    this.primary = this.connections.find(isFaster) ?? primary;
+    if (this.primary !== primary) this.formerPrimaries.add(primary);
   }
 
   /** Returns whether the primary gateway cannot reach the controller of group. Another one may, in a partition. */
@@ -201,7 +226,7 @@ export class ConnectionPool {
     return connection.isLeaving && connection.mode === "standby" && this.connections.some(canReplace);
   }
 
-  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
+  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site, first the origin's. */
   private dialServer(now: number): void {
     if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
     const isSpare = this.findConnection(false) !== undefined;
@@ -211,13 +236,14 @@ export class ConnectionPool {
     // A gateway that asks the page to move lists the best replacements first, also one in its own site.
     const isSiteUsed = ({ site }: Server) =>
       this.connections.some((connection) => connection.server.site === site && !connection.isLeaving);
+    const rankSite = (server: Server) => (isSiteUsed(server) ? 2 : Number(server.site !== this.origin.site));
     const isMoving = this.connections.some((connection) => connection.isLeaving);
     const getDialTime = (server: Server) =>
       Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
     const candidates = (isMoving ? [...this.servers, this.origin] : [this.origin, ...this.servers])
       .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
       .filter((candidate) => this.canDial(candidate))
-      .sort((a, b) => getDialTime(a) - getDialTime(b) || Number(isSiteUsed(a)) - Number(isSiteUsed(b)));
+      .sort((a, b) => getDialTime(a) - getDialTime(b) || rankSite(a) - rankSite(b));
     const probedServer = candidates.find(({ url }) => url === this.probedUrl);
     const server = probedServer ?? candidates[0];
     if (!server) return;
