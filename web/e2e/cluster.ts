@@ -62,6 +62,7 @@ export class Cluster {
       "bench",
       "--workload",
       workloadPath,
+      `--report=${path.join(this.directory, "report.json")}`,
       "--work-directory",
       this.directory,
     ]);

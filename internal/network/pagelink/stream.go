@@ -35,6 +35,10 @@ const (
 	maxRepairDatagrams        = 3
 	// Until maxRepeatAge, the tests of a path that has failed repeat the messages too.
 	maxRepeatAge Millis = 1000
+	// The first urgent messages after minColdTime are sent coldCopyCount times. At a failover they are late already,
+	// and cannot wait for a repair.
+	minColdTime   Millis = 1000
+	coldCopyCount        = 3
 	// tailRepeatDelay is the pause in a talker's frames after which its last ones are repeated without new ones.
 	tailRepeatDelay Millis = 30
 	// A path that is down is tested at intervals that double, from the latest message on.
@@ -86,7 +90,7 @@ const (
 // entry describes one encoded message in Stream.buffer.
 type entry struct {
 	size     int32
-	isBinary bool
+	isUrgent bool
 	sentAt   Millis
 }
 
@@ -109,6 +113,7 @@ type Stream struct {
 	roundTrip            roundTrip
 	cleanAckCount        int
 	repairCount          int
+	coldAt               Millis
 	repairAt, repeatAt   Millis
 	testAt, testInterval Millis
 	receiver             receiver
@@ -133,8 +138,11 @@ func (s *Stream) OpenPath(now Millis) {
 func (s *Stream) Queue(message Message) {
 	offset := len(s.buffer)
 	s.buffer = appendMessage(s.buffer, message)
-	s.entries = append(s.entries, entry{size: int32(len(s.buffer) - offset), isBinary: message.IsBinary})
+	s.entries = append(s.entries, entry{size: int32(len(s.buffer) - offset), isUrgent: message.IsBinary})
 }
+
+// Expedite protects the latest queued message like audio, because audio waits for it.
+func (s *Stream) Expedite() { s.entries[len(s.entries)-1].isUrgent = true }
 
 // Flush writes the queued messages to the WebSocket, or leaves them to the next Advance.
 func (s *Stream) Flush(now Millis) {
@@ -307,7 +315,7 @@ func (s *Stream) sendRecentMessages(now Millis) {
 	var flags byte
 	s.repeatAt = Never
 	for _, recent := range s.entries[start:s.sentCount] {
-		if recent.isBinary {
+		if recent.isUrgent {
 			flags = flagIsUrgent
 		}
 	}
@@ -315,6 +323,15 @@ func (s *Stream) sendRecentMessages(now Millis) {
 		s.repeatAt = now + tailRepeatDelay
 	}
 	s.sendMessages(now, flags, start, math.MaxInt)
+	if flags == 0 {
+		return
+	}
+	if now >= s.coldAt && !s.roundTrip.isQueueing() {
+		for range coldCopyCount - 1 {
+			s.sendMessages(now, flags, start, maxRepairDatagrams)
+		}
+	}
+	s.coldAt = now + minColdTime
 }
 
 func (s *Stream) markSent(now Millis) {

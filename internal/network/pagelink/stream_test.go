@@ -15,7 +15,11 @@ import (
 	"ringtalk/internal/network/netem"
 )
 
-const pageTickInterval = 20 * time.Millisecond
+const (
+	pageTickInterval = 20 * time.Millisecond
+	// expeditedSize selects the messages for which an end calls Expedite.
+	expeditedSize = 7
+)
 
 var cellularProfile = netem.Profile{
 	Delay: 33 * time.Millisecond, Jitter: 20 * time.Millisecond, LossPercent: 2, LossBurst: 2,
@@ -88,7 +92,10 @@ func (e *testEnd) openPath() {
 func (e *testEnd) send(messages ...Message) {
 	for _, message := range messages {
 		e.record("queue", message.Content, message.IsBinary)
-		e.stream.Queue(message)
+		if e.stream.Queue(message); len(message.Content) == expeditedSize {
+			e.record("expedite", nil, false)
+			e.stream.Expedite()
+		}
 	}
 	e.record("flush", nil, false)
 	e.stream.Flush(e.readMillis())
@@ -234,7 +241,7 @@ func TestCleanLinkSendsOneDatagramPerBatchAndKeepsItsSocketInUse(t *testing.T) {
 	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
 	gateway.datagramCount, page.datagramCount = 0, 0
 	batchCount := len(measureDelays(gateway, 4, time.Minute)) / 4
-	require.Equal(t, []int{batchCount, batchCount}, []int{gateway.datagramCount, page.datagramCount})
+	require.Equal(t, []int{batchCount + coldCopyCount - 1, batchCount}, []int{gateway.datagramCount, page.datagramCount})
 	require.Equal(t, 3, gateway.socketMessageCount)
 	require.GreaterOrEqual(t, gateway.stream.cleanAckCount, GatewayRole.cleanAckCount, "the redundancy has stopped")
 }
@@ -244,11 +251,29 @@ func TestSenderWithoutBudgetRepairsOnceAndThenUsesTheSocket(t *testing.T) {
 	gateway.datagramCount, gateway.link.Blocked, gateway.refusesRepeatedRepairs = 0, true, true
 	gateway.send(Message{true, []byte("frame")})
 	runFor(gateway.scheduler, 200*time.Millisecond)
-	require.Equal(t, 2, gateway.datagramCount)
+	require.Equal(t, coldCopyCount+1, gateway.datagramCount)
 	runFor(gateway.scheduler, time.Minute)
 	require.EqualValues(t, 1, page.stream.receiver.receivedCount)
-	require.Less(t, gateway.datagramCount, 12)
+	require.Less(t, gateway.datagramCount, coldCopyCount+11)
 	require.Equal(t, Never, gateway.stream.NextDeadline(), "a dead path is not tested for ever")
+}
+
+func TestFirstUrgentMessageOfAStandbyNeedsNoRepair(t *testing.T) {
+	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
+	gateway.onDeliver = func(Message) {
+		gateway.scheduler.AfterFunc(0, func() {
+			gateway.record = func(operation string, _ []byte, _ bool) {
+				gateway.link.Blocked = operation != "send" || gateway.datagramCount < 2
+			}
+			gateway.datagramCount = 0
+			gateway.send(Message{true, []byte("backlog")})
+		})
+	}
+	page.link.Blocked = true
+	page.scheduler.AfterFunc(15*time.Millisecond, func() { page.link.Blocked = false })
+	page.send(Message{Content: make([]byte, expeditedSize)})
+	runFor(page.scheduler, 100*time.Millisecond)
+	require.EqualValues(t, 1, page.stream.receiver.receivedCount)
 }
 
 func FuzzReceiveDatagram(f *testing.F) {

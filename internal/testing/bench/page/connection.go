@@ -98,6 +98,10 @@ func (c *connection) sendData(messageType websocket.MessageType, content []byte)
 func (c *connection) send(fields message) {
 	content, _ := json.Marshal(fields) // The values always encode.
 	c.sendData(websocket.MessageText, content)
+	isUrgent := fields["type"] == "mode" || fields["type"] == "press" || fields["type"] == "release"
+	if isUrgent && c.hasSentHello && !c.isClosed() {
+		c.link.stream.Expedite()
+	}
 }
 
 func (c *connection) sendCall(call message, handleReply func(gatewayMessage)) {

@@ -43,6 +43,8 @@ const UPLOAD_PAUSE_MS = 100;
 const CLOSED_REPLY = {
   error: "The connection closed before the server answered, so the outcome is unknown.",
 };
+/** Audio waits for these, so the link sends copies instead of waiting for a timeout. */
+const URGENT_MESSAGE_TYPES = ["mode", "press", "release"];
 const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 
 export interface ConnectionListener {
@@ -164,7 +166,7 @@ export class Connection {
 
   send(message: PageMessage): void {
     if (message.type === "upload") void this.sendFragments(message);
-    else this.sendData(formatMessage(message));
+    else this.sendData(formatMessage(message), URGENT_MESSAGE_TYPES.includes(message.type));
   }
 
   /** Returns the gateway's latest profile once. Each sendSelection is answered with a new one. */
@@ -296,8 +298,8 @@ export class Connection {
     return this.probedRoundTrip;
   }
 
-  private sendData(data: Message): void {
-    if (this.hasSentHello && !this.isClosed) this.link.send(data);
+  private sendData(data: Message, isUrgent = false): void {
+    if (this.hasSentHello && !this.isClosed) this.link.send(data, isUrgent);
   }
 
   private receiveData(data: string | ArrayBuffer): void {

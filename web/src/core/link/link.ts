@@ -47,13 +47,10 @@ export class Link {
     audioContext?.addEventListener("statechange", fallBack, options);
   }
 
-  get usesDatagrams(): boolean {
-    return this.stream.state === "up";
-  }
-
-  /** The messages of one task share a datagram. */
-  send(message: Message): void {
+  /** The messages of one task share a datagram. Binary messages are always urgent. */
+  send(message: Message, isUrgent: boolean): void {
     this.stream.queue(message);
+    if (isUrgent) this.stream.expedite();
     queueMicrotask(() => this.advance());
     if (this.socket.bufferedAmount > MAX_SEND_BUFFER_BYTES) this.listener.handleClose();
   }

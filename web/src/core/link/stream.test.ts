@@ -35,6 +35,7 @@ test("the page's end of a link has the outputs of the Go implementation", () => 
     const applyInput = {
       open: () => stream.openPath(now),
       queue: () => stream.queue(message),
+      expedite: () => stream.expedite(),
       flush: () => stream.flush(now),
       advance: () => stream.advance(now),
       fallBack: () => stream.fallBack(now),

@@ -19,6 +19,8 @@ const REPAIR_ROUND_COUNT = 4;
 const REPAIR_INTERVAL_MS = 15;
 const MAX_REPAIR_DATAGRAMS = 3;
 const MAX_REPEAT_AGE_MS = 1000;
+const MIN_COLD_TIME_MS = 1000;
+const COLD_COPY_COUNT = 3;
 const TAIL_REPEAT_DELAY_MS = 30;
 const MIN_TEST_INTERVAL_MS = 100;
 const MAX_TEST_INTERVAL_MS = 3200;
@@ -36,13 +38,14 @@ export interface StreamOutput {
 interface Entry {
   message: Message;
   encoded: Bytes;
+  isUrgent: boolean;
   sentAt: number;
 }
 
 /** An ordered, reliable sequence of messages in each direction, on datagrams or else on the WebSocket. */
 export class Stream {
   /** While the path is "down", the WebSocket carries the messages until the peer confirms them with a datagram. */
-  state: "closed" | "down" | "up" = "closed";
+  private state: "closed" | "down" | "up" = "closed";
   /** The unacknowledged messages from firstIndex on. The first flushedCount may be sent, and sentCount have been. */
   private readonly entries: Entry[] = [];
   private firstIndex = 0;
@@ -55,6 +58,7 @@ export class Stream {
   private repairCount = 0;
   private repairAt = 0;
   private repeatAt = Infinity;
+  private coldAt = 0;
   private testAt = Infinity;
   private testInterval = 0;
   /** The peer's clock minus this one at the latest datagram that needs an acknowledgement, until that is sent. */
@@ -72,7 +76,18 @@ export class Stream {
   }
 
   queue(message: Message): void {
-    this.entries.push({ message, encoded: encodeMessage(message), sentAt: 0 });
+    this.entries.push({
+      message,
+      encoded: encodeMessage(message),
+      isUrgent: typeof message !== "string",
+      sentAt: 0,
+    });
+  }
+
+  /** Protects the latest queued message like audio, because audio waits for it. */
+  expedite(): void {
+    const latest = this.entries.at(-1);
+    if (latest) latest.isUrgent = true;
   }
 
   /** Writes the queued messages to the WebSocket, or leaves them to the next advance. */
@@ -208,11 +223,14 @@ export class Stream {
     }
     if (this.repairCount === REPAIR_ROUND_COUNT && this.canRepeatAll(now)) start = 0;
     this.markSent(now);
-    const hasAudio = this.entries
-      .slice(start, this.sentCount)
-      .some(({ message }) => typeof message !== "string");
-    this.repeatAt = hasAudio ? now + TAIL_REPEAT_DELAY_MS : Infinity;
-    this.sendMessages(now, hasAudio ? Flag.isUrgent : 0, start, Infinity);
+    const isUrgent = this.entries.slice(start, this.sentCount).some((entry) => entry.isUrgent);
+    this.repeatAt = isUrgent ? now + TAIL_REPEAT_DELAY_MS : Infinity;
+    this.sendMessages(now, isUrgent ? Flag.isUrgent : 0, start, Infinity);
+    if (!isUrgent) return;
+    const copyCount = now >= this.coldAt && !this.roundTrip.isQueueing ? COLD_COPY_COUNT : 1;
+    for (let count = 1; count < copyCount; count++)
+      this.sendMessages(now, Flag.isUrgent, start, MAX_REPAIR_DATAGRAMS);
+    this.coldAt = now + MIN_COLD_TIME_MS;
   }
 
   private repairMessages(now: number): void {
