@@ -4,8 +4,95 @@ Session 2.
 
 ## Open
 
-- The comparison of the transports and the tuning of the repairs are still to be written down here.
+- **The target is not shown.** The last quiet runs of this link alone missed 0.31% at 1% loss and 0.59% at 2%, against 0.05%. They precede the longer
+  frame lifetime of pages and the copies of a cold link. The gateway's journal has later runs.
+- **Acknowledgements are 17% of the servers' CPU time.** A page acknowledges every datagram. Every second one would do on a link that has proved clean.
+- **Long runs of losses.** A repair has 13 packets whatever the link. With runs of 8, 0.2% of the frames are late in the model. The probes could grow per link.
+- **Overload.** The repairs' budget lets a late server double its datagrams. In the overloaded runs below, pages had up to 3.2 packets per listener-frame, and UDP handsets 2.7.
+- **Batches of three** for a talker behind a slow link gain a factor of ten in the model where little slack is left. They were not measured on servers.
+- **A talker sends about 230 kbit/s** (computed), on clean links too. The gateway could say that it sees no loss, and a frame could omit its header of 29 bytes.
+- **Without UDP, K85 remains**: behind a proxy, or in a browser without `RTCRtpScriptTransform`. The benchmark has no key that blocks a page's UDP.
+- **Phones and Safari are untested**, and so is the battery's cost of two silent tracks. A page whose sound is off cannot send datagrams, and uses the WebSocket.
+- **K120 was not started.** The stream numbers all messages on the main thread. The cure is to move `Link`, the encoder and the sending half of `Press`
+  into the worker of `transform.ts`. The tests' `network.ts` must then impair the worker.
+- **K63 and fix-60 were not started.** A cached page that takes code from another server needs signed bundles. The alarms of fix-60 exceed what their link carries in 1 s.
 
 ## Problem
 
 At 2% loss, pages missed a sixth of the bursts. TCP repairs a segment only after a later one has arrived or after over 200 ms, and holds back all that follows.
+A burst has about 50 batches, and one late batch is a miss. For 0.05%, a batch may thus fail once in 100,000 times. With losses in runs of two,
+that takes about 12 packets within 200 ms of a loss. No fixed redundancy affords that, so the transport must allow our own repair.
+
+## The transports
+
+The commit "Prototype five transports for a page's audio", which the next one reverts, sends a batch of 300 bytes every 80 ms to 25 links of one Chromium 156.
+A TUN device adds 33 to 53 ms and 2% loss in runs of two, each way. Except on one WebSocket, each message also has the two previous batches. Nothing else repairs.
+A batch is late after 230 ms. Only the downlink was measured. The host's load average was 60 to 300, so compare the ratios.
+
+| Transport | Missed bursts of 200, each run | Gaps over 200 ms | Server CPU time per batch, µs | The operator needs |
+|---|---|---|---|---|
+| One WebSocket | 56, 44, 52 | 32, 20, 30 | 46, 40, 25 | Nothing |
+| Four WebSockets in turn | 25, 26, 27 | 6, 12, 12 | 39, 24, 34 | Four times the sockets and handshakes |
+| WebTransport datagrams (webtransport-go) | 27, 16 | 7, 7 | 178, 337 | A further UDP port, and certificates that the server replaces within 14 days |
+| Unreliable data channel (pion/webrtc) | 34, 60, 52 | 14, 18, 13 | 814, 728, 519 | A UDP port |
+| RTP with an encoded transform (pion/webrtc) | 18, 26, 25 | 8, 4, 3 | 101, 88, 81 | A UDP port |
+
+- Three copies of a batch should miss 12% on this link, and three transports did. So none is enough by itself.
+- Four WebSockets cannot carry a repair of 12 packets: each loss blocks one of them for a round trip or more.
+- The data channel was worse than its copies predict, probably because SCTP's congestion control held messages back.
+- **RTP was chosen.** It alone has no acknowledgements or congestion control of its own, so a packet is one AES-GCM and one `sendmmsg` entry. The prototype's cost
+  is that of pion's full stack. `rtpconn` keeps only its STUN, DTLS and SRTP, on the server's own loop and port, and has no goroutine after the handshake.
+- The first WebTransport runs failed because their certificate had no name. Earlier runs with 50 links overloaded Chromium, and are left out.
+
+## Decisions
+
+- **One ordered stream of all messages**, not a path for frames alone. Pongs, grants and the start of a burst suffer from TCP too, and nothing above the link had to change.
+- **The sender times the losses.** A receiver that times them must know when a batch is due, and its request takes half a round trip more.
+- **A page sends in slots of 10 ms**, because a browser sends RTP only for the frames of a track. SCTP for the uplink would have cost the goroutines that RTP saves.
+- **The server is the DTLS client.** It then sets the retransmission timer, and need not stay for a lost last flight.
+- **Every link uses the path**, standbys too. Opening it at a failover would take four round trips.
+
+### What unordered audio would gain
+
+`order_test.go` counts the frames whose first copy arrives in time, but which wait for an earlier message beyond 220 ms. That is the most that unordered
+delivery of the same datagrams could gain. Each row has 60,000 frames at 2% loss, with a WebSocket that takes 600 ms.
+
+| Link | Late frames (held up), at first | When the datagrams after a failed repair repeat the whole gap |
+|---|---|---|
+| Runs of 2 | 0 (0) | 0 (0) |
+| Runs of 8 | 208 (4) | 108 (8) |
+| An outage of 200 ms every 10 s | 576 (104) | 216 (0) |
+| An outage of 500 ms every 10 s | 2,780 (84) | 2,132 (32) |
+
+A message above 1,149 bytes takes the WebSocket, and its loss does hold up the frames behind it. Large transfers use the standby.
+
+### Redundancy and batch size
+
+A model chained a talker's and a listener's link for 15,000 bursts per row. The figures are missed bursts in percent, by the time that the two links and the batch may take.
+The page repeated its frames for 70 ms. The gateway's repetition included a repeat after 30 ms, which was not kept, so the kept design lies between the rows.
+
+| Loss | Gateway repeats | Frames per batch | 340 ms | 325 ms | 310 ms | 295 ms |
+|---|---|---|---|---|---|---|
+| 1% | No | 4 | 0.013 | 0.020 | 0.120 | 1.013 |
+| 1% | Yes | 4 | 0 | 0 | 0.007 | 0.187 |
+| 2% | No | 4 | 0.060 | 0.100 | 0.427 | 2.507 |
+| 2% | No | 3 | 0.113 | 0.147 | 0.160 | 0.307 |
+| 2% | Yes | 4 | 0.027 | 0.033 | 0.113 | 0.587 |
+| 2% | Yes | 3 | 0.020 | 0.027 | 0.033 | 0.053 |
+
+Slack decides: 30 ms are a factor of 20. The page's window became 90 ms by calculation, to lower the floor of the first column.
+
+## On servers
+
+`pages.json` on a quiet machine of 32 cores, at b3f6259c. With dcdc0b6 it missed 22 to 57% at 1% loss.
+
+| Loss, seed | vCPU wait | Missed | Violations | CPU time per listener-frame | Packets per listener-frame |
+|---|---|---|---|---|---|
+| 1%, 31 | 0.8 s | 0.31% | None | 31.5 µs | 1.08 |
+| 2%, 32 | 0.9 s | 0.59% | 6 of P3 | 32.7 µs | 1.17 |
+| 2%, 33 | 24 s, with a stall of 240 ms | 12.3% | 92 of P3 | 36.9 µs | 1.22 |
+
+The first two match the model's column of 295 ms. The frames' lifetime was the limit, and was raised afterwards.
+
+Two mistakes cost the comparison of batch sizes. One series ran three benchmarks at once, and all 18 were invalid, those of UDP handsets too
+(vCPU waits of 245, 114, 63, 176, 0.8 and 6.8 s; 9 to 97% missed). In the other, the untested candidate crashed its servers, probably on a nil sender (waits of 1.6, 2.5 and 9.5 s).

@@ -55,14 +55,14 @@ export class Cluster {
   }
 
   /** Runs `ringtalk bench`, and administers its servers. It resolves once the workload's handsets have connected. */
-  async startBenchmark(workload: object): Promise<ChildProcess> {
+  async startBenchmark(workload: object, reportPath: string): Promise<ChildProcess> {
     const workloadPath = `${this.directory}.json`;
     fs.writeFileSync(workloadPath, JSON.stringify(workload));
     const benchmark = spawn(this.binary, [
       "bench",
       "--workload",
       workloadPath,
-      `--report=${path.join(this.directory, "report.json")}`,
+      `--report=${reportPath}`,
       "--work-directory",
       this.directory,
     ]);

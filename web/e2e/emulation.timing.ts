@@ -103,9 +103,10 @@ test("an emulated page has the traffic of a real one", { timeout: 300_000 }, asy
   const toolDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "ringtalk-lossylink-"));
   onTestFinished(() => fs.rmSync(toolDirectory, { recursive: true }));
   const chromiumPath = buildImpairedChromium(toolDirectory);
+  const reportPath = path.join(toolDirectory, "report.json");
   const cluster = new Cluster();
   onTestFinished(() => cluster.close());
-  const benchmark = await cluster.startBenchmark(WORKLOAD);
+  const benchmark = await cluster.startBenchmark(WORKLOAD, reportPath);
   const [loadStarted, exited] = [setTimeout((WORKLOAD.idle_s + 1) * 1000), once(benchmark, "exit")];
   const browser = await launchChromium(cluster, "", chromiumPath);
   onTestFinished(() => browser.close());
@@ -142,7 +143,7 @@ test("an emulated page has the traffic of a real one", { timeout: 300_000 }, asy
     );
     return `${missed.length} of ${pages.length * bursts.length}`;
   };
-  const report = JSON.parse(fs.readFileSync(path.join(cluster.directory, "report.json"), "utf8")) as {
+  const report = JSON.parse(fs.readFileSync(reportPath, "utf8")) as {
     handset_packets_per_listener_frame: number;
   };
   const [realPackets, emulatedPackets] = [
