@@ -37,8 +37,8 @@ const (
 	maxRepeatAge Millis = 1000
 	// The first urgent messages after minColdTime are sent coldCopyCount times. At a failover they are late already,
 	// and cannot wait for a repair.
-	minColdTime   Millis = 1000
-	coldCopyCount        = 3
+	minColdTime   = Millis(1000)
+	coldCopyCount = 3
 	// tailRepeatDelay is the pause in a talker's frames after which its last ones are repeated without new ones.
 	tailRepeatDelay Millis = 30
 	// A path that is down is tested at intervals that double, from the latest message on.
