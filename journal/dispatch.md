@@ -4,8 +4,18 @@ Session 2.
 
 ## Still open
 
-- A SIP caller follows no profile and hears no broadcast: each call is bound to one group.
-- A page that is removed from its home group and added again returns to it, even if its user had chosen another group.
+- **Private calls and voice messages are not built.** Their designs are the last two sections.
+- A SIP caller follows no profile, hears no broadcast and cannot answer an order: each call is bound to one group.
+- A member that neither selects nor scans a group gets no notice of its orders. The talker sees it as missing.
+- An order in a group whose recording is off has no receipts, because reports take the group's retention.
+- An order's status reads no joins, so a silent member is "no report", not "offline". `heard` has the reason after 15 s.
+- The status is polled. A console does so every 2 s for each notice until it is removed. `BurstNotice` could push it.
+- The read-back is the handset's own statement. No server checks that the named burst is that handset's.
+- Emulated pages report orders, but give and acknowledge none. The simulator and the generator have no scan, so there a broadcast
+  group is a large standing group with preferred admission, and the random scenarios have none. Only `BenchmarkAllCallOrder`,
+  `TestRandomProfilesAndChoicesKeepTheAssignment` and the browser tests cover scan.
+- `BenchmarkAllCallOrder` and `storm_dispatch.json` have not run on real processes on a quiet machine.
+- `roster import` through a server of dcdc0b6 refuses a profile only as `unknown field "profile"`.
 
 ## Problem
 
@@ -32,3 +42,67 @@ inherits the present one. A gateway must not do that: a roster adds a handset to
 and its message crosses the profile that has the home group.
 
 A profile is replaced whole. Optional fields would need the stored profile to check "a lock needs a home group", in the log's apply.
+
+## Orders
+
+| Question | Choice | Rejected without building |
+|---|---|---|
+| How a listener knows an order | The last bit of `BatchFlags`, which the replica sets from the grant, like the priority | A fourth priority: handsets of dcdc0b6 test for 3 as the emergency, and stored queues compare the numbers |
+| How a press asks for one | `FloorRequest.requests_order`, which the controller copies to the entry | A field of `FloorEntry`: a controller of dcdc0b6 copies unknown fields to the log, and replicas would then define the burst differently |
+| Receipts | The existing ones, in a second lane: sent at once, flushed every 100 ms, committed without waiting | A count at the fan-out servers: it would be a second truth beside `heard`, and would not survive a crash |
+| Answers | A receipt type, so the handset's saved receipts, the two copies and the export apply | A log command: 2,000 entries per order |
+| An incident before the read-back | The incident is selected as usual, and `GetTalkGroup` overrides it | Deferring the selection: several incidents, a changed home group and the user's own choice each needed a rule, and an order in a scanned group had none |
+
+An ordinary receipt takes up to 2 s at the handset, 20 s until the next refresh, and 3 s at the server. Each of the three waits alone
+exceeds the target, so none was measured by itself. An order's are 0.7 s, 0 and 0.1 s.
+
+| Release to the correct totals | Runs |
+|---|---|
+| 7 Go handsets | 756, 740 and 832 ms |
+| 2,000 Go handsets | 1,126, 1,159 and 1,109 ms. In the second, 135 lost a frame, and the status said 1,865 |
+| A console and a page in Chromium | 958 to 1,129 ms in five orders |
+
+A changed home group was on a page's screen 478 to 528 ms after the start of the CLI. All of this ran on three cores at a load average of 45 to 65.
+
+### What failed
+
+- **An acknowledgement was confirmed with one copy.** Receipts are acknowledged once any store has them. Random seed 81 isolated that store,
+  and the new rule `lost_acknowledgement` found it. An answer now waits for both copies.
+- That rule then failed in 3 of 400 seeds, all of which erase two servers at once, which P7 does not cover. It now exempts an order before such a fault.
+- "Played all that reached the servers" is `live` in `heard`. For an order whose end is not uploaded yet, that would be a false "heard by 7 of 7", so the status
+  requires the burst's end. This came from writing the checker's rule, not from a failure.
+- The first benchmark ran 2,000 handsets on one `client.Loop`. That loop was saturated, and no press was granted. Ten loops work.
+- `listGroups` first dropped empty names to skip an absent home group, and so accepted an empty name in the scan list.
+
+## Design: private calls
+
+The hard part is "200 new calls per second leave no state". Today a deleted group leaves a `FloorState` and a `GroupLocation` for good, a closed incarnation
+for its retention, and a tombstone in each member's record for a day. Build the removal first, with a test that compares snapshot sizes.
+
+1. **Name.** Derive it from the two sorted handset names, with a comma, which no group's name can have. Two callers then race for one floor, and a repeated
+   call finds its recordings. Names have 128 bytes and the page's frame header allows 255, so hash longer pairs. `ValidateName` guards every read path, and needs an exception.
+2. **Creation.** A handset request to any server proposes a `GroupChange` with `expires_at`. The server checks the policy; the press is repeated meanwhile.
+   The path to the first word is the creation, the outbox, the profile push, the subscription and the grant. An incident takes 160 ms after its commit in simulation.
+   Give the caller its tone only when the callee has subscribed or after 700 ms, or else the first word expires.
+3. **Policy.** One overlay setting, distributed like `DefaultRetention`: `off`, `dispatchers` (the default: one side is a dispatcher), `shared_group` or `anyone`.
+   "Call my dispatcher" needs a `dispatcher` field in the profile.
+4. **Handset.** The call is an `Assignment` with a flag, so it arrives in `Selection.Assigned`, and ranks with orders. The callee's 10 s are the read-back's mechanism with
+   another timeout: generalize `readBack` in Go and `HeardOrders.findAwaitedReadBack` on the page. A missed call is a missed burst of a group that has ended, as for a closed incident.
+   Only the last eight ended assignments are sent, which calls would exhaust.
+5. **Expiry.** The range's leader deletes groups that have been idle for a minute, many in one command, and writes no audit entry per member. A new floor command
+   deletes the `FloorState` after the retention, and raises a minimum token in `FloorSnapshot`; extend `spec/` first. Ticket keys derive from the range's root key, so late uploads still verify.
+   The location index needs a removal command too.
+6. **Exclusions.** Rosters, `group list`, search and incidents' selectors must skip calls. Decide whether every dispatcher may replay them, as they may all other recordings.
+
+## Design: voice messages
+
+A recording's key is its group and token, and missed bursts are found as gaps in tokens. A message without a token would need a second index, listing and catch-up.
+
+1. **Give it a token late, without the floor.** A new floor command reserves the next token while the floor is idle, defines a burst with `is_message` and the capture time, and
+   returns its ticket. No lease starts, and forwarders refuse live frames of that token. The existing upload, `BurstNotice`, missed bursts, receipts and export then apply.
+   The token must not supersede the previous holder's last frames, so it waits like a grant. This departs from "takes no floor token"; compare it with a separate token space.
+2. **Once.** The request has a random message ID, which the handset stores with the audio. `FloorState.outcomes` is too short for a repetition after hours, so keep each talker's latest
+   message sequence and token in the group's floor, and send one message at a time. That also gives the order.
+3. **Capture.** `BurstStore` in Go and on the page already keeps speech by token; key a message by its ID until it has one. `floorproxy` already buffers until a grant.
+4. **Time.** Send an age, as answers do. After a restart it rests on the handset's wall clock, so label it as the handset's.
+5. **Admission.** Refuse it below `ClassOrdinary`, unless it is an emergency's. Check the permission to talk at the upload, not at the capture.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,11 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 		if s.command.Flags().Changed("broadcast") {
 			change.IsBroadcast = &isBroadcast
 		}
-		return changeGroup(s, change, outcome)
+		err := changeGroup(s, change, outcome)
+		if err != nil && strings.Contains(err.Error(), `unknown field "is_broadcast"`) {
+			return fmt.Errorf("%w; %s", err, upgradeHint)
+		}
+		return err
 	})
 	command.Flags().DurationVar(&maxBurst, "max-burst", 0,
 		fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))

@@ -1,10 +1,17 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
+
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
 )
+
+// upgradeHint explains the refusal by a server of the previous release, which knows neither the route nor the field.
+const upgradeHint = "profiles and broadcast groups need every server to run this release"
 
 func newHandsetProfileCommand() *cobra.Command {
 	var named directory.Profile
@@ -29,7 +36,11 @@ func newHandsetProfileCommand() *cobra.Command {
 		if isNamed("lock") {
 			profile.IsSelectionLocked = named.IsSelectionLocked
 		}
-		return s.confirmChange(s.client.ReplaceProfile(s.ctx, args[0], profile), "handset", args[0], "updated")
+		err = s.client.ReplaceProfile(s.ctx, args[0], profile)
+		if httpapi.GetStatus(err) == http.StatusNotFound && !handset.IsUndefined {
+			err = fmt.Errorf("%w; %s", err, upgradeHint)
+		}
+		return s.confirmChange(err, "handset", args[0], "updated")
 	})
 	flags := command.Flags()
 	flags.StringVar(&named.HomeGroup, "home", "", "the `group` that the handset selects and always hears; --home= removes it")

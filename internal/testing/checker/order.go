@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/workload"
 )
 
 const (
@@ -112,7 +113,13 @@ func (a *analysis) checkOrderStatus(group *groupHistory, token uint64, status or
 	}
 	maxAge := history.ConvertDuration(time.Duration(status.MemberCount)*statusAgePerMember + statusQueryDuration)
 	storedCount := countTimesUntil(order.storedAt, status.start-maxAge-a.clockError)
-	if !status.IsPartial && status.AcknowledgedCount < storedCount {
+	// P7 covers the loss of one site. Two disks that are erased together can have had both copies.
+	erasesTwoDisks := func(f *fault) bool {
+		return f.Action == string(workload.ActionWipe) && len(f.Targets) > 1 &&
+			f.Time > group.holdsByToken[token].grantTime && f.Time < status.end
+	}
+	mayLackAnswers := status.IsPartial || slices.ContainsFunc(a.faults.scheduled, erasesTwoDisks)
+	if !mayLackAnswers && status.AcknowledgedCount < storedCount {
 		a.addViolation(ruleLostAcknowledgement, status.end,
 			"the status of token %d of %s has %d acknowledgements, but %d were confirmed as stored",
 			token, group.name, status.AcknowledgedCount, storedCount)

@@ -21,4 +21,8 @@ var orderCases = []ruleCase{
 	{"status lacks a stored acknowledgement", ruleLostAcknowledgement, func(b *historyBuilder, violates bool) {
 		b.addOrder(0, history.OrderStatus{IsPartial: !violates})
 	}},
+	{"one erased disk loses an acknowledgement", ruleLostAcknowledgement, func(b *historyBuilder, violates bool) {
+		b.addOrder(0, history.OrderStatus{})
+		b.addFault(6000, 7000, "wipe").Targets = selectValue(violates, []string{"s1"}, []string{"s1", "s2"})
+	}},
 }
