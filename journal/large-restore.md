@@ -1,7 +1,5 @@
 # Restoring and saving 400,000 handsets
 
-Session 1.
-
 ## Still open
 
 - `restore --overwrite` of 400,000 handsets onto a serving overlay takes 140 s: 12 s for the handsets, 25 s for an hour of
@@ -9,8 +7,9 @@ Session 1.
 - The command of dcdc0b6 sends no import plan, so with it the servers still resend the directory.
 - A repair pass is all or nothing: one scan that times out repeats all. Digests per pair of ranges would spare nearly all
   of its 2.4 million memberships. After `recover` at this size the command ends with the warning that the repair continues.
-- The first grant after `recover` still takes 15 s, nearly all of it timeouts: the plan and the rebuild each prove for 5 s that
-  there is no majority, and old leases must end.
+- After `recover`, replay waits until the repair has read the last hour of the audit log. Right after an import of 400,000 handsets, fetches still timed out 90 s later.
+- Encoding one of 64 ranges at that size stops the event loop for 50 to 90 ms. More ranges, or an incremental snapshot, would shorten that.
+- Both remaining archivists send an erased server the same records. One sender, or two that start at different ends, would halve its 96 s.
 
 ## Problem
 
@@ -59,3 +58,18 @@ exceeded their timeout and 39 failed. With four per survivor, the command takes 
 | Parts in the range's log | Needs a majority of some range for any large request, and an import deletes the parts of others |
 | The whole body, and parts after a 413 | Every large request would first fail |
 | **Parts in memory, for any request** | The answer names the part's server, so a load balancer may spread them. A failure repeats the upload |
+
+## Session 2: an erased disk, and a reboot of all
+
+Three servers with 400,000 handsets in 64 ranges, 15 ms apart. They share three cores with a driver of 300 handsets, on a machine
+whose load varied between 50 and 190, so the times are rough.
+
+| Change, cumulative | Missed pairs during the rebuild | Erased server ready | All ready after a restart of all |
+|---|---|---|---|
+| Before | 538 of 3,593; 25 presses refused | Not within 46 s, nor 200 s after the next reboot | 115 s |
+| Paced snapshots; offers of audit keys | 0 in the first 200 s. Then 183, while the driver itself lagged by 200 ms | After about 230 s | 19 s |
+| Audit records in their stored form | 0 of 7,993, and none in a second run | After 96 and 97 s | 11 s |
+
+- **Calls.** Each leader encoded the snapshots of its 32 ranges in a row: 2.9 s of its event loop. It now has 512 KiB in flight, or one snapshot.
+- **Readiness** was not stuck, as I had assumed. Each archivist sent its whole log to the others, and a received record counts as a new arrival,
+  so the erased server's log was then sent back twice. Keys now go first, and only missing records follow.

@@ -1,7 +1,5 @@
 # Lost ranges and replaced states
 
-Session 1.
-
 ## Still open
 
 - substitute-2: if a restore of an older backup drops a group, its name is used again, and a newer backup is then restored, a
@@ -11,7 +9,11 @@ Session 1.
 - Only removals are merged. The other changes of the replaced side need `restore --overwrite`, which drops those of this side.
 - In a range that was restored twice or recovered, each new handset still has an entry in the revocation list.
 - Nothing of the reconciliation could be deleted: stored logs need its apply rules, and two restores in a row still reach the rest.
-- While a server of protocol version 3 is a member, `recover` records neither the wait nor the fork.
+- While a server of protocol version 3 is a member, `recover` does not record the wait. Its fork is derived later, which fails if a second recovery
+  comes first. A lost server that returns with dcdc0b6 deletes its state.
+- Searches, exports and a handset's history omit lost recordings without a warning. Empty holds have no record, so a gap in the tokens proves nothing.
+  For the same reason, a hold without speech that precedes a recovery, a restore or the removal of two partners is called lost.
+- A recording that is lost in the last sixteenth of its retention, or after its retention was raised and the original one has passed, still reads as expired.
 
 Session 2, restore-3: lists refuse while a range waits, and searches count it as unanswered. `restore` itself asks for the other ranges only.
 
@@ -56,3 +58,36 @@ removed, and the restore of `backup --replaced` returned all 46.
 
 The handset knows the generation in which its request was last open, so it can tell a restore from an expired lease without a new
 message. An earlier attempt had rejected a new reason, because the SIP gateway presses again after `lease_expired`. It now does so after both.
+
+## Session 2: the time to recover
+
+Nine real servers, two sites lost, 300 handsets. The first grant waits 4 s for old leases in any case.
+
+| Version | First grant after the command's start |
+|---|---|
+| Before; the lost hosts refuse connections; 64 ranges | 17.4 s |
+| A survey of the live replicas replaces the ping of 3 s and the inspection of 2 s, twice. One site lost, one rebooted | 5.3 s |
+| The same, but the lost hosts drop packets and come first in `RINGTALK_URL` | 26.1 s: each dead URL cost 2.5 s, and after a partial view the client asked all of them |
+| `status` goes to all URLs at once, and the probe of the lost servers (2 s, was 5) overlaps it; 256 ranges | 7.3 s |
+| Three servers with 400,000 handsets and their audit log | 5.8 s; the last press was refused at 7.5 s |
+
+The survey may skip the ping only if every silent server has been down for 1 s, and the others cannot form a majority. Its first version
+chose "no survivor" on a server that had joined during the survey, and would have restarted the range empty.
+`TestForcedRecoveryStartsANewGenerationOnTheSurvivor` caught that.
+
+**A recovery during an upgrade** stored no fork, so a returning server discarded its later changes silently. The rollback of protocol
+version 3 has the same version number. The replica IDs say whether a recovery took place at all: a replica that missed a restore must not report a conflict.
+
+## Session 2: lost or expired
+
+| Option | Verdict |
+|---|---|
+| Ask the location index for removed stores | Replicas publish there only after 5 minutes, and its intervals have no time |
+| A third, audio-less copy of each burst | Exact, also for searches, but half as many index writes again. Not built |
+| Call every absent burst from before a recovery lost | Wrong for those that had expired, and for tokens that never existed |
+| **Spans of tokens with their earliest expiry, in the floor's state** | No message and no write of its own; at most 32 spans per group |
+
+## Session 2: the checker
+
+The history had a restore as a revocation of every hold, which excused `revoked`, `lease_expired` and overtaken requests. With a restriction
+of its own, 2,400 recovery seeds pass, so it had hidden no bug. With the handset's detection of a restore removed, 89 of 100 now fail.

@@ -5,6 +5,7 @@
 - Without `marker_directory`, K47 to K49 remain in a narrower form: a reboot within 10 s of another failure, and a second failure
   while the first voter is suspended. The second is new for outages between 8 s and the hold-down period, and is the price of the first.
 - Nothing verifies that `marker_directory` is on another volume. A device number would not prove it: a snapshot of a virtual machine covers all its disks.
+- A run of dcdc0b6, or one on the directory beneath a volume that failed to mount, leaves the former marker valid. Only the peers' lineage records cover that.
 - A mass failure is judged from the peers that one server watches, so before the hold-down period a server may undercount it and suspend a voter.
 
 ## Problem
@@ -108,6 +109,7 @@ The last section's dilemma stands: either A and a rebooted B may continue withou
 | Other servers of the ring as arbiters | Escapes the dilemma from five servers on, but is a second consensus group per range. Not built |
 | A marker that is synced on another volume | Chosen, as an option. It removes the dilemma, so such servers suspend nobody, and no longer shrink to two voters |
 | Sync the marker and the store at once | After a power loss the marker can be ahead, which looks like an old disk (`WITHOUT_STORE_FIRST`). Tolerating one write would accept a real old disk |
+| Leave a former marker in place when the configuration changes | It would prove a snapshot from before the change (`WITHOUT_MARKER_REMOVAL`). The peers' lineage records cover the ranges, but not a sole voter, the audit log or the recordings |
 | That marker by default, beside the data | A snapshot of the machine turns both back (`WITHOUT_SEPARATE_VOLUME`) |
 
 Real processes, 300 handsets, 12 presses/s, 15 ms between sites:

@@ -7,7 +7,7 @@ From the project's own audit. They stay open, because a grant in these states ca
 | K47, K48 | A has rebooted. B is down or empty. C runs | Suppose A's disk is an old copy, and A and B committed a grant that C lacks. A and C then see exactly the same disks and messages as after a plain reboot. Only the lineage marker tells the two apart, and a reboot erases it |
 | K49 | C was removed as a voter, A and B went on, and one of them fails | The survivor holds every committed entry, but cannot know that the other is stopped. If either could go on with C, safety would rest on C remembering which, and C may reboot as in K48 |
 
-A counter outside the disk that survives a reboot, such as a TPM's, would resolve K47 and K48. That is a new feature. Keeping C as a voter resolves K49,
+`marker_directory` is a counter outside the disk that survives a reboot, and resolves all three: see [replica-recovery.md](../replica-recovery.md). Without it, keeping C as a voter resolves K49,
 but then a reboot during C's long failure stops the range, as in K48.
 
 `known_issue_availability_test.go` has the three tests.

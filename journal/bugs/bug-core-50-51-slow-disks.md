@@ -25,3 +25,8 @@ A later request is now proposed at once, and a handset's uncommitted presses cou
 **Still open: presses during the election itself.** The original script (400 ms) still has 5 refusals or ended holds in each of two runs.
 The vote, the new leader's first entry and the press each wait for the slow disk, one after the other.
 `TestPressesAreAcceptedDuringAnElectionThatNeedsASlowDisk` is expected to fail.
+
+**Session 2, by arithmetic only.** With writes of 600 ms, the detection takes about 0.3 s, the vote one write, the leader's first entry
+another and the press a third, and the vote may wait for a write in progress. Proposing the press together with the first entry would save
+one write, which leaves 1.5 to 2.1 s against the handset's 1.85 s. That would reduce the refusals, but not end them, and was not built.
+A longer wait would break P5 whenever the election then fails.
