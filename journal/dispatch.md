@@ -12,7 +12,7 @@ Session 2.
 - The status is polled. A console does so every 2 s for each notice until it is removed. `BurstNotice` could push it.
 - The read-back is the handset's own statement. No server checks that the named burst is that handset's.
 - Emulated pages report orders, but give and acknowledge none. The simulator and the generator have no scan, so there a broadcast
-  group is a large standing group with preferred admission, and the random scenarios have none. Only `BenchmarkAllCallOrder`,
+  group is a large standing group with preferred admission, whose setting must reach every member. Only `BenchmarkAllCallOrder`,
   `TestRandomProfilesAndChoicesKeepTheAssignment` and the browser tests cover scan.
 - `BenchmarkAllCallOrder` and `storm_dispatch.json` have not run on real processes on a quiet machine.
 - `roster import` through a server of dcdc0b6 refuses a profile only as `unknown field "profile"`.

@@ -20,7 +20,11 @@ type Group struct {
 
 // CreateGroup stores a group of members, and runs until all of them receive it.
 func (c *Cluster) CreateGroup(name string, isIncident bool, members []*Handset) (*Group, error) {
-	group := &Group{Name: name, IsIncident: isIncident, Members: listNames(members)}
+	return c.createGroup(&Group{Name: name, IsIncident: isIncident}, members)
+}
+
+func (c *Cluster) createGroup(group *Group, members []*Handset) (*Group, error) {
+	group.Members = listNames(members)
 	if err := c.StoreGroups(group); err != nil {
 		return nil, err
 	}

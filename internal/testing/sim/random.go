@@ -115,8 +115,8 @@ func (s *scenario) createGroups() error {
 	}
 	crew := s.AddHandsets(3+s.random.IntN(3), handset.RelayConfig{})
 	for index := range 1 + s.random.IntN(2) {
-		group, err := s.CreateGroup(fmt.Sprintf("group-%d-%d", index, s.random.IntN(100)),
-			false, sampleElements(s.random, crew, 4))
+		group := &Group{Name: fmt.Sprintf("group-%d-%d", index, s.random.IntN(100)), IsBroadcast: index == 1}
+		group, err := s.createGroup(group, sampleElements(s.random, crew, 4))
 		if err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ func runScenario(result *Result, options SeedOptions) error {
 	progressErr = cmp.Or(run.resumptionErr, progressErr)
 	run.WaitForCatchUp(progressTimeout)
 	if progressErr == nil && kind != kindRecovery { // A recovery follows the loss of two sites.
-		progressErr = run.verifyRecordings()
+		progressErr = cmp.Or(run.verifyRecordings(), run.verifyBroadcasts())
 	}
 	result.Report, err = run.CheckHistory(checker.Options{
 		HasLosslessLinks: config.HandsetLink.LossPercent+config.ServerLink.LossPercent == 0,
