@@ -46,7 +46,7 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	situation := repair.Situation{
 		Slack: deadline.Sub(now) - best.RoundTrip()/2 - listenerAllowance, RoundTrip: best.RoundTrip(),
 		RoundTime: repeatInterval, TimerLateness: s.call.handset.env.Scheduler.PeakLateness(),
-		IsUrgent: true, Intensity: best.GetIntensity(),
+		IsUrgent: true, Intensity: best.GetIntensity(), LossRunLength: link.GetLossRunLength(),
 	}
 	untilOverdue := min(s.computeAckDueTime(best.RoundTrip()).Sub(now), situation.GetTimeUntilFinalPhase())
 	isOverdue := best.IsOverdue() || untilOverdue <= 0
@@ -70,13 +70,18 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		if span.IsEmpty() {
 			continue
 		}
-		if !isRequired && !link.GetBudget(path.Uplink).TryCharge(span.End-span.First) {
+		// Silent parents take turns as the best one, and the backlog of each would wait in the same queue.
+		isOptional := !isRequired || spanFlags != 0 && link.IsStalled()
+		if isOptional && !link.GetBudget(path.Uplink).TryCharge(span.End-span.First) {
 			if now > deadline { // Without frames, a substitute cannot answer and show that the best path has failed.
 				s.call.subscription.ProbeSilence(s.estimateCapture(s.acknowledgedEnd))
 			}
-			continue
+			if !isRequired {
+				continue
+			}
+			span.First = max(span.First, span.End-min(span.End, steadyFramesPerDatagram))
 		}
-		if !isOverdue {
+		if !isOverdue && !link.IsProneToStalls() {
 			span.First = min(span.First, s.acknowledgedEnd) // This repeats them without a further datagram.
 		} else if target.HasBacklog() {
 			span.First = min(span.First, max(s.acknowledgedEnd, span.End-min(span.End, maxBacklogFrameCount)))

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/repair"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -47,7 +46,7 @@ func (c *call) selectSteadyFramesPerDatagram() uint8 {
 		return relayFramesPerDatagram
 	case configured != 0:
 		return uint8(configured)
-	case c.handset.link.IsProneToStalls() && c.uplink.GetIntensity() != repair.Minimal:
+	case c.handset.link.IsProneToStalls() && !c.uplink.NeedsLargeBatches():
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
 	}
 	transitTime, repairTime := c.uplink.EstimateWorstListener()

@@ -19,8 +19,11 @@ const (
 	// From maxRepairLinkDelay on, a repair for a handset would displace another datagram.
 	maxRepairLinkDelay = 50 * time.Millisecond
 
-	// maxRepairsPerSecond bounds the repair datagrams to one handset, or to a server in one group.
-	maxRepairsPerSecond = 192
+	// repairQuotaPerSecond bounds the repair datagrams to one handset, or to a server in one group. The probes that a
+	// NACK asks for have the smaller weight: a link with long runs of losses needs many, and they are tiny.
+	repairQuotaPerSecond = 192 * repairWeight
+	repairWeight         = 4
+	requestedProbeWeight = 1
 )
 
 // repairBudget limits the repair datagrams of a server. The zero value is a full budget.
@@ -44,10 +47,11 @@ func (b *repairBudget) tryUse(now clock.Time) bool {
 }
 
 // tryUseRepair reports whether one more repair datagram may be sent to c, and counts it.
-func (c *subscriber) tryUseRepair(now clock.Time) bool {
+func (c *subscriber) tryUseRepair(now clock.Time, weight int) bool {
 	service := c.stream.service
 	isLinkDelayed := !c.isServer && service.endpoint.EstimateLinkDelay(now) >= maxRepairLinkDelay
-	if isLinkDelayed || !c.repairQuota.TryAdd(now, 1, maxRepairsPerSecond) || service.isNearCapacity() && !service.repairBudget.tryUse(now) {
+	if isLinkDelayed || !c.repairQuota.TryAdd(now, weight, repairQuotaPerSecond) ||
+		service.isNearCapacity() && !service.repairBudget.tryUse(now) {
 		service.endpoint.CountDrop(transport.DropOverloaded)
 		return false
 	}

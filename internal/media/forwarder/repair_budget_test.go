@@ -30,7 +30,7 @@ func TestOnlyAServerNearItsCapacityAppliesTheRepairBudget(t *testing.T) {
 		service := &Service{endpoint: &transport.Endpoint{}, repairBudget: repairBudget{debt: maxRepairDebt, updatedAt: now}}
 		service.SetLoad(fixedLoad{isSaturated: isNearCapacity})
 		child := &subscriber{stream: &stream{service: service}, repairQuota: &clock.WindowLimit{}}
-		require.Equal(t, !isNearCapacity, child.tryUseRepair(now))
+		require.Equal(t, !isNearCapacity, child.tryUseRepair(now, repairWeight))
 	}
 }
 

@@ -38,7 +38,7 @@ func (s *Service) registerUpstreamHandlers() {
 		})
 	subscription.HandleTalkAck(s.endpoint, func(session *transport.Session, ack wire.TalkAck) {
 		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
-			t.upstream.Uplink().HandleTalkAck(session.Peer().ID, ack, 1)
+			t.upstream.Uplink().HandleTalkAck(session.Peer().ID, ack)
 			ack.Cause = cmp.Or(ack.Cause, wire.AckAfterServerDelay)
 			subscription.SendTalkAck(t.talker, ack)
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/repair"
 )
 
 func TestSilenceOfAllPeersIsAttributedToTheLink(t *testing.T) {
@@ -84,15 +83,4 @@ func TestTimeoutStaysBoundedOnASlowPath(t *testing.T) {
 		f.east.Confirm(key)
 	}
 	assert.Equal(t, f.east.MinRoundTrip()+maxTimeoutMargin, f.east.Timeout())
-}
-
-func TestLateAudioLowersTheRepairIntensityOfOnePeer(t *testing.T) {
-	f := newFixture(t)
-	const excess = 2 * minCostlyDelay
-	f.east.ObserveQueue(int(minimalLateDuration/wire.FrameDuration)+1, excess, false)
-	assert.Equal(t, repair.Minimal, f.east.GetIntensity())
-	assert.Equal(t, repair.Full, f.north.GetIntensity())
-
-	f.RunFor(lateShareInverse * maxLateDuration)
-	assert.Equal(t, repair.Full, f.east.GetIntensity())
 }

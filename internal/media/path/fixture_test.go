@@ -19,6 +19,7 @@ const testRoundTrip = 60 * time.Millisecond
 // requests and answers themselves, so no further datagram is sent.
 type fixture struct {
 	*simnet.Network
+	host                *simnet.Host
 	link                *Link
 	east, north, south  *Estimator
 	sessions            map[wire.ID]*transport.Session
@@ -40,7 +41,8 @@ func newFixture(t *testing.T) *fixture {
 		host.Attach(endpoint)
 		return host, env, endpoint
 	}
-	_, env, endpoint := bootNode("bo", identity.KindHandset)
+	host, env, endpoint := bootNode("bo", identity.KindHandset)
+	f.host = host
 	f.link = NewLink(env.Scheduler, endpoint, func(peer wire.ID) *transport.Session { return f.sessions[peer] })
 	connect := func(name string) *Estimator {
 		server, _, _ := bootNode(name, identity.KindServer)

@@ -19,21 +19,21 @@ const (
 	// UnknownDownlink has shown neither stalls nor losses. Its reserve suffices for two final phases, in two groups
 	// or toward two parents.
 	UnknownDownlink LinkClass = iota
-	// UnknownUplink has a smaller reserve, because each byte in its queue delays every listener.
-	UnknownUplink
+	// UnknownBlind is such a link for a sender that repeats without a request: a talker, or a server at a burst's start.
+	UnknownBlind
 	// Dropping has lost datagrams. Its surplus also suffices for the attempts after a final phase.
 	Dropping
 	// QueueingDownlink has recently stalled and lost little since, so its next long silence is probably a stall too.
 	// Its reserve suffices for one final phase.
 	QueueingDownlink
-	// QueueingBlind is such a link for a sender that repeats without a request: a talker, or a server at a burst's start.
+	// QueueingBlind is such a link for a sender that repeats without a request.
 	QueueingBlind
 )
 
 // budgetSizes has the bytes that any attempt may use, and the further ones that only final phases may.
 var budgetSizes = [...]struct{ surplus, reserve int }{
 	UnknownDownlink:  {2500, 11_000},
-	UnknownUplink:    {2500, 3000},
+	UnknownBlind:     {2500, 4000},
 	Dropping:         {20_000, 11_000},
 	QueueingDownlink: {800, 5500},
 	QueueingBlind:    {800, 1200},

@@ -26,28 +26,28 @@ const (
 	maxOutageLateness = 8 * wire.FrameDuration
 
 	finalInterval = 13 * time.Millisecond
-	// minimalInterval is the audio of one copy.
-	minimalInterval = copyFrameCount * wire.FrameDuration
-	// minimalSilenceInterval separates the first attempts for gaps that no later frame proves.
-	minimalSilenceInterval = 3 * minimalInterval / 2
-	escalationDelay        = 130 * time.Millisecond
+	// At the least intensity, attempts wait for their answer and for minimalInterval. That doubles maxBackoffCount times.
+	minimalInterval = 4 * wire.FrameDuration
+	maxBackoffCount = 3
 	// trainInterval gives the consecutive gaps of one run of losses a single train.
 	trainInterval = 250 * time.Millisecond
 )
 
 // The sizes of attempts.
 const (
-	roundProbeCount    = 2
-	urgentProbeCount   = 6
-	rationedProbeCount = 5
+	urgentProbeCount = 6
+	roundProbeCount  = 2
+	// At the lower intensities, one NACK asks for all probes. The server knows whether it has crossed the frames.
+	minimalProbeCount = 12
+	reducedProbeCount = 6
 	// The final phase starts with a train of probes. On a link that loses runs of three datagrams on
 	// average, one run in 10^5 outlasts 30, and an episode has more than that before the last useful instant.
 	trainProbeCount     = 14
 	trainRequestCount   = 9
 	trainExtraCopyCount = 3
-	// A short train follows a proof that the downlink works, or a long silence at the least intensity.
-	shortTrainProbeCount   = 9
-	shortTrainRequestCount = 5
+	// A link that has lost more than ordinaryRunLength datagrams in a row gets proportionally longer attempts.
+	ordinaryRunLength = 5
+	maxRunLength      = 2 * ordinaryRunLength
 
 	// copyFrameCount is two batches, because the second could not be requested after the answer.
 	copyFrameCount   = 8
@@ -64,7 +64,7 @@ type Intensity uint8
 const (
 	Full    Intensity = iota // About 50 datagrams per gap.
 	Reduced                  // About 15.
-	Minimal                  // One NACK and one copy per minimalInterval, unless the silence lasts.
+	Minimal                  // One NACK, at growing intervals.
 )
 
 // Situation is what a node knows when a frame is overdue.
@@ -81,8 +81,10 @@ type Situation struct {
 	// IsUrgent means that the frames have further links ahead, so that an early repair is worth more.
 	IsUrgent  bool
 	Intensity Intensity
-	// IsRationed means that the peer limits its answers by itself, so that only the requests must be few.
-	IsRationed bool
+	// LossRunLength is the most datagrams that the link has recently lost in a row.
+	LossRunLength int
+	// IsRequest means that the peer sends the datagrams, and omits those that its own evidence or load rules out.
+	IsRequest bool
 	// IsPrecaution means that the attempt is needed only if another one, which is under way, fails.
 	IsPrecaution bool
 }
@@ -115,9 +117,7 @@ func (s *Situation) GetTimeUntilFinalPhase() time.Duration {
 // Episode is the attempts to repair one gap through one peer. The zero value has made none.
 type Episode struct {
 	// NextAttempt is when the next attempt is due, or zero before the first.
-	NextAttempt clock.Time
-	// NotBefore delays the first attempt for a later gap, while the intensity is Minimal.
-	NotBefore           clock.Time
+	NextAttempt         clock.Time
 	minimalAttemptCount int
 	// nextTrainAt is when another final phase may start with a train.
 	nextTrainAt clock.Time
@@ -128,7 +128,7 @@ type Episode struct {
 }
 
 // Restart begins the episode of the next gap.
-func (e *Episode) Restart() { *e = Episode{NotBefore: e.NotBefore, nextTrainAt: e.nextTrainAt} }
+func (e *Episode) Restart() { *e = Episode{nextTrainAt: e.nextTrainAt} }
 
 // ProveLoss records that a datagram has overtaken the frames, so they are not in a queue.
 func (e *Episode) ProveLoss(now clock.Time, budget *Budget) {
@@ -149,14 +149,18 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 	attempt.SkippedCount = uint32(lateness / wire.FrameDuration)
 	switch {
 	case situation.Intensity == Minimal:
-		interval = e.limitToMinimal(now, &attempt, situation.IsPrecaution)
+		interval = e.limitToMinimal(&attempt, &situation)
 	case situation.IsPrecaution:
 		attempt.ProbeCount, interval = 0, max(interval, 2*lateness)
 	case situation.Intensity == Reduced:
 		attempt.ProbeCount, interval = min(attempt.ProbeCount, roundProbeCount), max(interval, lateness)
-	}
-	if situation.IsRationed && !situation.IsPrecaution && lateness < maxFinalLateness {
-		attempt.ProbeCount = max(attempt.ProbeCount, rationedProbeCount)
+		if situation.IsRequest && lateness < maxFinalLateness {
+			attempt.ProbeCount = reducedProbeCount
+		}
+	default:
+		runLength := min(max(situation.LossRunLength, ordinaryRunLength), maxRunLength)
+		attempt.ProbeCount = attempt.ProbeCount * runLength / ordinaryRunLength
+		attempt.RequestCount = attempt.RequestCount * runLength / ordinaryRunLength
 	}
 	switch {
 	case e.isLossProven:
@@ -172,19 +176,16 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 	return attempt
 }
 
-// limitToMinimal reduces attempt, and returns the time until the next. The second attempt of a gap is half
-// a train, because a server's queue rarely explains so long a silence, and single copies would not end a
-// run of losses before the gap exceeds 200 ms.
-func (e *Episode) limitToMinimal(now clock.Time, attempt *Attempt, isPrecaution bool) time.Duration {
-	attempt.ProbeCount, e.NotBefore = 0, now.Add(minimalSilenceInterval)
-	switch e.minimalAttemptCount++; {
-	case e.minimalAttemptCount == 1:
-		return escalationDelay
-	case e.minimalAttemptCount == 2 && !isPrecaution:
-		attempt.ProbeCount, attempt.RequestCount = shortTrainProbeCount, shortTrainRequestCount
-		attempt.FrameCount = outageFrameCount
+// limitToMinimal reduces attempt, and returns the time until the next. Only a link that has lost datagrams gets
+// probes at once. The second attempt has them anyway, because a queue rarely explains so long a silence, and single
+// copies would not end a run of losses before the gap exceeds 200 ms.
+func (e *Episode) limitToMinimal(attempt *Attempt, situation *Situation) time.Duration {
+	e.minimalAttemptCount++
+	isProbed := e.minimalAttemptCount == 2 || e.minimalAttemptCount == 1 && situation.IsRequest && situation.LossRunLength > 0
+	if attempt.ProbeCount = 0; isProbed && !situation.IsPrecaution {
+		attempt.ProbeCount = minimalProbeCount
 	}
-	return time.Duration(e.minimalAttemptCount-1) * minimalInterval
+	return max(minimalInterval, situation.RoundTrip) << min(e.minimalAttemptCount-1, maxBackoffCount)
 }
 
 func (e *Episode) hasProof() bool { return e.isLossProven || e.provableAt != 0 }
@@ -223,11 +224,10 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 	if situation.Intensity != Full || situation.IsPrecaution {
 		return attempt, 2 * finalInterval
 	}
-	if now >= e.nextTrainAt && !situation.IsUrgent {
-		attempt.ProbeCount, attempt.RequestCount = trainProbeCount, trainRequestCount
-		attempt.ExtraCopyCount, e.nextTrainAt = trainExtraCopyCount, now.Add(trainInterval)
-		if e.hasProof() {
-			attempt.ProbeCount = shortTrainProbeCount // The downlink works, so the NACKs matter more.
+	if now >= e.nextTrainAt {
+		attempt.ProbeCount, attempt.RequestCount, e.nextTrainAt = trainProbeCount, trainRequestCount, now.Add(trainInterval)
+		if situation.IsRequest {
+			attempt.ExtraCopyCount = trainExtraCopyCount
 		}
 	}
 	return attempt, finalInterval

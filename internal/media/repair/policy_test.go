@@ -39,7 +39,7 @@ func runSilence(situation Situation, budget Budget, duration time.Duration) (tot
 
 func TestEitherBudgetOutlastsALongRunOfLossesAndALongOutage(t *testing.T) {
 	for _, budget := range []Budget{{}, {Class: Dropping}} {
-		totals := runSilence(Situation{}, budget, time.Second)
+		totals := runSilence(Situation{IsRequest: true}, budget, time.Second)
 		require.GreaterOrEqual(t, totals.answerCount, 30)
 		require.GreaterOrEqual(t, totals.requestCount, 13)
 		require.Less(t, totals.lastCopySlack, 15*time.Millisecond)
@@ -76,7 +76,7 @@ func TestMinimalIntensityEscalatesOnceInALongSilence(t *testing.T) {
 		situation := Situation{Intensity: Minimal, Slack: -time.Duration(episode.NextAttempt)}
 		probeCounts = append(probeCounts, episode.PlanAttempt(episode.NextAttempt, situation, &Budget{}).ProbeCount)
 	}
-	require.Equal(t, []int{0, 9, 1, 1}, probeCounts)
+	require.Equal(t, []int{0, 12, 1, 1}, probeCounts)
 }
 
 func TestProofLiftsTheBoundOncePerRoundTrip(t *testing.T) {
@@ -94,4 +94,22 @@ func TestProofLiftsTheBoundOncePerRoundTrip(t *testing.T) {
 func TestLateTimersStartTheFinalPhaseEarlier(t *testing.T) {
 	punctual, late := Situation{Slack: initialSlack}, Situation{Slack: initialSlack, TimerLateness: 40 * time.Millisecond}
 	require.Less(t, late.GetTimeUntilFinalPhase(), punctual.GetTimeUntilFinalPhase())
+}
+
+func TestLinkWithLongRunsOfLossesGetsLongerAttempts(t *testing.T) {
+	countAnswers := func(runLength int) int {
+		return runSilence(Situation{LossRunLength: runLength}, Budget{Class: Dropping}, time.Second).answerCount
+	}
+	require.Equal(t, countAnswers(0), countAnswers(ordinaryRunLength))
+	require.Greater(t, countAnswers(maxRunLength), countAnswers(0)*3/2)
+	require.Equal(t, countAnswers(maxRunLength), countAnswers(1000))
+}
+
+func TestMinimalIntensityAsksForProbesAtOnceOnlyAfterALoss(t *testing.T) {
+	for runLength, expected := range []int{0, minimalProbeCount} {
+		situation := Situation{Intensity: Minimal, IsRequest: true, LossRunLength: runLength}
+		attempt := new(Episode).PlanAttempt(0, situation, &Budget{})
+		require.Equal(t, expected, attempt.ProbeCount)
+		require.Equal(t, 1, attempt.RequestCount)
+	}
 }

@@ -42,6 +42,8 @@ type Receiver struct {
 	burstStartedAt clock.Time
 	// originalArrivedAt is when the latest batch arrived that was no repair.
 	originalArrivedAt clock.Time
+	// isLatestBatchLate says that the source's latest such batch has waited in a queue.
+	isLatestBatchLate bool
 	repair            repairState
 }
 
@@ -119,6 +121,8 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	}
 	if isNew && batch.Flags&wire.BatchIsRepair != 0 {
 		r.config.Link.GetBudget(path.Downlink).Refill() // No queue of this link held the originals.
+	} else if isNew && now > r.burstStartedAt && insertion.New.First == r.repair.requested {
+		r.config.Link.ObserveOriginal(now.Sub(r.repair.overdueAt))
 	}
 	// The source's latest batch counts even if it has expired. Earlier ones may have waited for the radio to wake.
 	isLatest := batch.Token == r.buffer.burst.Token && batch.EndSequence() == r.buffer.nextSequence
@@ -188,13 +192,16 @@ func (r *Receiver) observeArrival(now clock.Time, source *parent, batch *wire.Fr
 		r.arrival.Restart(0, 0) // The burst began during a stall, which must not count as jitter.
 	}
 	r.arrival.Observe(min(age, r.minArrival+maxArrivalExcess))
-	switch excess := age - r.minArrival; {
-	case excess <= path.MinQueueingDelay:
+	excess := age - r.minArrival
+	switch r.isLatestBatchLate = excess > path.MinQueueingDelay; {
+	case !r.isLatestBatchLate:
 		r.config.Link.GetBudget(path.Downlink).Refill()
 	case r.env.Scheduler.HasStalled(wire.FrameDuration) && r.env.Scheduler.PeakLateness() >= excess: // The batch waited for this process.
 	case origin != FromRelay:
-		source.ObserveQueue(len(frames), excess, batch.Flags&wire.BatchIsDelayed == 0)
-		if r.route.GetDelegated() && !source.HasBacklog() {
+		source.ObserveQueue(excess, batch.Flags&wire.BatchIsDelayed == 0)
+		// A process that keeps stalling cannot compare the replies.
+		isStalling := r.config.Link.IsMostlyLate() && r.env.Scheduler.HasStalled(path.OwnStallMemory)
+		if r.route.GetDelegated() && !source.HasBacklog() && !isStalling {
 			r.ProbeParents() // The fan-out server may be the cause.
 		}
 	}

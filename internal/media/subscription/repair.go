@@ -31,6 +31,8 @@ const (
 	// maxFirstNackDelay is the longest wait after a frame is overdue. On a fast link the playout delay is short, so
 	// an answer in the final phase would end a pause of more than 200 ms.
 	maxFirstNackDelay = 130 * time.Millisecond
+	// queueGrowthAllowance is by how much a growing queue may lengthen the interval between two batches.
+	queueGrowthAllowance = 100 * time.Millisecond
 )
 
 type repairState struct {
@@ -40,6 +42,8 @@ type repairState struct {
 	cursor uint32
 	// requested is the first frame of the latest NACK.
 	requested uint32
+	// overdueAt is that of the current gap.
+	overdueAt clock.Time
 }
 
 // gap is a run of missing frames.
@@ -86,6 +90,10 @@ func (r *Receiver) findGap(now clock.Time) (gap, bool) {
 // requestRepair sends the NACKs that are due, and arms the timer for the next one.
 func (r *Receiver) requestRepair() {
 	now, state := r.env.Scheduler.Now(), &r.repair
+	if r.env.Scheduler.HasStalled(timerAllowance) {
+		state.timer.ResetAfter(timerAllowance) // The frames may be waiting in the socket.
+		return
+	}
 	isNewGap := state.token != r.buffer.burst.Token
 	if isNewGap {
 		*state = repairState{timer: state.timer, token: r.buffer.burst.Token}
@@ -99,6 +107,7 @@ func (r *Receiver) requestRepair() {
 	isNewGap = isNewGap || missing.First != state.requested &&
 		(!missing.hasSuccessor || r.hasFrameIn(now, Span{state.requested, missing.First}))
 	state.requested, r.silentBurstUntil = missing.First, r.buffer.lastArrival.Add(BurstTimeout)
+	state.overdueAt = missing.overdueAt
 	wakeAt := missing.overdueAt
 	if now >= missing.overdueAt {
 		wakeAt = now.Add(PlayoutDeadline)
@@ -175,7 +184,12 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		Slack: missing.deadline.Sub(now) - roundTrip, RoundTrip: roundTrip,
 		RoundTime: min(computeRoundTime(roundTrip), maxRoundTime), TimerLateness: r.env.Scheduler.PeakLateness(),
 		IsPrecaution: !isSource, Intensity: max(target.GetIntensity(), r.getSourceIntensity()),
-		IsRationed: target.IsRationed(),
+		IsRequest: true, LossRunLength: link.GetLossRunLength(),
+	}
+	// Without any loss on this link, the queue that has delayed the latest batch explains a silence.
+	isQueued := (r.isLatestBatchLate || link.IsMostlyLate()) && situation.LossRunLength == 0 && !missing.hasSuccessor
+	if isQueued {
+		situation.Intensity = repair.Minimal
 	}
 	budget, dueAt := link.GetBudget(path.Downlink), now.Add(situation.GetTimeUntilFinalPhase())
 	if !isSource && !isStandby {
@@ -205,12 +219,13 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))
 	}
 	// A server that is near its capacity probably has the frames in a queue only if earlier ones were late.
-	mayBeQueued := target.IsLoaded() && situation.Intensity == repair.Minimal
+	mayBeQueued := isQueued || target.IsLoaded() && situation.Intensity == repair.Minimal
 	if episode.NextAttempt == 0 && !mayBeQueued && (isSource || situation.Intensity == repair.Full && !r.isSpare(target)) {
 		dueAt = min(dueAt, missing.overdueAt.Add(maxFirstNackDelay))
 	}
-	if !missing.hasSuccessor && episode.NextAttempt == 0 {
-		dueAt = max(dueAt, episode.NotBefore)
+	if isQueued && episode.NextAttempt == 0 {
+		batchInterval := GetBatchingDelay(r.buffer.burst.FramesPerDatagram) + wire.FrameDuration
+		dueAt = max(dueAt, r.buffer.lastArrival.Add(batchInterval+queueGrowthAllowance))
 	}
 	if now < dueAt {
 		return dueAt

@@ -345,7 +345,8 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.minNonce = min(parent.minNonce, nonce)
 	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
-		request.IsLinkQueueing, request.SilentParents = s.config.Link.IsQueueing(), s.listSilentParents()
+		request.IsLinkQueueing = s.config.Link.IsQueueing() || s.config.Link.IsMostlyLate()
+		request.SilentParents = s.listSilentParents()
 		request.IsEntry = !parent.isAssigned && parent.confirmedMode == ModeNone
 		s.config.CompleteRequest(parent.Peer(), request)
 		if !isRetry || !session.IsReconnecting() { // The end of the handshake causes a refresh.

@@ -10,7 +10,6 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
-	"ringtalk/internal/media/repair"
 	"ringtalk/internal/network/transport"
 )
 
@@ -171,8 +170,8 @@ func (u Uplink) ExpectTalkAck(server wire.ID, end uint32) {
 	parent.Expect(s.buildKey(wire.KindTalk, uint64(end)), allowance)
 }
 
-// HandleTalkAck records server's acknowledgement of a batch of batchSize frames.
-func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck, batchSize int) {
+// HandleTalkAck records server's acknowledgement of a batch.
+func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck) {
 	s := u.subscription
 	if parent := s.findParent(server); parent != nil {
 		parent.ReportBacklog(ack.HasBacklog)
@@ -183,11 +182,14 @@ func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck, batchSize int) {
 			parent.isolatedUntil = s.env.Scheduler.Now().Add(isolationMemory)
 		}
 		excess := parent.Confirm(s.buildKey(wire.KindTalk, uint64(ack.End)))
+		if ack.Cause != wire.AckOfRetransmission {
+			s.config.Link.ObserveOriginal(excess - path.MinQueueingDelay)
+		}
 		if excess > path.MinQueueingDelay && ack.Cause != wire.AckOfRetransmission {
-			parent.ObserveQueue(batchSize, excess, ack.Cause == wire.AckOfOriginal)
+			parent.ObserveQueue(excess, ack.Cause == wire.AckOfOriginal)
 			// The replies show whether another server would be better. The queue in front of one server otherwise
 			// looks like a stall of this node's link for as long as it grows.
-			if !ack.HasBacklog && (ack.Cause != wire.AckOfOriginal || parent.IsPersistentlyLate()) {
+			if !ack.HasBacklog && (ack.Cause != wire.AckOfOriginal || s.config.Link.IsMostlyLate()) {
 				s.ProbeParents()
 			}
 		}
@@ -232,17 +234,9 @@ func (u Uplink) HasFullLink() bool {
 	return slices.ContainsFunc(u.subscription.parents, (*parent).HasFullLink)
 }
 
-// GetIntensity returns the lowest intensity of repair that any parent calls for.
-func (u Uplink) GetIntensity() (intensity repair.Intensity) {
-	for _, parent := range u.subscription.parents {
-		intensity = max(intensity, parent.GetIntensity())
-	}
-	return intensity
-}
-
 // NeedsLargeBatches reports whether the datagrams of small batches might overload a parent.
 func (u Uplink) NeedsLargeBatches() bool {
-	return slices.ContainsFunc(u.subscription.parents, func(target *parent) bool {
-		return target.report.needsLargeBatches || target.IsLoaded() || target.GetIntensity() == repair.Minimal
+	return u.subscription.config.Link.IsCongested() || slices.ContainsFunc(u.subscription.parents, func(target *parent) bool {
+		return target.report.needsLargeBatches || target.IsLoaded() || target.HasBacklog()
 	})
 }

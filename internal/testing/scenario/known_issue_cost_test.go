@@ -11,10 +11,6 @@ import (
 
 // These are the original limits of tests whose present limits follow the product.
 
-func expectBusyServersToDoubleTraffic(t *testing.T, ratios []float64) {
-	knownissue.ExpectFailure(t, "K102", func(t knownissue.T) { assert.Less(t, slices.Max(ratios), 2.0) })
-}
-
 func expectUnannouncedQueuesToDoubleTraffic(t *testing.T, firstRatios, laterRatios []float64) {
 	knownissue.ExpectFailure(t, "K103", func(t knownissue.T) {
 		assert.Less(t, slices.Max(firstRatios), 2.0)

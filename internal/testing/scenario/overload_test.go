@@ -60,13 +60,10 @@ func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {
 		}
 		return f.measureTrafficDuringQueues() / idleRate
 	})
-	require.Less(t, computeMean(ratios), 2.0)
-	require.Less(t, slices.Max(ratios), 2.5)
-	expectBusyServersToDoubleTraffic(t, ratios)
+	require.Less(t, slices.Max(ratios), 2.0)
 }
 
-// The first silence gets a full repair, since it may be a loss. Minimal repair then adds a NACK and a copy
-// per two batches, and the talker and the other parents add a little.
+// The first silence gets a full repair, since it may be a loss. Later ones follow late batches on a link that loses nothing.
 func TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers(t *testing.T) {
 	var firstRatios, laterRatios []float64
 	for _, ratios := range measureSeeds(t, queueSeedCount, func(t *testing.T, seed uint64) [2]float64 {
@@ -75,7 +72,7 @@ func TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers(t *testing.T) 
 	}) {
 		firstRatios, laterRatios = append(firstRatios, ratios[0]), append(laterRatios, ratios[1])
 	}
-	require.Less(t, slices.Max(firstRatios), 4.5)
+	require.Less(t, slices.Max(firstRatios), 3.5)
 	require.Less(t, computeMean(laterRatios), 2.0)
 	expectUnannouncedQueuesToDoubleTraffic(t, firstRatios, laterRatios)
 }
