@@ -1,0 +1,69 @@
+# Lateness is not loss
+
+Session 2. This amends [repair-policy.md](repair-policy.md) and [stalling-links.md](stalling-links.md). All figures are simulated unless stated.
+
+## Still open
+
+- **K78 is smaller, not fixed.**
+  Without any repair an earlier version still had five per run: each stall costs two or three frames more than the oracle (the deadline of 385 ms, and the wait for a batch),
+  and a long burst meets several. Untried: a talker that sends only probes during a stall, and its newest frames afterwards. That would beat the oracle's queue. But a talker cannot
+  tell a stall of its uplink from one of its downlink, so the server would have to say that it hears nothing.
+- **K103 is smaller, not fixed.** Unannounced queues multiply the traffic by 1.8 to 3.2 in their first 4 s (up to 4.5 before), and then by 1.2 to 2.8. The first silence gets a full train,
+  which `TestLastRepairRoundsReachEveryReplica` requires of a link without a history.
+- **K104 is open.** A listener sends about 4.5 NACKs per burst against 2.1, and 89 datagrams in the stall test against 60; its bytes are within the limit now. Most NACKs follow a loss on the
+  *talker's* link. Untried: the server answers a NACK for frames that it lacks, so that no train follows. That answer arrives about when the final phase begins, so it may have to be unsolicited.
+  The third part of K104 asks for *more* NACKs at the other replicas, for which no link model shows a need.
+- **The evidence on a link has one owner, a server's statements do not quite.** `HasFullLink`, `HasBacklog` and `IsLoaded` are still read in `subscription`, `exchange` and `floor_request.go`.
+- A server learns that a listener's link queues only from its Subscribe, up to 12 s late.
+
+## Problem
+
+With all nodes stalling for 80 ms, 15% of the time, a listener-frame cost 2.36 datagrams instead of 0.86. Each silence got trains of NACKs and probes. And a link that loses 4% in runs of
+six outlasted the same trains: `loss_runs` missed 0.42% with 18 violations in three seeds.
+
+## Design
+
+`path.condition` holds the evidence of a node's link: lasting gaps in the packet numbers, the longest recent run of them, the longest unexplained delay, and a decaying count of the silences
+that an *original* batch ended. A silence that a repair ends counts for nothing: it shows a loss somewhere.
+
+Where most silences are lateness, the listener sends one NACK and leaves the decision to the server, which knows when it sent the frames.
+
+## Steps
+
+Three seeds each. `stall` is that case with 9 servers and 400 handsets, `spikes` and `lte` are delay_spikes and lte_trace with 400 handsets. The misses of `stall` vary by 2 points between runs.
+
+| Step | stall: datagrams | Others |
+|---|---|---|
+| Before, with the ramp of batches | 2.36 | loss_runs 0.55%; spikes 0.01%; lte 34 violations, 1.18 times the bound |
+| A budget of NACKs, which each lost datagram refills | 1.48 | **loss_runs 9%**: the talker's losses emptied the budget of listeners that needed it |
+| Count late originals instead; a proof restores the full intensity | 1.60 | loss_runs 0.47%; lte 18 violations |
+| Trains three times as long after long runs | | **loss_runs 1.6%**: they exhausted the server's quota for the listener |
+| Twice as long, with twice the quota | | loss_runs 0.24%, but 16 violations from one run of about 50 on a talker's uplink |
+| A train for the talker too; no backlog for each silent parent in turn; a smaller budget for a burst's start | 1.57 | loss_runs 0.25%, none; lte 10 violations |
+| The least intensity on a link that was 50 ms late and has lost nothing | 1.59 | lte 2 violations, 1.13; **spikes 0.11% with 6 violations** |
+| Such a link gets only small batches and the small budget; a faster score; the server wants 5/4 of a round trip for a whole train | 1.33 | lte 8, 1.13; spikes 0.03% |
+| Lateness counts three times after a stall of the own process, which also stops probing the parents | 1.23 | spikes 0.008% over eight seeds, as before |
+
+Wrong guesses and failures:
+
+- I expected the server to tell a crossed NACK from a loss reliably. With its old threshold of 3/4 of a round trip, it answered half of the needless ones.
+- Originals that arrived behind a hole counted as late, which put lossy links at the least intensity: loss_runs 0.56%.
+- Large batches for every link that is mostly late cost lte 1.21 instead of 1.14. Only a higher score selects them now, which needed a decay instead of a fixed leak.
+- Not probing the parents of any link that is mostly late kept listeners at a fan-out server that fell behind.
+- Single frames on a stalling link gave lte 1.165 instead of 1.178, for 31% more datagrams.
+- Repeating each batch as a precaution after long runs gained nothing (0.28% against 0.27%, six seeds). Twelve copies of a late batch instead of four gave 0.31% instead of 0.44%,
+  but the server does not know which listeners need them.
+- With a requested probe at the full weight of the quota, loss_runs misses 0.60% with 5 violations, instead of 0.27% with none (six seeds).
+
+## Rules that were deleted, and rules that stay
+
+Deleted: both buckets of late audio, the rationed intensity, the half trains after a proof and at the least intensity, and the pause between two gaps' first attempts.
+
+`hard` is a small storm with 4% loss in runs of five, `outage` has long cellular outages. Missed pairs in three seeds:
+
+| Removed | hard | outage | Kept because |
+|---|---|---|---|
+| Nothing | 18 | 407 | |
+| The short copies within a train | 25 | 423 | Both are worse, although within the noise |
+| The earlier final phase of talkers, standbys and late timers | 26 | 409 | The same on `hard` |
+| The talker's six probes per round | 19 | 417 | I deleted it on these figures, and loss_runs rose from 0.27 to 0.75% |
