@@ -145,10 +145,10 @@ func (l *Link) IsProneToStalls() bool { return l.getState() == linkStalling }
 // GetBudget returns the budget that the repairs of all groups share in one direction.
 func (l *Link) GetBudget(direction Direction) *repair.Budget {
 	budget := &l.budgets[direction]
-	switch state := l.getState(); {
-	case state == linkDropping:
+	switch l.getState() {
+	case linkDropping:
 		budget.Class = repair.Dropping
-	case state == linkUnknown:
+	case linkUnknown:
 		budget.Class = [...]repair.LinkClass{Uplink: repair.UnknownBlind, Downlink: repair.UnknownDownlink}[direction]
 	default:
 		budget.Class = [...]repair.LinkClass{Uplink: repair.QueueingBlind, Downlink: repair.QueueingDownlink}[direction]

@@ -36,10 +36,14 @@ func TestLongStallsCostLittleMoreAudioThanTheLinkForces(t *testing.T) {
 }
 
 // The calls would fit two servers. The subscriptions after a restart count as load, although they could wait.
-// A change of the execution can select other seeds.
 func TestRollingRestartOfBusyServersRefusesNoPress(t *testing.T) {
-	report := runRollingRestart(t, 8, `"server_link_packets_per_s": 12000`)
-	knownissue.ExpectFailure(t, "K24", func(t knownissue.T) { assert.Zero(t, report.Refusals["overloaded"]) })
+	t.Parallel()
+	refusalCount := 0
+	for seed := uint64(1); seed <= 24 && refusalCount == 0; seed++ {
+		refusalCount = runRollingRestart(t, seed, `"server_link_packets_per_s": 12000`).Refusals["overloaded"]
+		t.Logf("seed %d: %d refusals", seed, refusalCount)
+	}
+	knownissue.ExpectFailure(t, "K24", func(t knownissue.T) { assert.Zero(t, refusalCount) })
 }
 
 // The log stores the lifetime of a request's frames when it is queued.
