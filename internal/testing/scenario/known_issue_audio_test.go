@@ -40,8 +40,12 @@ func TestRollingRestartOfBusyServersRefusesNoPress(t *testing.T) {
 	t.Parallel()
 	refusalCount := 0
 	for seed := uint64(1); seed <= 24 && refusalCount == 0; seed++ {
-		refusalCount = runRollingRestart(t, seed, `"server_link_packets_per_s": 12000`).Refusals["overloaded"]
-		t.Logf("seed %d: %d refusals", seed, refusalCount)
+		// The outer subtest waits for the inner one, which is parallel.
+		t.Run("seed", func(t *testing.T) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				refusalCount = runRollingRestart(t, seed, `"server_link_packets_per_s": 12000`).Refusals["overloaded"]
+			})
+		})
 	}
 	knownissue.ExpectFailure(t, "K24", func(t knownissue.T) { assert.Zero(t, refusalCount) })
 }
