@@ -64,6 +64,13 @@ exceeds the target, so none was measured by itself. An order's are 0.7 s, 0 and 
 
 A changed home group was on a page's screen 478 to 528 ms after the start of the CLI. All of this ran on three cores at a load average of 45 to 65.
 
+One simulation of `storm_dispatch.json` (seed 7301, `--parallel-sites --stub-cryptography`), which is `storm_small` with 5% orders and a broadcast group of 2,000, missed 1 of
+104,116 pairs without a violation. Of 19,819 listeners that heard one of its 234 orders, the talker knew 18,005 after 2 s and 19,818 after 5 s.
+The 2 s figure is not split by group size or by fault, so it does not show that small groups always meet it. Its users ask once, 1.7 s after the release.
+
+With real servers of dcdc0b6 and a rolling upgrade, both settings were refused and an order went out as ordinary speech until the last server was upgraded.
+Afterwards the handsets of dcdc0b6 heard an order and were counted.
+
 ### What failed
 
 - **An acknowledgement was confirmed with one copy.** Receipts are acknowledged once any store has them. Random seed 81 isolated that store,
