@@ -1,4 +1,4 @@
-# K85: pages on lossy links have gaps above 200 ms (open)
+# K85: pages on lossy links have gaps above 200 ms (open without UDP)
 
 - **Found by:** The project's own benchmark.
 - **Symptom:** `pages_cost.json` for 90 s on six servers, with 1% loss in runs of two, two additions and two drains, gave the first row below.
@@ -11,6 +11,6 @@
   | Listens when the primary is late (kept) | 2, 4 | 0.56% | 379 ms |
   | Always listens | 1, 5 | 1.17% | 268 ms |
 
-- **Not built:** A datagram transport for the frames, such as WebTransport or an unreliable data channel.
+- **Fix (session 2):** [datagrams beside the WebSocket](../page-link.md), tested by `web/e2e/datagrams.test.ts`. A page without UDP or WebRTC still has the gaps.
 - **Test:** `web/e2e/known_issues.test.ts`, expected to fail. It stalls the page's WebSockets for as long as two retransmission timeouts
   would, because a test cannot drop the kernel's segments without privileges.

@@ -40,6 +40,22 @@ test("a cached page whose own server is gone is updated by the others", async ()
   expectFailure("K63", () => expect(displayedText).toContain(newText));
 });
 
+test("without WebRTC, the frames behind a lost packet still play", async () => {
+  /** TCP delivers nothing for this long if a segment and its retransmission are lost, at a round trip of 60 ms. */
+  const STALL_MS = 780;
+
+  const [talker, listener] = await fixture.signInPair("South", "Truck 2", "Truck 3", { lacksWebRtc: true });
+  await talker.pressTalkKey();
+  await listener.listAudibleGroups();
+  await listener.page.evaluate(() => window.setSocketsStalled(true));
+  await talker.keepTalking(STALL_MS / FRAME_DURATION_MS);
+  await listener.page.evaluate(() => window.setSocketsStalled(false));
+  await talker.keepTalking(100);
+  const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
+  const lostMs = (Math.max(...sequences) - Math.min(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
+  expectFailure("K85", () => expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS));
+});
+
 test("speech goes out live although the page's main thread stalls in its first burst", async () => {
   /** The longest stall that was measured in a first burst on a busy processor. */
   const STALL_MS = 1100;
