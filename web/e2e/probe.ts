@@ -103,12 +103,10 @@ export function installProbe(): void {
       if ("MediaStreamTrackProcessor" in window) recordOutput(this);
       else sampleOutput(this);
       const postMessage = this.port.postMessage.bind(this.port);
-      this.port.postMessage = (frame: { group: string; token: bigint; sequence: number }) => {
-        window.probe.frames.push({
-          group: frame.group,
-          token: String(frame.token),
-          sequence: frame.sequence,
-        });
+      this.port.postMessage = (frame: { group: string; token: bigint; sequence?: number }) => {
+        const { group, token, sequence } = frame;
+        // The other messages end a token's playout.
+        if (sequence !== undefined) window.probe.frames.push({ group, token: String(token), sequence });
         postMessage(frame);
       };
     }
