@@ -21,7 +21,6 @@ const (
 const (
 	flagNeedsAck = 1 << iota
 	flagHasEcho
-	flagHasMessages
 	// flagIsUrgent marks audio and repairs.
 	flagIsUrgent
 )

@@ -2,24 +2,42 @@ package pagelink
 
 import "slices"
 
-// maxQueuedDatagrams exceeds the datagrams of maxUnackedBytes.
-const maxQueuedDatagrams = 16
+const (
+	// maxQueuedDatagrams exceeds the datagrams of maxUnackedBytes.
+	maxQueuedDatagrams = 16
+	// A datagram that starts more than maxWindowShift messages before the next one is a repair.
+	maxWindowShift = 2
+)
 
 // SlotInterval is the packet time of the audio track whose payloads a page replaces with its datagrams.
 const SlotInterval Millis = 10
 
 // SlotQueue holds a page's datagrams until their slot. Its zero value is an empty queue.
 type SlotQueue struct {
-	datagrams   [][]byte
+	datagrams []queuedDatagram
+	// takenIndex follows the latest message that has had a slot.
+	takenIndex  int64
 	isProbeNext bool
 }
 
-// Add queues a copy of datagram. It replaces a waiting one without messages, whose acknowledgement it repeats.
+type queuedDatagram struct {
+	content              []byte
+	firstIndex, endIndex int64
+}
+
+// Add queues a copy of datagram. It replaces those without messages, whose acknowledgement it repeats, and those
+// whose new messages it repeats. A browser with slots of 20 ms would otherwise never catch up with a talker.
 func (q *SlotQueue) Add(datagram []byte) {
-	if last := len(q.datagrams) - 1; last >= 0 && q.datagrams[last][0]&flagHasMessages == 0 {
-		q.datagrams = q.datagrams[:last]
+	fields, messages, _ := parseHeader(datagram) // A Stream has encoded it.
+	added := queuedDatagram{slices.Clone(datagram), fields.firstIndex, fields.firstIndex}
+	for ; len(messages) > 0; added.endIndex++ {
+		_, messages, _ = parseMessage(messages)
 	}
-	if q.datagrams = append(q.datagrams, slices.Clone(datagram)); len(q.datagrams) > maxQueuedDatagrams {
+	q.datagrams = slices.DeleteFunc(q.datagrams, func(old queuedDatagram) bool {
+		isCovered := added.endIndex > old.endIndex && added.firstIndex <= min(q.takenIndex, old.firstIndex+maxWindowShift)
+		return isCovered || old.firstIndex == old.endIndex
+	})
+	if q.datagrams = append(q.datagrams, added); len(q.datagrams) > maxQueuedDatagrams {
 		q.datagrams = q.datagrams[1:]
 	}
 }
@@ -31,7 +49,8 @@ func (q *SlotQueue) IsEmpty() bool { return len(q.datagrams) == 0 && !q.isProbeN
 // which halves the time that a run of lost packets takes.
 func (q *SlotQueue) Take() (payload []byte) {
 	if len(q.datagrams) > 0 {
-		payload, q.datagrams = q.datagrams[0], q.datagrams[1:]
+		payload, q.takenIndex = q.datagrams[0].content, max(q.takenIndex, q.datagrams[0].endIndex)
+		q.datagrams = q.datagrams[1:]
 	} else if q.isProbeNext {
 		payload = []byte{0}
 	}

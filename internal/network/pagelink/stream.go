@@ -369,7 +369,7 @@ func (s *Stream) sendMessages(now Millis, flags byte, start, datagramCount int) 
 		for byteCount := int32(0); end < s.sentCount && byteCount+s.entries[end].size <= maxMessageBytes; end++ {
 			byteCount += s.entries[end].size
 		}
-		s.sendDatagram(now, flags|flagNeedsAck|flagHasMessages, start, end)
+		s.sendDatagram(now, flags|flagNeedsAck, start, end)
 		start = end
 	}
 }

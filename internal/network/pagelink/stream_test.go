@@ -35,8 +35,9 @@ type testEnd struct {
 	socketDelay     time.Duration
 	socketArrivalAt clock.Time
 	// timer is that of a gateway. A page has a tick, and slots.
-	timer *clock.Timer
-	slots SlotQueue
+	timer           *clock.Timer
+	slots           SlotQueue
+	hasHalfTheSlots bool
 
 	onDeliver                         func(Message)
 	datagramCount, socketMessageCount int
@@ -54,8 +55,9 @@ func newTestLink(scheduler *clock.Scheduler, profile netem.Profile, seed uint64)
 	gateway, page = newEnd(GatewayRole, 2*seed), newEnd(PageRole, 2*seed+1)
 	gateway.peer, page.peer, gateway.timer = page, gateway, scheduler.NewTimer(gateway.advance)
 	repeatTask(scheduler, pageTickInterval, page.advance)
+	slotCount := 0
 	repeatTask(scheduler, time.Duration(SlotInterval.ConvertToTime()), func() {
-		if !page.slots.IsEmpty() {
+		if slotCount++; !page.slots.IsEmpty() && (!page.hasHalfTheSlots || slotCount%2 == 0) {
 			page.record("take", nil, false)
 			payload := page.slots.Take()
 			page.record("slot", payload, true)
@@ -235,6 +237,13 @@ func TestLossesAreRepairedInTimeWithoutTheSocket(t *testing.T) {
 	require.Less(t, gateway.datagramCount, len(downlink)/4*3/2, "repairs add less than half")
 	uplink := measureDelays(page, 1, 20*time.Minute)
 	require.Less(t, uplink[len(uplink)-len(uplink)/1000], 130*time.Millisecond)
+}
+
+func TestTalkerBuildsNoQueueInABrowserThatIgnoresThePacketTime(t *testing.T) {
+	_, page := startTestLink(t, clock.NewScheduler(0), cellularProfile)
+	page.hasHalfTheSlots = true
+	delays := measureDelays(page, 1, time.Minute)
+	require.Less(t, delays[len(delays)*9/10], cellularProfile.Delay+cellularProfile.Jitter+pageTickInterval)
 }
 
 func TestCleanLinkSendsOneDatagramPerBatchAndKeepsItsSocketInUse(t *testing.T) {

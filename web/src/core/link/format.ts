@@ -6,7 +6,7 @@ const FIXED_HEADER_SIZE = 5;
 export const MAX_MESSAGE_BYTES = MAX_DATAGRAM_SIZE - FIXED_HEADER_SIZE - 2 * 8;
 const VARINT_BASE = 128;
 
-export const Flag = { needsAck: 1, hasEcho: 2, hasMessages: 4, isUrgent: 8 } as const;
+export const Flag = { needsAck: 1, hasEcho: 2, isUrgent: 4 } as const;
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 /** One WebSocket message. The binary ones are audio. */

@@ -250,7 +250,7 @@ export class Stream {
       let end = start + 1;
       while (end < this.sentCount && countBytes(this.entries.slice(start, end + 1)) <= MAX_MESSAGE_BYTES)
         end++;
-      this.sendDatagram(now, flags | Flag.needsAck | Flag.hasMessages, start, end);
+      this.sendDatagram(now, flags | Flag.needsAck, start, end);
       start = end;
     }
   }
