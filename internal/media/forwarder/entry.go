@@ -11,6 +11,11 @@ import (
 const (
 	entryPeerInterval = time.Second
 	entryPeerBurst    = 12
+	// One subscription serves all the joins of a large group, whose handshakes its replicas could not take. So a group
+	// for which a second handset asks has a reserve, and an announced one a further one. When all handsets connect at
+	// once, hundreds of groups qualify.
+	popularPeerBurst   = 2 * entryPeerBurst
+	announcedPeerBurst = 4 * entryPeerBurst
 )
 
 // tryAdmitEntry reports whether this server serves a handset that has not been assigned to it. If not, the handset
@@ -22,15 +27,20 @@ func (t *stream) tryAdmitEntry(handset wire.ID) bool {
 			newPeerCount++
 		}
 	}
-	// One subscription serves all the joins of a large group, whose handshakes its replicas could not take.
-	_, isAnnounced := s.announcements[t.group]
-	isPopular := isAnnounced || !t.redirectedHandset.IsZero() && t.redirectedHandset != handset
-	if t.upstream != nil || newPeerCount == 0 || isPopular {
+	if t.upstream != nil || newPeerCount == 0 {
 		return true
 	}
-	now := t.getTime()
+	now, burst := t.getTime(), time.Duration(entryPeerBurst)
+	switch _, isAnnounced := s.announcements[t.group]; {
+	case isAnnounced:
+		burst = announcedPeerBurst
+	case !t.redirectedHandset.IsZero() && t.redirectedHandset != handset:
+		burst = popularPeerBurst
+	case s.ring.GetExcessLateness() > 0:
+		burst = 0
+	}
 	paidAt := max(s.entryPeersPaidAt, now).Add(time.Duration(newPeerCount) * entryPeerInterval)
-	if s.ring.GetExcessLateness() > 0 || paidAt.Sub(now) > entryPeerBurst*entryPeerInterval {
+	if paidAt.Sub(now) > burst*entryPeerInterval {
 		t.redirectedHandset = handset
 		return false
 	}

@@ -20,6 +20,8 @@ const (
 	// Handshake packets are retransmitted at jittered intervals that grow by half each time.
 	initialRetryInterval = 120 * time.Millisecond
 	maxRetryInterval     = time.Second
+	// promptRetryDuration has three retransmissions, which outlast random loss.
+	promptRetryDuration = 800 * time.Millisecond
 	// Unless the handshake is urgent, the first interval follows a known round trip, up to maxInitialRetryInterval.
 	maxInitialRetryInterval = 400 * time.Millisecond
 	// After a cookie, the initiation is in the acceptor's queue, and the interval grows from maxRetryInterval to this.
@@ -166,6 +168,21 @@ func (d *dialer) transmit() {
 	d.retryInterval = min(d.retryInterval*3/2, limit)
 }
 
+// trySpendRetry lets all initiations that have been unanswered for promptRetryDuration share one retransmission per
+// maxRetryInterval, unless they are urgent or queued. Otherwise they would be half of the datagrams of a mass connection.
+func (d *dialer) trySpendRetry() bool {
+	e := d.session.endpoint
+	if e.isUrgent() || d.isWaiting() || e.now().Sub(d.firstSentAt) < promptRetryDuration {
+		return true
+	}
+	if e.now() < e.nextSharedRetryAt {
+		d.timer.ResetAt(e.nextSharedRetryAt.Add(time.Duration(e.env.Random.Int64N(int64(initialRetryInterval)))))
+		return false
+	}
+	e.nextSharedRetryAt = e.now().Add(maxRetryInterval)
+	return true
+}
+
 // isWaiting reports whether the initiation is in the ordinary queue of a busy acceptor.
 func (d *dialer) isWaiting() bool { return d.queuedAt != 0 && d.packet[urgencyOffset] != urgencyHigh }
 
@@ -201,7 +218,9 @@ func (d *dialer) handleTimeout() {
 	case phaseIdle:
 		d.restart()
 	case phaseInitiating:
-		d.transmit()
+		if d.trySpendRetry() {
+			d.transmit()
+		}
 	case phaseConfirming:
 		d.transmit()
 		// If the local address has changed, only a datagram under the new keys redirects the reply.

@@ -71,6 +71,8 @@ type Endpoint struct {
 	acceptor *acceptor
 	// ordinaryInterval is the mean time between two inbound handshakes that are not urgent.
 	ordinaryInterval time.Duration
+	// nextSharedRetryAt belongs to dialer.trySpendRetry.
+	nextSharedRetryAt clock.Time
 	// urgentUntil is until when this endpoint's own handshakes are urgent.
 	latenessReport latenessReport
 	urgentUntil    clock.Time

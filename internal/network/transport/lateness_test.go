@@ -46,3 +46,21 @@ func TestHandshakeBetweenServersUsesNoSheddableQueue(t *testing.T) {
 	}
 	f.connectHandset()
 }
+
+func TestUnansweredDialsShareTheirLateRetransmissions(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Filter = func(simnet.Packet) bool { return false }
+	var sessions []*Session
+	for range 8 {
+		sessions = append(sessions, f.dialServer())
+	}
+	f.RunFor(time.Second)
+	promptCount := f.handset.Stats().DatagramsSent
+	f.RunFor(20 * time.Second)
+	assert.InDelta(t, 20, f.handset.Stats().DatagramsSent-promptCount, 2)
+	f.Filter = nil
+	f.RunFor(9 * time.Second)
+	for _, session := range sessions {
+		assert.True(t, session.IsEstablished())
+	}
+}
