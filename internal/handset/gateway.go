@@ -28,11 +28,19 @@ type LinkDelayReporter interface {
 	GetLinkDelay() time.Duration
 }
 
-// estimateRemoteTransitTime returns what a listener like the remote user loses of a frame's lifetime, or zero. The
-// handset's own round trip, to its own server, shows none of it. A page also needs the time to play the frame.
-func (h *Handset) estimateRemoteTransitTime() time.Duration {
+// getUserLinkDelay returns zero unless the user is a LinkDelayReporter.
+func (h *Handset) getUserLinkDelay() time.Duration {
 	if user, hasLink := h.remoteUser.(LinkDelayReporter); hasLink {
-		return user.GetLinkDelay() + subscription.ProxyAllowance + wire.FrameDuration + crossSiteAllowance
+		return user.GetLinkDelay()
+	}
+	return 0
+}
+
+// estimateRemoteTransitTime returns what a listener like the remote user loses of a frame's lifetime, or zero. The
+// handset's own round trip, to its own server, shows none of it.
+func (h *Handset) estimateRemoteTransitTime() time.Duration {
+	if delay := h.getUserLinkDelay(); delay > 0 {
+		return delay + subscription.ProxyAllowance + crossSiteAllowance
 	}
 	return 0
 }

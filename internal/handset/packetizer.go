@@ -23,6 +23,10 @@ const (
 	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
 	// talker on a fast link has that time anyway.
 	relayFramesPerDatagram = 2
+	// A page's link repairs a loss later than a handset does. Beyond maxFastLinkDelay, one frame less per batch saves
+	// four in five misses at 1% loss, for up to a tenth more CPU time (journal/browser-gateway.md).
+	slowPageFramesPerDatagram = 3
+	maxFastLinkDelay          = 25 * time.Millisecond
 )
 
 // selectFramesPerDatagram returns the size of the next batch of a burst that has sentCount frames.
@@ -48,6 +52,8 @@ func (c *call) selectSteadyFramesPerDatagram() uint8 {
 		return uint8(configured)
 	case c.handset.link.IsProneToStalls() && !c.uplink.NeedsLargeBatches():
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
+	case c.handset.getUserLinkDelay() > maxFastLinkDelay:
+		return slowPageFramesPerDatagram
 	}
 	transitTime, repairTime := c.uplink.EstimateWorstListener()
 	slack := subscription.PlayoutDeadline - transitTime - repairTime - repairReserve

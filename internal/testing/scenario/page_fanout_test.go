@@ -123,6 +123,28 @@ func TestPageIsHeardWhileItsOwnServerStopsAsAReplica(t *testing.T) {
 	})
 }
 
+// slowUser is a page on a mobile link.
+type slowUser struct{ remoteUser }
+
+func (*slowUser) GetLinkDelay() time.Duration { return 40 * time.Millisecond }
+
+func TestFramesOfAPageOnAMobileLinkLeaveTimeForSuchListeners(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	pages := f.addPages(f.Servers...)
+	pages[0].Core.SetRemoteUser(&slowUser{})
+	minLifetime, maxDelay := time.Hour, time.Duration(0)
+	for _, listener := range pages[1:] {
+		listener.OnFrame = func(frame handset.Frame) {
+			minLifetime, maxDelay = min(minLifetime, frame.Delay+frame.Lifetime), max(maxDelay, frame.Delay)
+		}
+	}
+	f.startTalking(pages[0])
+	f.RunFor(2 * time.Second)
+	const deadline, listenerLinkDelay, detour = 395 * time.Millisecond, 50 * time.Millisecond, 15 * time.Millisecond
+	require.Greater(t, minLifetime, deadline+listenerLinkDelay+detour, "also while the nearest replica is down")
+	require.Less(t, maxDelay, 2*wire.FrameDuration+35*time.Millisecond, "batches of three, and a hop between sites")
+}
+
 func TestServerWithOnlyStandbysTakesNoStream(t *testing.T) {
 	f := startGroupOfPages(t, *defaultSeed)
 	gateway := f.listOtherServers(f.ListReplicas(f.group)...)[0]

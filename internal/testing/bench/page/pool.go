@@ -250,9 +250,6 @@ func (p *pool) findBulkConnection() (found *connection) {
 }
 
 func (p *pool) addServers(listed []browser.Server) {
-	if listed[0].URL == p.servers[0].URL {
-		p.servers[0] = listed[0]
-	}
 	unlisted := slices.DeleteFunc(slices.Clone(p.servers[1:]), func(known browser.Server) bool {
 		return slices.ContainsFunc(listed, func(server browser.Server) bool { return server.URL == known.URL })
 	})
@@ -271,9 +268,6 @@ func (p *pool) dialServer(now client.Time) {
 	}
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
 	candidates, siteRanks, stayingCount := slices.Clone(p.servers), map[string]int{}, 0
-	if site := p.servers[0].Site; site != "" {
-		siteRanks[site] = -1
-	}
 	for _, c := range p.connections {
 		if c.isUsable() && !c.isDraining {
 			stayingCount++

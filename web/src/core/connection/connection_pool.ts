@@ -226,7 +226,7 @@ export class ConnectionPool {
     return connection.isLeaving && connection.mode === "standby" && this.connections.some(canReplace);
   }
 
-  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site, first the origin's. */
+  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
   private dialServer(now: number): void {
     if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
     const isSpare = this.findConnection(false) !== undefined;
@@ -236,14 +236,13 @@ export class ConnectionPool {
     // A gateway that asks the page to move lists the best replacements first, also one in its own site.
     const isSiteUsed = ({ site }: Server) =>
       this.connections.some((connection) => connection.server.site === site && !connection.isLeaving);
-    const rankSite = (server: Server) => (isSiteUsed(server) ? 2 : Number(server.site !== this.origin.site));
     const isMoving = this.connections.some((connection) => connection.isLeaving);
     const getDialTime = (server: Server) =>
       Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
     const candidates = (isMoving ? [...this.servers, this.origin] : [this.origin, ...this.servers])
       .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
       .filter((candidate) => this.canDial(candidate))
-      .sort((a, b) => getDialTime(a) - getDialTime(b) || rankSite(a) - rankSite(b));
+      .sort((a, b) => getDialTime(a) - getDialTime(b) || Number(isSiteUsed(a)) - Number(isSiteUsed(b)));
     const probedServer = candidates.find(({ url }) => url === this.probedUrl);
     const server = probedServer ?? candidates[0];
     if (!server) return;
