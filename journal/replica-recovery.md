@@ -120,6 +120,11 @@ Real processes, 300 handsets, 12 presses/s, 15 ms between sites:
 | The same with 9 servers | No press after the start refused |
 | A pause of 3 or 7 s, and a crash of another at its end; a pause of 11 s, and the crash 1 s later | No refusal, no lost frame |
 | Two of three sites lose power, one returns; durable markers | First grant 0.48 s after its start |
+| One of 3 servers runs dcdc0b6 | Nobody is suspended; the ranges wait as before, and resume when the first server returns |
+
+The durable marker's second fsync raised the median grant from 40.5 to 42.3 ms, and its 90th percentile from 56 to 79 ms (one run each, on a shared disk).
+In the simulated `target_small` without pages (seed 811), 121 pairs were missed with and without suspensions; the 99th percentile of a grant was 296 against 208 ms.
+The checker had waived its limits during every joint configuration with a failed voter. It now does so only if that voter is in the smaller half.
 
 **What the suspension broke.** The audit log's archivists were the voters of range 0. With C suspended, A and an old disk of B
 counted as all archivists, and a read that lacked an entry was called complete

@@ -89,6 +89,11 @@ func (r *Range) awaitsReplacement(m member, placement []wire.ID) bool {
 		!r.isShortageConfirmed(placement)
 }
 
+// IsVoterRequired reports whether every quorum of the replica's configuration includes a voter on server.
+func (r *Range) IsVoterRequired(server wire.ID) bool {
+	return !r.configuration.hasQuorum(func(m member) bool { return m.server != server })
+}
+
 func (r *Range) isUnderReplicated() bool {
 	return len(r.configuration.listVoters()) < overlay.ReplicaCount
 }

@@ -128,12 +128,15 @@ func (c *Cluster) mayLackMajority(descriptor overlay.RangeDescriptor, voters []*
 	voterFaults := selectElements(faults, func(fault *Fault) bool { return slices.ContainsFunc(voters, fault.affects) })
 	// Both halves of a joint configuration have a majority if only one of its voters is missing.
 	required := max(len(voters)-1, min(len(voters), 2))
-	if len(voters) == 3 && slices.ContainsFunc(voters, func(voter *Server) bool {
+	for _, voter := range voters {
 		local := voter.Node.Host.GetRange(descriptor.ID)
-		return local != nil && local.HandoffPhase() == replica.PhaseJoint &&
-			local.Descriptor().ConfigIndex == descriptor.ConfigIndex
-	}) {
-		required = 3 // One half has only two voters.
+		if len(voters) == 3 && local != nil && local.HandoffPhase() == replica.PhaseJoint &&
+			local.Descriptor().ConfigIndex == descriptor.ConfigIndex {
+			// One half has only two voters, and needs both.
+			voters = selectElements(voters, func(other *Server) bool { return local.IsVoterRequired(other.ID) })
+			required = len(voters)
+			break
+		}
 	}
 	return len(voterFaults) > 0 && c.countConnected(voters, func(voter *Server) bool {
 		return voter.canCertainlyVote(descriptor, voterFaults)
