@@ -1,5 +1,101 @@
 # The browser gateway's data path
 
+Session 2 made the gateway a fan-out server. The sections from "Problem" on describe the design that this replaced.
+
+## Open
+
+- **A page costs 3.5 times a UDP handset, not 2.** The profile is below. The largest parts are the pages' acknowledgements and SRTP.
+- **One server's load can refuse a whole group.** See "Refusals after two failures". A page's link runs on the server's own loop, so a server
+  with many cores does not help. Shedding is too slow for a failover, and pages on that loop have no reserve for their standbys.
+- **K51 is open**; its [entry](bugs/bug-K51-pages-on-a-full-link.md) has a new upper bound.
+- **40,000 pages were scaled, not run**, and a large ring was tried with only 18 servers.
+- **Each connection still has a `client.Handset`**, for its subscriptions, press, receipts and profile. It has no buffer, player or repair, but a socket
+  and a session to its registrar. A registration through the own server would end both, and half of the handshakes of a reconnection.
+- **A page's talker ignores the replica that a grant names**, because its server chooses the path.
+- **Only the selected group steers a page**, so its gateway still watches the replicas of the scanned ones. The move has run with emulated pages only.
+- **The steps from 3 on were not measured separately on a quiet machine.**
+
+## Session 2: the fan-out server
+
+### Problem and roofline
+
+`pages.json` missed 11 to 57% of its pairs, at 40 to 78 µs per listener-frame. In a profile of a third of it, the TLS writes were 14% of the servers' time,
+about 24 µs each on the loaded host. One write per 3.5 frames is thus 7 µs per listener-frame there, and a UDP handset cost 9.6 in all.
+The rest was the handsets: two per page, each with sessions to six servers, a buffer, a player, a repair timer and a flush timer.
+
+### Design
+
+A page's handset subscribes only at its own server, as a *local subscriber* (`forwarder/local.go`). The forwarder authorizes it like any other, so removal
+stamps and revocation needed no new code. The stream subscribes to the replicas as a fan-out server does, orders the frames with one player, and hands each batch
+with its list of listeners to the pages' loop (`media/feed`). A stream with only standbys takes only the starts of bursts.
+
+| Option | Why not |
+|---|---|
+| No handset at all: presses, receipts and uploads in the gateway | It would repeat 3,100 lines of `recordingclient`. Those messages are about three per page and second |
+| A standby without any subscription | A primary that hangs during a silence would cost up to 4 s of audio, or pings every 500 ms |
+| Encode a batch once for all pages | Each page has its own expiry. Encoding is under 2% of the time |
+| The talker keeps sessions to the replicas | Handshakes at each press, or six sessions per page. Through its server, a replica's crash delays frames to 120 ms (60 seeds) |
+
+A local talker has no second parent, so its server also passes the frames on while its own replica is stopping, cold or isolated. Without that, a stopping replica cost 4.3 s.
+
+### Steps
+
+Shares are of the servers' time in profiles of 1,000 pages on three servers. That host had 12 to 20% steal time, and most runs on it were invalid.
+
+| Step | Gain |
+|---|---|
+| 1. Local subscribers | Server datagrams per listener-frame fell from 0.39 to 0.14 |
+| 2. One call per batch; the handset advances only if a timer was armed | 31.8 to 27.9 µs, one local run each |
+| 3. Frames, pings and receipts go from the link to the loop, without a goroutine | Readers fell from 11% to 1%, and the scheduler from 13% to 8% |
+| 4. Datagrams to the own server stay in memory | About 3%. They also hid a congested link from admission, as timely samples |
+| 5. The first 1,000 connections run on the server's own loop | The further loops' wake-ups, 5%, and four waits of up to 4 ms per frame |
+| 6. A page's frames live 485 ms instead of 470 | About 7 ms on a detour between sites. I first computed 35 ms, by subtracting the listener's link twice |
+| 7. A page returns to a faster gateway after a failover | Not isolated |
+| 8. Batches of three behind a link above 25 ms | Missed bursts 0.15 to 0.03%, for 2 to 10% more CPU time |
+
+`pages.json` on a quiet machine with 32 cores. From step 3 on, pages use the [datagram link](page-link.md). No run had a violation but the first, which had 30.
+
+| Steps | Links, seed | vCPU wait, s | Missed, % | µs per listener-frame |
+|---|---|---|---|---|
+| 1, 2 | 1% loss, 11 | 7.4 | 1.9 | 31.5 |
+| 1, 2 | Clean, 11 | 0.4 | 0.077 | 24.3 |
+| 1 to 4 | 1% loss, 11 | 0.5 | 0.42 | 28.9 |
+| 1 to 4 | Clean, 11 | 0.2 | 0.17 | 22.4 |
+| UDP handsets, on both commits | 1% loss, 11 | 0.1, 0.1 | 0, 0.003 | 7.0, 7.7 |
+| 1 to 7 | 1% loss; 20, 21, 22 | 0.8, 5.4, 1.6 | 0.15, **10.3**, 0.15 | 24.9, 26.3, 25.4 |
+| 1 to 8 | The same | 2.5, 1.3, 2.2 | 0.017, **10.8**, 0.041 | 27.2, 29.0, 26.0 |
+
+The last two rows had a lifetime of 505 ms, and dialed the origin's site first.
+
+### Refusals after two failures
+
+Seed 21 refused 72 and 90 presses after the crash, and one server had 100 MB more than in the other runs. A page then replaced a lost gateway in its origin's site if it could, and
+step 7 made that its primary. I infer that one server got most of a site's pages. That preference was removed.
+
+### Where the time is
+
+After step 5, on clean links: the pages' acknowledgements and other input 17%, sealing and sending 17%, the runtime's scheduler 12%, handing batches to pages 10%,
+the node's own datagrams 9%, the pages' control messages 10%. The seconds after a drain or a crash cost half as much again, for the handshakes.
+
+### Where a page connects
+
+A model of the workloads' groups gives the servers that a batch must reach, per listener:
+
+| Servers | One group per page: anywhere; on a replica | Two groups per page |
+|---|---|---|
+| 9 | 0.33; 0.17 | 0.21; 0.19 |
+| 24 | 0.46; 0.19 | 0.36; 0.29 |
+| 96 | 0.67; 0.33 | 0.63; 0.50 |
+
+So pages move only in rings of more than 16 servers. The gateway says "busy" and lists the parents first, which cached pages understand. With 400 pages on 18 servers,
+the subscriptions fell from 2,068 to 1,450 within a minute, of which 800 are the pages' own, and no burst was missed.
+
+### Upgrade
+
+300 emulated pages of dcdc0b6 talked for 55 s while four of six servers were upgraded, and lost none of 1.1 million frames. A gateway of dcdc0b6 now gets a datagram per page from new servers.
+
+## Session 1
+
 This replaces the part of `browser-failover.md` in which a page listens through two gateways at all times.
 
 ## Problem

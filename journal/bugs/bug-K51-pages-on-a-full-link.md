@@ -13,5 +13,8 @@
   | A gateway's handsets start with only its own server | 10 | 96% |
   | The gateway always counts as congested, which stops its keepalives, probes and listening standbys | 7 | 96% |
 
-- **Not built:** One set of subscriptions for each gateway instead of each page.
+- **Session 2:** One stream per gateway, control datagrams in memory and the datagram link changed nothing: 4 holds ended, and 18 presses got `no_quorum`.
+  The test offers 5,400 packets per second to a link of 1,500. As an upper bound for shedding, an oracle stopped all audio to pages and declared congestion 0.5 s after the
+  limit. The result was the same. By then each page treats the silence as a fault of its own link: it pings, repairs, falls back to TCP and dials again.
+- **Not built:** A backoff of the pages for which they need no message, and fewer packets from a talker, whose frames and their acknowledgements alone take about half of that link (estimate).
 - **Test:** `TestFallingLinkLimitDuringASurgeOfPagesCostsOnlyAudio`, expected to fail. Like the other tests of `test/nat`, it needs user namespaces.

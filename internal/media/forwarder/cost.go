@@ -12,7 +12,7 @@ import (
 // The estimate matters only until the server has measured the burst.
 const (
 	datagramsPerListener = 18
-	// A large group has shorter batches. A page costs as much, since a write to it counts as two datagrams.
+	// A large group has shorter batches. So has a page, whose acknowledgements count in its server's measured capacity.
 	datagramsPerDelegatedListener = 25
 	// datagramsPerSource covers the incoming frames, their acknowledgements and the lease renewals.
 	datagramsPerSource = 40

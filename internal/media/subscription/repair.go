@@ -231,10 +231,6 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		return dueAt
 	}
 	attempt := episode.PlanAttempt(now, situation, budget)
-	if link.IsReliable {
-		attempt = repair.Attempt{SkippedCount: attempt.SkippedCount, FrameCount: slotCount, RequestCount: 1}
-		episode.NextAttempt = now.Add(max(maxRoundTime, now.Sub(missing.overdueAt)))
-	}
 	r.sendNacks(target.Session(), missing.Span, attempt)
 	target.nackedAt = now
 	return episode.NextAttempt

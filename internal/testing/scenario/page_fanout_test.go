@@ -10,6 +10,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/feed"
 	"ringtalk/internal/network/netem"
@@ -121,6 +122,39 @@ func TestPageIsHeardWhileItsOwnServerStopsAsAReplica(t *testing.T) {
 		f.requireBurstSurvives(f.addPages(stopping)[0], time.Second, 0, func() { stopping.Call(stopping.Node.Drain.BeginStop) })
 		f.requirePromises()
 	})
+}
+
+func TestAdmissionChargesAGatewayForItsPagesAndNotForItsStandbys(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	gateways := f.listOtherServers(f.ListReplicas(f.group)...)
+	standby := f.addPages(gateways[0], gateways[1], gateways[1], gateways[2])[3]
+	standby.Call(func() { standby.Core.SetPassive(true) })
+	f.RunFor(15 * time.Second)
+	rates := map[wire.ID]float64{}
+	controller := f.FindController(f.group)
+	controller.Call(func() {
+		demand := controller.Node.Forwarder.EstimateDemand(admission.Burst{Group: wire.GroupID(f.group.Name)})
+		for _, cost := range demand.FanoutServers {
+			rates[cost.Server] = cost.DatagramRate
+		}
+	})
+	require.Len(t, rates, 2)
+	require.Positive(t, rates[wire.ServerID(gateways[0].Name())])
+	require.Greater(t, rates[wire.ServerID(gateways[1].Name())], rates[wire.ServerID(gateways[0].Name())])
+}
+
+func TestGatewayNamesTheReplicasUnlessItIsOne(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	replicas := f.ListReplicas(f.group)
+	gateway := f.listOtherServers(replicas...)[0]
+	f.addPages(gateway, replicas[1])
+	group := wire.GroupID(f.group.Name)
+	require.Empty(t, replicas[1].Node.Forwarder.ListBetterGateways(group))
+	var names []string
+	for _, member := range gateway.Node.Forwarder.ListBetterGateways(group) {
+		names = append(names, member.Name)
+	}
+	require.ElementsMatch(t, []string{replicas[0].Name(), replicas[1].Name(), replicas[2].Name()}, names)
 }
 
 // slowUser is a page on a mobile link.
