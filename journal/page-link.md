@@ -5,7 +5,7 @@ Session 2.
 ## Open
 
 - **The target is not shown.** The last quiet runs of this link alone missed 0.31% at 1% loss and 0.59% at 2%, against 0.05%. They precede the longer
-  frame lifetime of pages and the copies of a cold link. The gateway's journal has later runs.
+  frame lifetime of pages and the copies of a cold link. The copies' gain was not measured by itself.
 - **Acknowledgements are 17% of the servers' CPU time.** A page acknowledges every datagram. Every second one would do on a link that has proved clean.
 - **Long runs of losses.** A repair has 13 packets whatever the link. With runs of 8, 0.2% of the frames are late in the model. The probes could grow per link.
 - **Overload.** The repairs' budget lets a late server double its datagrams. In the overloaded runs below, pages had up to 3.2 packets per listener-frame, and UDP handsets 2.7.
@@ -81,6 +81,18 @@ The page repeated its frames for 70 ms. The gateway's repetition included a repe
 | 2% | Yes | 3 | 0.020 | 0.027 | 0.033 | 0.053 |
 
 Slack decides: 30 ms are a factor of 20. The page's window became 90 ms by calculation, to lower the floor of the first column.
+
+## In browsers
+
+- `npm run compare:emulation`, one run at 2% loss on a busy host: four Chromium pages had 1.18 packets per listener-frame and missed 0 of 64 bursts.
+  120 emulated ones had 1.15, and missed 4 of 1,920. So few bursts cannot confirm a rate of 0.05%.
+- Firefox 153 uses the datagrams if the server's address is not loopback. That was checked once by hand; its test uses loopback, and so the WebSocket.
+  The bundle of dcdc0b6 talked and listened beside a new page, also checked once.
+- **Slots of 20 ms**, which a browser may have despite the answer's packet time, are all filled by a talker. In the model its frames were 447 ms late at p90, and are
+  now under 73 ms, since a datagram replaces a waiting one that it covers. Which browsers have such slots was not measured.
+- **The copies of a cold link** delayed the next frames at a talker's planned move. Chromium's listener paused or lost 40 to 380 ms in 5 of 10 restarts, and in 0 of 3 on
+  WebSockets. The first guess, that closing a peer connection stalls the audio thread, was wrong. Since copies and new messages take turns, 0 of 7 moves had a pause;
+  one run had 70 ms later on, at a load average of 87.
 
 ## On servers
 

@@ -18,6 +18,8 @@ type SlotQueue struct {
 	// takenIndex follows the latest message that has had a slot.
 	takenIndex  int64
 	isProbeNext bool
+	// isCopyNext lets copies and repairs take turns with new messages, so that neither kind waits for all of the other.
+	isCopyNext bool
 }
 
 type queuedDatagram struct {
@@ -49,8 +51,14 @@ func (q *SlotQueue) IsEmpty() bool { return len(q.datagrams) == 0 && !q.isProbeN
 // which halves the time that a run of lost packets takes.
 func (q *SlotQueue) Take() (payload []byte) {
 	if len(q.datagrams) > 0 {
-		payload, q.takenIndex = q.datagrams[0].content, max(q.takenIndex, q.datagrams[0].endIndex)
-		q.datagrams = q.datagrams[1:]
+		position := slices.IndexFunc(q.datagrams, func(next queuedDatagram) bool { return next.endIndex > q.takenIndex })
+		if position < 0 || q.isCopyNext {
+			position = 0
+		}
+		taken := q.datagrams[position]
+		payload, q.isCopyNext = taken.content, taken.endIndex > q.takenIndex
+		q.takenIndex = max(q.takenIndex, taken.endIndex)
+		q.datagrams = slices.Delete(q.datagrams, position, position+1)
 	} else if q.isProbeNext {
 		payload = []byte{0}
 	}

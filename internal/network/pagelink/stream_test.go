@@ -246,6 +246,14 @@ func TestTalkerBuildsNoQueueInABrowserThatIgnoresThePacketTime(t *testing.T) {
 	require.Less(t, delays[len(delays)*9/10], cellularProfile.Delay+cellularProfile.Jitter+pageTickInterval)
 }
 
+func TestCopiesOfABacklogDoNotDelayATalkersNextFrames(t *testing.T) {
+	_, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
+	page.send(slices.Repeat([]Message{{true, make([]byte, 90)}}, 15)...)
+	runFor(page.scheduler, 20*time.Millisecond)
+	delays := measureDelays(page, 1, time.Second)
+	require.LessOrEqual(t, delays[len(delays)-15-1], page.link.Profile.Delay+pageTickInterval)
+}
+
 func TestCleanLinkSendsOneDatagramPerBatchAndKeepsItsSocketInUse(t *testing.T) {
 	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
 	gateway.datagramCount, page.datagramCount = 0, 0

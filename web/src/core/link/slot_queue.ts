@@ -9,6 +9,8 @@ export class SlotQueue {
   /** Follows the latest message that has had a slot. */
   private takenIndex = 0;
   private isProbeNext = false;
+  /** Copies and repairs take turns with new messages. */
+  private isCopyNext = false;
 
   /** content replaces the datagrams without messages, and those whose new messages it repeats. */
   add(content: Bytes): void {
@@ -24,7 +26,11 @@ export class SlotQueue {
 
   /** Returns the payload of the next slot. A free slot after an urgent datagram gets a probe of one byte. */
   take(): Bytes | undefined {
-    const taken = this.datagrams.shift();
+    const position = this.isCopyNext
+      ? 0
+      : this.datagrams.findIndex(({ endIndex }) => endIndex > this.takenIndex);
+    const [taken] = this.datagrams.splice(Math.max(position, 0), 1);
+    if (taken) this.isCopyNext = taken.endIndex > this.takenIndex;
     const payload = taken?.content ?? (this.isProbeNext ? new Uint8Array(1) : undefined);
     this.takenIndex = Math.max(this.takenIndex, taken?.endIndex ?? 0);
     this.isProbeNext = ((payload?.[0] ?? 0) & Flag.isUrgent) !== 0;
