@@ -65,6 +65,18 @@ func TestOnlyWhatTheLinksLoseIsExcused(t *testing.T) {
 	}
 }
 
+func TestBoundOmitsFramesThatLateTalkerCapturedAfterStall(t *testing.T) {
+	builder := newHistory()
+	builder.addLossyBurst(32)
+	builder.addStall("c", netem.Downlink, 1010, 3010)
+	for _, record := range builder.records {
+		if record.Type == history.TypeFloorEnd {
+			record.CaptureLags = []history.CaptureLag{{FirstSequence: 60, Lag: second}}
+		}
+	}
+	assert.InDelta(t, 32.0/400, builder.requireReport(t).LostFrameBound, 1e-9)
+}
+
 func TestLongStallExcusesTimeoutAndLeaseExpiry(t *testing.T) {
 	for stallEnd, isExcused := range map[history.Time]bool{800: false, 10_000: true} {
 		timedOut, expired := newHistory(), newHistory()

@@ -21,6 +21,7 @@ type request struct {
 	pressTime, queueTime, cancelTime, refusalTime, grantTime, endTime history.Time
 	// captureTime is that of frame 0.
 	captureTime history.Time
+	captureLags []history.CaptureLag
 	// pressCount counts request records; outcomeCount counts granted and refused records.
 	pressCount, outcomeCount int
 	refusalReason, endReason handset.Reason
@@ -103,6 +104,7 @@ func (c *Checker) addRequestRecord(record *history.Record) {
 		entry.captureTime = cmp.Or(record.CaptureTime, record.Time)
 	case history.TypeFloorEnd:
 		entry.endTime, entry.endReason, entry.frameCount = record.Time, handset.Reason(record.Reason), record.FrameCount
+		entry.captureLags = slices.Clone(record.CaptureLags)
 	}
 }
 

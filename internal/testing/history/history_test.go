@@ -109,7 +109,7 @@ func startHold(records *recordList) *Recorder {
 	recorder := NewRecorder("a", records)
 	recorder.RecordPress(0, "g", handset.PriorityNormal)
 	recorder.RecordEvent(0, handset.Event{Type: handset.EventGranted, Group: "g", Token: 1, Lease: 3 * time.Second})
-	recorder.CountCapturedFrame("g")
+	recorder.CountCapturedFrame(0, "g")
 	return recorder
 }
 
@@ -117,6 +117,16 @@ func TestOfflineEndsHold(t *testing.T) {
 	var records recordList
 	startHold(&records).RecordOffline(5)
 	assert.Contains(t, records, Record{Type: TypeFloorEnd, Time: 5, Request: "a/1", Reason: "offline", FrameCount: 1})
+}
+
+func TestHoldRecordsWhenItsTalkerFellBehind(t *testing.T) {
+	var records recordList
+	recorder := startHold(&records)
+	for _, now := range []Time{25_000, 540_000, 561_000} {
+		recorder.CountCapturedFrame(now, "g")
+	}
+	recorder.RecordOffline(600_000)
+	assert.Equal(t, []CaptureLag{{FirstSequence: 2, Lag: 500_000}}, records[len(records)-1].CaptureLags)
 }
 
 func TestSuspendedHoldEndsAtLeaseDeadline(t *testing.T) {

@@ -108,6 +108,8 @@ type Record struct {
 	// CatchUp means that the member fetches each burst that it missed.
 	CatchUp     bool `json:"catch_up,omitzero"`
 	CaptureTime Time `json:"capture_t,omitzero"`
+	// CaptureLags is empty if the talker captured a frame every 20 ms.
+	CaptureLags []CaptureLag `json:"capture_lags,omitzero"`
 
 	// Sequence numbers the alarms of Handset.
 	Sequence   uint64 `json:"sequence,omitzero"`
@@ -151,6 +153,22 @@ type Record struct {
 	Churn bool `json:"churn,omitzero"`
 	// NoQuorumGroups names groups that certainly have no majority from Time to EndTime.
 	NoQuorumGroups []string `json:"no_quorum_groups,omitzero"`
+}
+
+// CaptureLag says how much later than one frame per 20 ms implies a talker captured the frames from FirstSequence on.
+type CaptureLag struct {
+	FirstSequence int  `json:"first_seq"`
+	Lag           Time `json:"lag_us"`
+}
+
+// FindCaptureLag returns the lag of frame sequence, to within one frame. lags must be in order.
+func FindCaptureLag(lags []CaptureLag, sequence int) Time {
+	for _, element := range slices.Backward(lags) {
+		if element.FirstSequence <= sequence {
+			return element.Lag
+		}
+	}
+	return 0
 }
 
 // Sink receives records in any order.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 )
 
@@ -32,6 +33,7 @@ type openPress struct {
 	grantTime           Time
 	leaseDeadline       Time
 	frameCount          int
+	captureLags         []CaptureLag
 }
 
 // NewRecorder returns a recorder for the named handset.
@@ -95,10 +97,16 @@ func (r *Recorder) RecordCancel(now Time, group string) {
 
 // CountCapturedFrame counts a frame that Handset.SendFrame accepted. The count is used if the hold
 // ends while the handset is offline, and therefore without an event.
-func (r *Recorder) CountCapturedFrame(group string) {
-	if press := r.findPress(group); press != nil {
-		press.frameCount++
+func (r *Recorder) CountCapturedFrame(now Time, group string) {
+	press := r.findPress(group)
+	if press == nil {
+		return
 	}
+	lag := now - press.grantTime - ConvertDuration(wire.FrameDuration)*Time(press.frameCount)
+	if (lag - FindCaptureLag(press.captureLags, press.frameCount)).Duration().Abs() >= wire.FrameDuration {
+		press.captureLags = append(press.captureLags, CaptureLag{press.frameCount, lag})
+	}
+	press.frameCount++
 }
 
 // RecordEvent records an event that concerns an open press or ends a reconnection, and ignores any other.
@@ -178,6 +186,7 @@ func (r *Recorder) findPress(group string) *openPress {
 func (r *Recorder) endHold(endTime Time, press openPress, reason handset.Reason) {
 	r.closePress(press, Record{
 		Type: TypeFloorEnd, Time: max(endTime, press.grantTime), Reason: string(reason), FrameCount: press.frameCount,
+		CaptureLags: press.captureLags,
 	})
 }
 

@@ -138,7 +138,7 @@ func (p *Press) captureFrame() {
 	history.FillPayload(user.payload, key, history.ConvertDuration(now))
 	if user.device.SendFrame(p.group, user.payload) == nil {
 		p.FrameCount++
-		user.CountCapturedFrame(p.group)
+		user.CountCapturedFrame(history.ConvertDuration(now), p.group)
 	}
 	if now-p.nextCaptureTime > maxCaptureBacklog {
 		p.nextCaptureTime = now

@@ -80,6 +80,13 @@ func (g *Generator) injectFault(ctx context.Context, fault *handsetFault, target
 	g.config.Logf("%s", fault.Describe(record.Targets))
 	endAt := g.clock.ReadPlanTime() + fault.Duration.Duration()
 	isTemporary := fault.Duration > 0 && endAt <= g.config.Plan.Workload.GetFinishDeadline()
+	if fault.Action == workload.ActionStallLink {
+		record.Time = g.holdLinks(targets, fault.Duration.Duration())
+		record.EndTime = record.Time + history.ConvertDuration(fault.Duration.Duration())
+		g.config.History.Add(&record)
+		g.clock.SleepUntil(ctx, min(endAt, g.config.Plan.Workload.GetFinishDeadline()))
+		return
+	}
 	apply, revert := selectOperations(fault.Fault, isTemporary)
 	g.applyToHandsets(targets, apply)
 	if revert != nil && isTemporary && g.clock.SleepUntil(ctx, endAt) {
@@ -89,11 +96,26 @@ func (g *Generator) injectFault(ctx context.Context, fault *handsetFault, target
 	g.config.History.Add(&record)
 }
 
+// holdLinks stalls the links of targets for duration, and returns the start. The checker's oracle takes the recorded
+// period as exact, so it must not include the waits for an event loop that is late.
+func (g *Generator) holdLinks(targets []*simulatedHandset, duration time.Duration) history.Time {
+	readPeriod := sync.OnceValues(func() (history.Time, time.Duration) {
+		return g.clock.ReadHistoryTime(), time.Duration(client.Now()) + duration
+	})
+	g.callShards(func(s *shard) {
+		for _, target := range targets {
+			if target.shard == s {
+				_, end := readPeriod()
+				target.link.access.HoldUntil(end)
+			}
+		}
+	})
+	start, _ := readPeriod()
+	return start
+}
+
 func selectOperations(fault workload.Fault, isTemporary bool) (apply, revert func(*simulatedHandset)) {
 	switch action := fault.Action; {
-	case action == workload.ActionStallLink:
-		end := time.Duration(client.Now()) + fault.Duration.Duration()
-		return func(h *simulatedHandset) { h.link.access.HoldUntil(end) }, func(*simulatedHandset) {}
 	case action == workload.ActionPause && isTemporary:
 		return (*simulatedHandset).pause, (*simulatedHandset).resume
 	case action == workload.ActionKill, action == workload.ActionPause: // To peers, an endless pause is a kill.
