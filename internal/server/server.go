@@ -131,6 +131,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
 		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, *s.config.FaultInjection).setIsolation
 	}
+	s.node.Admission.SetLinkLimit(s.config.LinkPacketsPerSecond)
 	s.node.Authority.CertificateLifetime = s.config.CertificateLifetime
 	s.node.Authority.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)

@@ -128,7 +128,9 @@ type LoadReservation struct {
 	// The burst is a preferred one for which the server had no room.
 	IsWaiting bool `protobuf:"varint,2,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
 	// Since protocol version 4.
-	Group         []byte `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Group []byte `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	// Since protocol version 4: the burst does not fit, but the group's other fan-out servers can take the listeners.
+	MustShed      bool `protobuf:"varint,4,opt,name=must_shed,json=mustShed,proto3" json:"must_shed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *LoadReservation) GetGroup() []byte {
 	return nil
 }
 
+func (x *LoadReservation) GetMustShed() bool {
+	if x != nil {
+		return x.MustShed
+	}
+	return false
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -197,12 +206,13 @@ const file_admission_proto_rawDesc = "" +
 	"\astartup\x18\x04 \x01(\x01R\astartup\x12\"\n" +
 	"\ris_warming_up\x18\x05 \x01(\bR\visWarmingUp\x12.\n" +
 	"\x13has_pending_notices\x18\x06 \x01(\bR\x11hasPendingNotices\x12*\n" +
-	"\x11extra_interval_ms\x18\a \x01(\rR\x0fextraIntervalMs\"k\n" +
+	"\x11extra_interval_ms\x18\a \x01(\rR\x0fextraIntervalMs\"\x88\x01\n" +
 	"\x0fLoadReservation\x12#\n" +
 	"\rdatagram_rate\x18\x01 \x01(\x01R\fdatagramRate\x12\x1d\n" +
 	"\n" +
 	"is_waiting\x18\x02 \x01(\bR\tisWaiting\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\fR\x05groupB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\x05group\x18\x03 \x01(\fR\x05group\x12\x1b\n" +
+	"\tmust_shed\x18\x04 \x01(\bR\bmustShedB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once

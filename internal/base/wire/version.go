@@ -27,7 +27,8 @@ const (
 	//   - SelectionProfile, and is_broadcast of groups and assignments.
 	//   - KindPartialTalk, and SubscribeReply.needs_large_batches.
 	//   - OverlayMember.capacity, and the weights that follow from it.
-	//   - FloorRequest.usable_replicas, FloorStatus.replica and LoadReservation.group. Version 3 ignores them.
+	//   - FloorRequest.usable_replicas, FloorStatus.replica, and LoadReservation.group and must_shed.
+	//     Version 3 ignores them.
 	//   - the confirmed end of a burst: FloorRequest.seal, KindEndQuery and KindEndReport.
 	//   - orders: FloorEntry.is_order, BatchIsOrder, answers in receipts, and OrderStatusRequest.
 	//   - the consent to a suspension, FloorCommand.tracks_recordings, and the audit log's offers and packed transfers.

@@ -53,22 +53,28 @@ func (o *Overlay) GetWeight(capacity uint32) float64 {
 	return min(max((share-zeroWeightShare)/(fullWeightShare-zeroWeightShare), 0), 1)
 }
 
-// AcceptsKey reports whether member should carry the streams of a group or a handset. Rendezvous hashing among the
+// AcceptsKey reports whether member should carry the streams of a subscriber. Rendezvous hashing among the
 // servers that accept key is weighted, and a change of one weight moves only keys to or from that server.
 func (o *Overlay) AcceptsKey(member *Member, key wire.ID) bool {
 	weight := o.GetWeight(member.Capacity)
 	return weight == 1 || float64(hashValues(getPosition(&member.ID), getPosition(&key))) < weight*(1<<64)
 }
 
-// ListWeightedSuccessors is ListSuccessors, but those that do not accept position come last.
+// ListWeightedSuccessors returns the first live successors whose weights add up to count, which are at most twice as
+// many. Servers without weight only fill what the others leave of count.
 func (o *Overlay) ListWeightedSuccessors(position wire.ID, site string, count int) []Member {
-	list := func(isAccepted bool, count int) []Member {
+	list := func(hasWeight bool, count int) []Member {
 		return o.ListSuccessorsWhere(position, site, count, func(id wire.ID) bool {
-			return o.AcceptsKey(&o.members[id].Member, position) == isAccepted && o.IsAlive(id)
+			return (o.GetWeight(o.members[id].Capacity) > 0) == hasWeight && o.IsAlive(id)
 		})
 	}
-	members := list(true, count)
-	return append(members, list(false, count-len(members))...)
+	members, weightSum := list(true, 2*count), 0.0
+	for index, member := range members {
+		if weightSum += o.GetWeight(member.Capacity); weightSum >= float64(count) {
+			return members[:index+1]
+		}
+	}
+	return append(members, list(false, max(count-len(members), 0))...)
 }
 
 func (o *Overlay) updateWeights() {

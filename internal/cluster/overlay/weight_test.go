@@ -54,23 +54,28 @@ func TestAllServersDeriveTheSameWeightsFromRandomCapacities(t *testing.T) {
 	}
 }
 
-func TestSuccessorsFollowTheWeightsAndOtherKeysStay(t *testing.T) {
+func TestSuccessorsAddUpToTheirCountAndOtherKeysStay(t *testing.T) {
 	const keyCount = 6000
 	ring := startRing(t, newTestNetwork(), 5, 16)
 	ring.announceCapacities(40_000, 40_000, 40_000, 10_000, 2000)
-	viewer, counts := ring.servers[0], map[wire.ID]float64{}
+	viewer, acceptedCounts := ring.servers[0], map[uint32]float64{}
 	for index := range keyCount {
 		key := wire.GroupID(fmt.Sprint("group-", index))
-		weighted := viewer.ListWeightedSuccessors(key, "", len(ring.servers))
-		require.Len(t, weighted, len(ring.servers), "a server without weight is still the last choice")
-		if unweighted := viewer.ListSuccessors(key, "", 1)[0]; unweighted.Capacity == 40_000 {
-			require.Equal(t, unweighted, weighted[0])
+		require.Len(t, viewer.ListWeightedSuccessors(key, "", 5), 5, "a server without weight is still the last choice")
+		expected := slices.DeleteFunc(viewer.ListSuccessors(key, "", 5), func(member Member) bool {
+			return member.Capacity == 2000
+		})[:2]
+		if expected[0].Capacity == 40_000 {
+			expected = expected[:1]
 		}
-		counts[weighted[0].ID]++
+		require.Equal(t, expected, viewer.ListWeightedSuccessors(key, "", 1))
+		for _, member := range viewer.Members() {
+			if viewer.AcceptsKey(&member, key) {
+				acceptedCounts[member.Capacity] += 1.0 / keyCount
+			}
+		}
 	}
-	for index, expectedShare := range []float64{0.3, 0.3, 0.3, 0.1, 0} {
-		assert.InDelta(t, expectedShare, counts[ring.servers[index].SelfID()]/keyCount, 0.03)
-	}
+	assert.InDeltaMapValues(t, map[uint32]float64{40_000: 3, 10_000: 1.0 / 3}, acceptedCounts, 0.03)
 }
 
 func TestWeightsAreEqualWhileAServerHasThePreviousVersion(t *testing.T) {

@@ -43,23 +43,25 @@ func (s *Service) TryStartBurst(burst Burst) (replica wire.ID, isAdmitted bool) 
 	demand, class := s.topology.EstimateDemand(burst), burst.Class
 	canFit := func(cost Cost) bool { return s.getLoadEstimate(cost.Server).canFit(cost.DatagramRate, class) }
 	costs := s.selectServers(demand, canFit)
-	if lacking := slices.DeleteFunc(slices.Clone(costs), canFit); len(lacking) > 0 {
+	lacking := slices.DeleteFunc(slices.Clone(costs), canFit)
+	mayShed := class == ClassPreferred && s.canRedistribute(demand, costs, lacking)
+	if len(lacking) > 0 && !mayShed {
 		for _, cost := range slices.Concat(lacking, slices.DeleteFunc(demand.Replicas, canFit)) {
 			s.refusedAt[cost.Server] = s.env.Scheduler.Now()
 		}
 		for _, cost := range lacking {
 			if class == ClassPreferred {
-				s.reserve(burst.Group, cost, true)
+				s.reserve(burst.Group, cost, &wire.LoadReservation{IsWaiting: true})
 			}
 		}
 		return wire.ID{}, false
 	}
-	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad }
+	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad || s.isShedding(cost.Server) }
 	if slices.ContainsFunc(demand.Replicas, isPressed) && slices.Contains(burst.UsableReplicas, costs[0].Server.GetPrefix()) {
 		replica = costs[0].Server
 	}
 	for _, cost := range costs {
-		s.reserve(burst.Group, cost, false)
+		s.reserve(burst.Group, cost, &wire.LoadReservation{MustShed: slices.Contains(lacking, cost)})
 	}
 	return replica, true
 }
@@ -75,21 +77,40 @@ func (s *Service) CanQueue(burst Burst) bool {
 		estimate.startup = 0 // It will be over by the press's turn.
 		return (!isRefusing || class != ClassOrdinary) && estimate.canFit(0, class)
 	}
-	return len(slices.DeleteFunc(s.selectServers(s.topology.EstimateDemand(burst), isOpen), isOpen)) == 0
+	demand := s.topology.EstimateDemand(burst)
+	costs := s.selectServers(demand, isOpen)
+	lacking := slices.DeleteFunc(slices.Clone(costs), isOpen)
+	return len(lacking) == 0 || class == ClassPreferred && s.canRedistribute(demand, costs, lacking)
+}
+
+// canRedistribute reports whether the other fan-out servers in costs have room for the listeners of the lacking ones
+// besides their own. During a general overload they have none, so no listener moves then.
+func (s *Service) canRedistribute(demand Demand, costs, lacking []Cost) bool {
+	if len(lacking) == 0 || len(demand.Replicas) > 0 || s.ring.ClusterVersion() < wire.ProtocolVersion4 {
+		return false
+	}
+	var spareRate float64
+	for _, cost := range costs {
+		spareRate -= cost.DatagramRate
+		if estimate := s.getKnownLoad(cost.Server); !slices.Contains(lacking, cost) {
+			spareRate += max(ordinaryLimit-estimate.getPeakLoad(), 0) * estimate.capacity
+		}
+	}
+	return spareRate >= 0
 }
 
 // selectServers returns the costs that decide on demand: first that of the best replica, which satisfies hasRoom if any
-// does, and then those of the fan-out servers. A delegated group's listeners leave a server that sheds until it is no
-// busier than the others, so it is omitted unless all shed.
+// does, and then those of the fan-out servers. Streams leave a server that sheds, so it is omitted unless all do.
 func (s *Service) selectServers(demand Demand, hasRoom func(Cost) bool) []Cost {
+	hasFullWeight := func(cost Cost) bool { return !s.isShedding(cost.Server) }
 	if len(demand.Replicas) == 0 {
-		return filterIfAny(demand.FanoutServers, func(cost Cost) bool { return !s.isShedding(cost.Server) })
+		return filterIfAny(demand.FanoutServers, hasFullWeight)
 	}
-	best := slices.MinFunc(filterIfAny(demand.Replicas, hasRoom), func(a, b Cost) int {
+	best := slices.MinFunc(filterIfAny(filterIfAny(demand.Replicas, hasRoom), hasFullWeight), func(a, b Cost) int {
 		return cmp.Compare(s.predictPressure(a), s.predictPressure(b))
 	})
-	isBest := func(cost Cost) bool { return cost.Server == best.Server }
-	return append([]Cost{best}, slices.DeleteFunc(demand.FanoutServers, isBest)...)
+	isOmitted := func(cost Cost) bool { return cost.Server == best.Server || !hasFullWeight(cost) }
+	return append([]Cost{best}, slices.DeleteFunc(demand.FanoutServers, isOmitted)...)
 }
 
 // filterIfAny returns the costs that satisfy isKept, or all costs if none does.
@@ -101,15 +122,21 @@ func filterIfAny(costs []Cost, isKept func(Cost) bool) []Cost {
 }
 
 // predictPressure returns the load that cost would cause, with the headroom. Loads below nearCapacityLoad are equal, so
-// that the nearest replica is chosen while it has ample room. So are those that a server does not report.
+// that the nearest replica is chosen while it has ample room.
 func (s *Service) predictPressure(cost Cost) float64 {
-	estimate := s.getLoadEstimate(cost.Server)
-	if estimate.getPeakLoad() < busyLoad {
-		member, _ := s.ring.GetMember(cost.Server)
-		estimate = loadEstimate{capacity: float64(member.Capacity)}
-	}
+	estimate := s.getKnownLoad(cost.Server)
 	share := cost.DatagramRate / cmp.Or(estimate.capacity, math.Inf(1))
 	return max(estimate.getPeakLoad()+estimate.headroom+share, nearCapacityLoad)
+}
+
+// getKnownLoad is getLoadEstimate, but a server that reports no load counts as idle with its published capacity. So
+// does this one, or it would always look busier than the others.
+func (s *Service) getKnownLoad(server wire.ID) loadEstimate {
+	if estimate := s.getLoadEstimate(server); estimate.getPeakLoad() >= busyLoad {
+		return estimate
+	}
+	member, _ := s.ring.GetMember(server)
+	return loadEstimate{capacity: float64(member.Capacity)}
 }
 
 // isShedding reports whether the weight of server is below 1. Its load report can precede its record.

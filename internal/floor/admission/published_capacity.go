@@ -12,6 +12,12 @@ const (
 	// A capacity is published again once it has changed by capacityStep. Two equal servers then publish capacities
 	// within a factor of two, which gives both the full weight.
 	capacityStep = math.Sqrt2
+	// A server that other groups have filled publishes filledShare of its capacity, which halves its weight. Without any
+	// weight, all of its groups would move to one successor and fill that.
+	filledShare = 0.3
+	// Once its listeners have left, it cannot see whether they would fill it again. Half a weight costs only one more
+	// fan-out server per group, and each move of listeners disturbs a burst, so it waits long.
+	filledDuration = 10 * time.Minute
 	// A rise must last for minRiseDelay, in which trains can confirm the limit of a link that has become idle.
 	// The delay doubles with each fall that follows a rise within maxRiseDelay.
 	minRiseDelay = 4 * time.Second
@@ -47,8 +53,16 @@ func (p *publishedCapacity) addSample(now clock.Time, estimate float64) {
 	}
 }
 
-// getComparableCapacity is getCapacity without the excess over the nominal rate. Only a busy server measures that
-// excess, and would take ever more listeners from the idle ones.
-func (g *gauge) getComparableCapacity() float64 {
-	return selectLimit(g.getCapacity(), g.latest.NominalDatagramRate)
+// publishCapacity omits the excess over the nominal rate. Only a busy server measures that excess, and would take ever
+// more listeners from the idle ones.
+func (s *Service) publishCapacity() {
+	capacity := selectLimit(s.gauge.getCapacity(), s.gauge.latest.NominalDatagramRate)
+	if s.env.Scheduler.Now() < s.filledUntil {
+		capacity *= filledShare
+	}
+	s.published.addSample(s.env.Scheduler.Now(), capacity)
+	// Weights matter only beside delegated groups, and each announcement costs the whole ring a message.
+	if s.gauge.latest.IsFanoutServer || s.isShedding(s.ring.SelfID()) {
+		s.ring.AnnounceCapacity(uint32(s.published.rate))
+	}
 }

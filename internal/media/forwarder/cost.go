@@ -95,7 +95,9 @@ func (t *stream) countListenersByServer() map[wire.ID]int {
 func (t *stream) countDirectListeners() (count int) {
 	isLinkLimited := t.service.isLinkLimited()
 	for _, child := range t.subscribers {
-		if !child.isServer && child.requestedMode == subscription.ModeAll && (child.relay == nil || isLinkLimited) {
+		// A listener of all replicas is in the cost of the one that the talker uses, even while it needs a bridge.
+		usesAllReplicas := t.isSource() && !t.isDelegated(child) && !child.isLocal()
+		if !child.isServer && !usesAllReplicas && child.requestedMode == subscription.ModeAll && (child.relay == nil || isLinkLimited) {
 			count++
 		}
 	}

@@ -77,6 +77,9 @@ type Options struct {
 	// RecordingMinFreeMB is the space in MiB that recordings leave free. Zero means a tenth of the file
 	// system, from 32 to 2048.
 	RecordingMinFreeMB uint32 `yaml:"recording_min_free_mb,omitempty"`
+	// LinkPacketsPerSecond is what the server's link carries, sent plus received. Zero leaves it to the measurement,
+	// which cannot find the limit of a link that allows long bursts.
+	LinkPacketsPerSecond int `yaml:"link_packets_per_second,omitempty"`
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string `yaml:"log_level,omitempty"`
 	// LogFormat is json (the default) or text.

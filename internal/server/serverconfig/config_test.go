@@ -46,6 +46,7 @@ func TestInvalidConfigurationNamesTheKey(t *testing.T) {
 		{"hold_down: 30s", "bootstrap: [localhost:99999]", "bootstrap is"},
 		{"hold_down: 30s", "min_protocol_version: 99", "min_protocol_version is"},
 		{"hold_down: 30s", "log_level: loud", "log_level is"},
+		{"hold_down: 30s", "link_packets_per_second: 100", "expected at least 500"},
 		{"hold_down: 30s", "runtime_directory: /data/run", "outside data_directory"},
 		{"hold_down: 30s", "marker_directory: /data", "marker_directory is"},
 		{"hold_down: 30s", "marker_directory: /audio/marker\nrecording_directory: /audio", "marker_directory is"},

@@ -18,6 +18,10 @@ import (
 	"ringtalk/internal/network/httpapi"
 )
 
+// minLinkPacketsPerSecond carries an idle server's traffic and one burst of a small group. A lower value is probably
+// in another unit.
+const minLinkPacketsPerSecond = 500
+
 const maxURLSize = 255
 
 var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -45,6 +49,8 @@ func (c Config) Validate() error {
 			"marker_directory", c.MarkerDirectory, "a path outside data_directory and recording_directory"),
 		checkValue(c.AuditRetention == 0 || c.AuditRetention >= time.Hour, "audit_retention",
 			c.AuditRetention, "at least 1h"),
+		checkValue(c.LinkPacketsPerSecond == 0 || c.LinkPacketsPerSecond >= minLinkPacketsPerSecond,
+			"link_packets_per_second", c.LinkPacketsPerSecond, fmt.Sprint("at least ", minLinkPacketsPerSecond)),
 		checkValue(c.HoldDown == 0 || c.HoldDown >= time.Second, "hold_down", c.HoldDown, "at least 1s"),
 		checkValue(slices.Contains([]string{"", "debug", "info", "warn", "error"}, c.LogLevel), "log_level", c.LogLevel,
 			"debug, info, warn or error"),

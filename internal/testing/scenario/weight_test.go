@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/checker"
@@ -99,5 +101,57 @@ func TestCapacityReturnsWithinFiveSecondsOfACongestion(t *testing.T) {
 			require.InEpsilon(t, fullPacketRate, congested.Node.Admission.Stats().Capacity, 0.01)
 			f.requireWithin(20*time.Second, func() bool { return f.describeGroup(congested).ListenerCount > 0 })
 		})
+	}
+}
+
+// The incidents share one fan-out server. All members of the first are in its site, and take three quarters of it.
+func TestServerThatAnotherIncidentFillsRefusesNoPress(t *testing.T) {
+	const memberCount = 190
+	f := startConfiguredCluster(t, sim.Config{
+		ServerCount: 12, ServerPacketsPerSecond: 6500, Acceleration: sim.Acceleration{StubsCryptography: true},
+	})
+	listServers := func(name string) []overlay.Member {
+		return f.Servers[0].Node.Forwarder.ListFanoutServers(wire.GroupID(name), memberCount)
+	}
+	names := []string{"flood", "flood"}
+	isUnshared := func(server overlay.Member) bool { return !slices.Contains(listServers(names[0]), server) }
+	for index := 0; len(slices.DeleteFunc(listServers(names[1]), isUnshared)) != 1; index++ {
+		names[1] = fmt.Sprint("fire-", index)
+	}
+	sharedSite := slices.DeleteFunc(listServers(names[1]), isUnshared)[0].Site
+	config := sim.HandsetConfig{Site: slices.Index(f.Servers[0].Node.Overlay.Sites(), sharedSite)}
+	crews := [][]*sim.Handset{nil, f.AddHandsets(memberCount, handset.RelayConfig{})}
+	for index := range memberCount {
+		config.Name = fmt.Sprint("local-", index)
+		crews[0] = append(crews[0], f.AddHandset(config))
+	}
+	var pressButtons []func(duration time.Duration) *sim.Press
+	for index, name := range names {
+		members := crews[index]
+		group, err := f.CreateGroup(name, true, members)
+		require.NoError(t, err)
+		pressButtons = append(pressButtons, func(duration time.Duration) *sim.Press {
+			return members[0].PressButton(group, sim.PressConfig{Duration: duration})
+		})
+	}
+	f.RunFor(time.Minute) // Listeners avoid the servers that the connections have stalled.
+	f.requireWithin(time.Second, pressButtons[0](20*time.Second).IsGranted)
+	for range 4 {
+		f.RunFor(3 * time.Second)
+		f.requireWithin(time.Second, pressButtons[1](2*time.Second).IsGranted)
+	}
+	f.RunFor(10 * time.Second)
+	report := f.checkHistory()
+	assert.LessOrEqual(t, report.MissedBurstRate, maxMissedShare, report.FormatSummary())
+}
+
+// Trains would find no limit, as they do on a link that allows long bursts.
+func TestStatedLinkLimitAppliesAtOnceAndLasts(t *testing.T) {
+	f := startSmallGroup(t)
+	admission := f.Servers[0].Node.Admission
+	admission.SetLinkLimit(4000)
+	for _, duration := range []time.Duration{300 * time.Millisecond, 2 * time.Minute} {
+		f.RunFor(duration)
+		assert.InDelta(t, 3000, admission.Stats().Capacity, 1)
 	}
 }
