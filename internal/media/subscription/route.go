@@ -16,6 +16,8 @@ const (
 	minRouteInterval = time.Second
 	// maxEntryCount is how many silent entries a node without a route retries, as many as a route has parents.
 	maxEntryCount = 3
+	// maxReactiveRoundTrip is the longest with which a probe and then a request for a bridge cause no long gap.
+	maxReactiveRoundTrip = 100 * time.Millisecond
 )
 
 // AddEntry subscribes through a server that need not belong to the group's route. It delivers
@@ -240,7 +242,10 @@ func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
 		return other.isAssigned && (isPrimary && (!other.isResponsive() || other != assigned && other.isBypassed(s.env.Scheduler.Now())) ||
 			bridging == BridgeUnconfirmed && other != assigned && !other.isConfirmed())
 	}
-	if bridging != BridgeNever && slices.ContainsFunc(s.parents, needsBridge) {
+	// On a slow link, there is no time to find out that the talker's next replica is unreachable, and then to ask.
+	isPrecaution := s.env.Scheduler.Now() < s.takeoverUntil && assigned.MinRoundTrip() > maxReactiveRoundTrip &&
+		!assigned.report.needsLargeBatches
+	if bridging != BridgeNever && (isPrecaution || slices.ContainsFunc(s.parents, needsBridge)) {
 		return ModeAll
 	}
 	return ModeSource

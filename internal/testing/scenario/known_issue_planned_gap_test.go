@@ -11,25 +11,6 @@ import (
 	"ringtalk/internal/testing/sim"
 )
 
-// The listener needs one round trip to notice that it cannot reach the replica, and another to request a bridge.
-func TestMoveToAnUnreachableReplicaCausesNoLongGapOnSlowLinks(t *testing.T) {
-	longestMs := measureGapOfMoveToUnreachableReplica(t, highDelayLink)
-	knownissue.ExpectFailure(t, "K75", func(t knownissue.T) { assert.LessOrEqual(t, longestMs, 200.0) })
-}
-
-// For 8 s the server keeps the earlier round trip, and so sends no redundant copy.
-func TestLostBatchJustAfterALinkBecameSlowerCostsNoFrame(t *testing.T) {
-	f, replica, talker := startTalkerAtFollower(t)
-	f.slowDownLinks()
-	f.startTalking(talker)
-	f.RunFor(2 * time.Second)
-	f.Block(replica.Host, f.findMemberInSite(f.FindController(f.group).Site()).Host)
-	f.AfterFunc(80*time.Millisecond, f.Heal)
-	f.RunFor(time.Second)
-	lostCount := f.checkHistory().LostFrames
-	knownissue.ExpectFailure(t, "media-1", func(t knownissue.T) { assert.Zero(t, lostCount) })
-}
-
 // The listeners of a server that reports a full link request no repair during a silence, so a run of losses is a gap.
 func TestLightLossAfterARestartDoesNotCountAsAFullLink(t *testing.T) {
 	f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: wideAreaLink}, 450)

@@ -194,3 +194,15 @@ func TestFramesOutliveASessionThatBeganAfterTheLinkBecameSlower(t *testing.T) {
 		require.InDelta(t, 50, listener.PlayedFrames, 2)
 	})
 }
+
+// No NACK could be in time, and only the acknowledgement of the burst has shown the server that.
+func TestLostBatchJustAfterALinkBecameSlowerCostsNoFrame(t *testing.T) {
+	f, replica, talker := startTalkerAtFollower(t)
+	f.slowDownLinks()
+	f.startTalking(talker)
+	f.RunFor(2 * time.Second)
+	f.Block(replica.Host, f.findMemberInSite(f.FindController(f.group).Site()).Host)
+	f.AfterFunc(80*time.Millisecond, f.Heal)
+	f.RunFor(time.Second)
+	require.Zero(t, f.checkHistory().LostFrames)
+}

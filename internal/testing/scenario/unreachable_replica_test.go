@@ -16,6 +16,11 @@ func TestRestartThatMovesTheTalkerToAnUnreachableReplicaCausesNoLongGap(t *testi
 	assert.LessOrEqual(t, measureGapOfMoveToUnreachableReplica(t, wideAreaLink), 200.0)
 }
 
+// The listener would need one round trip to notice that it cannot reach the replica, and another to request a bridge.
+func TestMoveToAnUnreachableReplicaCausesNoLongGapOnSlowLinks(t *testing.T) {
+	assert.LessOrEqual(t, measureGapOfMoveToUnreachableReplica(t, highDelayLink), 200.0)
+}
+
 func measureGapOfMoveToUnreachableReplica(t *testing.T, link netem.Profile) (longestMs float64) {
 	longestGaps := measureSeeds(t, 6, func(t *testing.T, seed uint64) float64 {
 		f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: link, SiteDelay: 15 * time.Millisecond}, 6)
