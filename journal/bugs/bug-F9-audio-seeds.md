@@ -55,3 +55,8 @@ Traced with a scratch build that logs each message on arrival. Only 700645 and 1
 The scenario, budget and forwarder tests pass with it. Of 1,000 seeds each from 700,000 and 1,000,400,000, two fail: 700645, and 1000400539, which passes without it. There, the server
 lacked the last frame of a talker whose link had become slower 1.8 s earlier, which fits media-1 and not this change. It was not applied at first, because `delay_spikes`,
 `busy_stalls` and the LTE trace were not compared, and it answers more NACKs after a stall.
+
+## Session 2: K75 on slow links
+
+A listener whose round trip exceeds 100 ms now asks every remaining replica for all frames as soon as a route loses the burst's source, instead of probing first. That doubles its stream for about
+a second, so it does not do so toward a loaded server. `TestMoveToAnUnreachableReplicaCausesNoLongGapOnSlowLinks` is an ordinary test now. On a slow link and loaded servers together, the gap remains.

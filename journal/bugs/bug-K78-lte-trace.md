@@ -21,3 +21,7 @@ misses 11.5 to 16.9% and loses 1.5 to 2.7%, so the link forces about 86% of the 
 Repair thus causes about four fifths of the violations on this link, and saves no bursts. Every variant that halved them cost a link that both stalls and loses, so none was kept.
 Nine synthetic traces with slow periods and stalls did not show the bug. One with 75 kB/s and a single stall of 1 s in 40 s does: 64 violations, and 6 without repair.
 `TestLongStallsCostLittleMoreAudioThanTheLinkForces` is expected to fail.
+
+## Session 2
+
+[lateness-and-loss.md](../lateness-and-loss.md) removes four fifths of the violations, and says what is left.

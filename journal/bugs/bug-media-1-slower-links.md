@@ -16,3 +16,9 @@ A session's least round trip is the width of its clock bounds. They stay valid w
 - **Still open,** each with a test that is expected to fail: a burst in the first seconds after the change, and a request that was queued before it
   (1000301137, 1000301218), since the log has its lifetime.
   The first no longer concerns relays: [seeds-7](bug-seeds-7-traced-random-seeds.md).
+
+## Session 2
+
+- **Fixed: a burst that starts after the change.** The server takes the newest round trip when a listener acknowledges a burst, and uses it only to decide on redundant copies for that burst.
+  It ignores it while it is busy or the listener's link queues, which avoids the failed attempt above. `TestLostBatchJustAfterALinkBecameSlowerCostsNoFrame` is an ordinary test now.
+- **Still open:** a request that was queued before the change, and a change in the middle of a burst, which has no test.

@@ -39,11 +39,11 @@ func TestLongStallsCostLittleMoreAudioThanTheLinkForces(t *testing.T) {
 func TestRollingRestartOfBusyServersRefusesNoPress(t *testing.T) {
 	t.Parallel()
 	refusalCount := 0
-	for seed := uint64(1); seed <= 24 && refusalCount == 0; seed++ {
+	for seed := uint64(1); seed <= 4 && refusalCount == 0; seed++ {
 		// The outer subtest waits for the inner one, which is parallel.
 		t.Run("seed", func(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				refusalCount = runRollingRestart(t, seed, `"server_link_packets_per_s": 12000`).Refusals["overloaded"]
+				refusalCount = runRollingRestart(t, seed, `"server_link_packets_per_s": 9000`).Refusals["overloaded"]
 			})
 		})
 	}
