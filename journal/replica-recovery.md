@@ -135,3 +135,4 @@ descriptor until its replacement votes.
 still did: a replica that waits answers no subscription, so there was no traffic at all. An interrupted handset now keeps the session
 that it heard last, and asks its transport for an echo after 11 s. A keepalive from the server was rejected, because it would have
 ended the handset's backoff for silent peers.
+After a power loss in all sites, of which two returned, 600 real handsets reported 234 disconnections and 234 connections, against 12,000 events in 30 s before.
