@@ -56,6 +56,7 @@ type Handset struct {
 	lastResumedRequest RequestID
 	relay              relayRole
 	connection         connectionMonitor
+	fallback           fallbackMonitor
 	codec              subscription.Codec
 	// handleFrames processes a batch from a parent, also one inside a relay bundle.
 	handleFrames func(*transport.Session, []byte)
@@ -99,6 +100,7 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	h.registration.BuildUserReport = func() *wire.UserReport { return h.buildUserReport("") }
 	h.startRecordingClient()
 	h.startConnectionMonitor()
+	h.startFallbackMonitor()
 	h.registerHandlers()
 	h.startAlarms()
 	h.SetRelay(config.Relay)

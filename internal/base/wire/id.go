@@ -20,7 +20,7 @@ const IDSize = 16
 // ID is a position on the ring: a Node-ID or a Resource-ID. The zero ID means "none".
 type ID [IDSize]byte
 
-// RangeID is the index of one of the equal arcs into which the ring is cut.
+// RangeID is the index of one of the equal arcs into which the ring is cut, or names a pinned range.
 type RangeID uint32
 
 // ServerID returns the Node-ID of the server with the given name.
@@ -30,7 +30,12 @@ func ServerID(name string) ID { return HashID("server", name) }
 func HandsetID(name string) ID { return HashID("handset", name) }
 
 // GroupID returns the Resource-ID of the group with the given name.
-func GroupID(name string) ID { return HashID("group", name) }
+func GroupID(name string) ID {
+	if site, isFallback := ParseFallbackGroup(name); isFallback {
+		return getFallbackGroupID(site)
+	}
+	return HashID("group", name)
+}
 
 // HashID maps a name within a namespace to a ring position.
 func HashID(namespace, name string) ID {
@@ -61,8 +66,11 @@ func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 // String returns id in hexadecimal.
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
-// Range returns the range that contains id on a ring of rangeCount ranges.
+// Range returns the range that contains id on a ring of rangeCount ranges, or the pinned range of a fallback group.
 func (id ID) Range(rangeCount int) RangeID {
+	if id.IsFallbackGroup() {
+		return id.getPinnedRange()
+	}
 	index, _ := bits.Mul64(binary.BigEndian.Uint64(id[:]), uint64(rangeCount))
 	return RangeID(index)
 }

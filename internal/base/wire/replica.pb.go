@@ -107,6 +107,9 @@ const (
 	RangeOperation_RANGE_OPERATION_INSPECT RangeOperation = 6
 	// For one server. The payload is a RangeRebuild.
 	RangeOperation_RANGE_OPERATION_REBUILD RangeOperation = 7
+	// For one server of a pinned range's site, since protocol version 4. The result concatenates the Node-IDs of the
+	// servers whose silence has prevented the founding.
+	RangeOperation_RANGE_OPERATION_FOUND RangeOperation = 8
 )
 
 // Enum value maps for RangeOperation.
@@ -120,6 +123,7 @@ var (
 		5: "RANGE_OPERATION_PING",
 		6: "RANGE_OPERATION_INSPECT",
 		7: "RANGE_OPERATION_REBUILD",
+		8: "RANGE_OPERATION_FOUND",
 	}
 	RangeOperation_value = map[string]int32{
 		"RANGE_OPERATION_UNSPECIFIED": 0,
@@ -130,6 +134,7 @@ var (
 		"RANGE_OPERATION_PING":        5,
 		"RANGE_OPERATION_INSPECT":     6,
 		"RANGE_OPERATION_REBUILD":     7,
+		"RANGE_OPERATION_FOUND":       8,
 	}
 )
 
@@ -1686,7 +1691,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x14RANGE_NOTICE_REMOVED\x10\x03\x12\x1f\n" +
 	"\x1bRANGE_NOTICE_TAKEOVER_QUERY\x10\x04\x12\x1f\n" +
 	"\x1bRANGE_NOTICE_TAKEOVER_OFFER\x10\x05\x12#\n" +
-	"\x1fRANGE_NOTICE_SUSPENSION_CONSENT\x10\x06*\xf3\x01\n" +
+	"\x1fRANGE_NOTICE_SUSPENSION_CONSENT\x10\x06*\x8e\x02\n" +
 	"\x0eRangeOperation\x12\x1f\n" +
 	"\x1bRANGE_OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RANGE_OPERATION_STORE\x10\x01\x12\x19\n" +
@@ -1695,7 +1700,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x16RANGE_OPERATION_IMPORT\x10\x04\x12\x18\n" +
 	"\x14RANGE_OPERATION_PING\x10\x05\x12\x1b\n" +
 	"\x17RANGE_OPERATION_INSPECT\x10\x06\x12\x1b\n" +
-	"\x17RANGE_OPERATION_REBUILD\x10\a*Z\n" +
+	"\x17RANGE_OPERATION_REBUILD\x10\a\x12\x19\n" +
+	"\x15RANGE_OPERATION_FOUND\x10\b*Z\n" +
 	"\fRangeOutcome\x12\x17\n" +
 	"\x13RANGE_OUTCOME_RETRY\x10\x00\x12\x16\n" +
 	"\x12RANGE_OUTCOME_DONE\x10\x01\x12\x19\n" +

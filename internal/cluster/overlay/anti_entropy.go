@@ -94,8 +94,8 @@ func (o *Overlay) buildRepair(peer *wire.OverlayDigest) *wire.OverlayUpdate {
 			update.Members = append(update.Members, encodeMember(entry))
 		}
 	}
-	for _, descriptor := range o.descriptors {
-		if len(descriptor.Replicas) > 0 && isSelected[getRangeBucket(descriptor.ID)] {
+	for descriptor := range o.iterateDescriptors {
+		if isSelected[getRangeBucket(descriptor.ID)] {
 			update.Ranges = append(update.Ranges, descriptor.Encode())
 		}
 	}

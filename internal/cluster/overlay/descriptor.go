@@ -105,11 +105,11 @@ func DecodeDescriptor(record *wire.OverlayRange) (descriptor RangeDescriptor, is
 }
 
 // LocateRange returns the newest known descriptor of the range. If none has arrived yet, it
-// returns PlaceRange as voters, with no leader and zero Term and ConfigIndex. A rangeID beyond
-// RangeCount has no replicas.
+// returns PlaceRange as voters, with no leader and zero Term and ConfigIndex. An unknown pinned
+// range, or another rangeID beyond RangeCount, has no replicas.
 func (o *Overlay) LocateRange(rangeID wire.RangeID) RangeDescriptor {
-	if int(rangeID) < len(o.descriptors) && len(o.descriptors[rangeID].Replicas) > 0 {
-		return o.descriptors[rangeID]
+	if known := o.getDescriptor(rangeID); len(known.Replicas) > 0 {
+		return known
 	}
 	descriptor := RangeDescriptor{ID: rangeID}
 	for _, server := range o.PlaceRange(rangeID) {
@@ -129,11 +129,10 @@ func (o *Overlay) PublishRange(descriptor RangeDescriptor) {
 
 // mergeDescriptor stores descriptor if it supersedes the known one, and reports whether it did.
 func (o *Overlay) mergeDescriptor(descriptor RangeDescriptor) bool {
-	if int(descriptor.ID) >= len(o.descriptors) || !descriptor.Supersedes(o.descriptors[descriptor.ID]) {
+	known := o.getDescriptor(descriptor.ID)
+	if !descriptor.Supersedes(known) || !o.storeDescriptor(descriptor) {
 		return false
 	}
-	known := &o.descriptors[descriptor.ID]
-	o.digest.replace(getRangeBucket(descriptor.ID), hashDescriptor(*known), hashDescriptor(descriptor))
-	*known = descriptor
+	o.digest.replace(getRangeBucket(descriptor.ID), hashDescriptor(known), hashDescriptor(descriptor))
 	return true
 }

@@ -33,7 +33,7 @@ type gossipState struct {
 	// The queues hold each member and each range at most once.
 	memberQueue       []*memberEntry
 	rangeQueue        []wire.RangeID
-	isRangeQueued     []bool
+	isRangeQueued     map[wire.RangeID]bool
 	pushTimer         *clock.Timer
 	nextPushAt        clock.Time
 	nextAntiEntropyAt clock.Time
@@ -41,7 +41,7 @@ type gossipState struct {
 }
 
 func (o *Overlay) initializeGossip() {
-	o.isRangeQueued = make([]bool, o.config.RangeCount)
+	o.isRangeQueued = map[wire.RangeID]bool{}
 	o.pushTimer = o.env.Scheduler.NewTimer(o.pushRecords)
 }
 
@@ -143,11 +143,11 @@ func (o *Overlay) dequeueUpdate() *wire.OverlayUpdate {
 		update.Members = append(update.Members, record)
 	}
 	for ; len(o.rangeQueue) > 0; o.rangeQueue = o.rangeQueue[1:] {
-		record := o.descriptors[o.rangeQueue[0]].Encode()
+		record := o.getDescriptor(o.rangeQueue[0]).Encode()
 		if !reserveSpace(record) {
 			return update
 		}
-		o.isRangeQueued[o.rangeQueue[0]] = false
+		delete(o.isRangeQueued, o.rangeQueue[0])
 		update.Ranges = append(update.Ranges, record)
 	}
 	return update

@@ -82,6 +82,8 @@ type Overlay struct {
 	descriptors []RangeDescriptor
 	placements  map[wire.RangeID][]wire.ID
 	digest      digest
+
+	pinnedDescriptors map[wire.RangeID]*RangeDescriptor
 }
 
 // New returns an overlay that starts to join at the next Advance of the scheduler.
@@ -99,6 +101,8 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) (
 		config:      config,
 		descriptors: make([]RangeDescriptor, config.RangeCount),
 		placements:  map[wire.RangeID][]wire.ID{},
+
+		pinnedDescriptors: map[wire.RangeID]*RangeDescriptor{},
 	}
 	o.initializeLinks()
 	o.initializeGossip()

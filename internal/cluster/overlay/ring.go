@@ -79,6 +79,7 @@ func (r ring) findSuccessors(position uint64, count int, isEligible func(*member
 // placeRange returns the responsible peer of the range and its successors: in distinct sites for as long as
 // an unused site remains, then on distinct hosts, and never two with one host name.
 func (r ring) placeRange(rangeID wire.RangeID, rangeCount int) []wire.ID {
+	r = r.selectCandidates(rangeID)
 	position := uint64(rangeID) * (^uint64(0) / uint64(rangeCount))
 	servers, placed := make([]wire.ID, 0, ReplicaCount), make([]*Member, 0, ReplicaCount)
 	for _, sharesDomain := range []func(a, b *Member) bool{
@@ -108,7 +109,7 @@ func (r ring) placeRange(rangeID wire.RangeID, rangeCount int) []wire.ID {
 // The caller must not modify the result.
 func (o *Overlay) PlaceRange(rangeID wire.RangeID) []wire.ID {
 	servers, isCached := o.placements[rangeID]
-	if !isCached && int(rangeID) < o.config.RangeCount {
+	if !isCached && (int(rangeID) < o.config.RangeCount || o.pinnedDescriptors[rangeID] != nil) {
 		servers = o.ring.placeRange(rangeID, o.config.RangeCount)
 		o.placements[rangeID] = servers
 	}
@@ -128,16 +129,20 @@ func (o *Overlay) PlaceRangeExcluding(rangeID wire.RangeID, isExcluded func(*Mem
 // PlaceRanges returns PlaceRange of every range for an overlay of exactly members, of which it
 // reads Name, Site, Address, State and IsFailed. Overlay initialization uses it for the first replicas.
 func PlaceRanges(members []Member, rangeCount int) [][]wire.ID {
-	var founders ring
-	for _, member := range members {
-		member.ID = wire.ServerID(member.Name)
-		founders = slices.Insert(founders, founders.findIndex(member.ID), &memberEntry{Member: member})
-	}
+	founders := buildFounderRing(members)
 	placements := make([][]wire.ID, rangeCount)
 	for index := range placements {
 		placements[index] = founders.placeRange(wire.RangeID(index), rangeCount)
 	}
 	return placements
+}
+
+func buildFounderRing(members []Member) (founders ring) {
+	for _, member := range members {
+		member.ID = wire.ServerID(member.Name)
+		founders = slices.Insert(founders, founders.findIndex(member.ID), &memberEntry{Member: member})
+	}
+	return founders
 }
 
 // CountMembers returns the number of known servers, in any state.

@@ -46,7 +46,7 @@ func (h *Host) handleEnvelope(server wire.ID, envelope *wire.RangeEnvelope) {
 		h.endpoint.CountDrop(transport.DropOverloaded)
 		return
 	}
-	r := h.ranges[rangeID]
+	r := h.GetRange(rangeID)
 	isForAny := to == anyReplica && envelope.GetRecoveryQuery() != nil
 	if r == nil || (r.replicaID != to && !isForAny) {
 		r = h.handleAbsentReplica(server, envelope)
@@ -61,7 +61,7 @@ func (h *Host) handleEnvelope(server wire.ID, envelope *wire.RangeEnvelope) {
 // and returns nil.
 func (h *Host) handleAbsentReplica(server wire.ID, envelope *wire.RangeEnvelope) *Range {
 	rangeID, replicaID := wire.RangeID(envelope.RangeId), envelope.ToReplica
-	existing := h.ranges[rangeID]
+	existing := h.GetRange(rangeID)
 	isRemoved := replicaID <= h.removedReplicaIDs[rangeID] || (existing != nil && replicaID < existing.replicaID)
 	if envelope.GetRaft() != nil && !isRemoved {
 		if created := h.createLearner(envelope); created != nil {
@@ -91,7 +91,7 @@ func (h *Host) createLearner(envelope *wire.RangeEnvelope) *Range {
 	if message.GetType() != raftpb.MsgSnap || assigned.bootID != h.overlay.Self().BootID {
 		return nil
 	}
-	if replaced := h.ranges[rangeID]; replaced != nil {
+	if replaced := h.GetRange(rangeID); replaced != nil {
 		h.deleteExcludedReplica(replaced, getRebuildGeneration(assigned.id))
 	}
 	created, err := h.createReplica(rangeID, assigned.id, state)

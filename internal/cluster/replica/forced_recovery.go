@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -116,6 +118,14 @@ func (f *forcedRecovery) orderRebuild(result *survey) {
 			summary.Survivor, summary.LastIndex = server, report.LastIndex
 		}
 	}
+	server := cmp.Or(summary.Survivor, f.host.selfID)
+	if f.rangeID.IsPinned() {
+		var err error
+		if server, err = result.selectPinnedSurvivor(summary.Survivor); err != nil {
+			f.done(summary, err)
+			return
+		}
+	}
 	if f.isDryRun {
 		f.done(summary, nil)
 		return
@@ -123,7 +133,6 @@ func (f *forcedRecovery) orderRebuild(result *survey) {
 	generation = f.host.computeNextGeneration(generation)
 	order := mustMarshal(&wire.RangeRebuild{Generation: generation, Term: max(term+1, generation)})
 	request := newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_REBUILD, 0, order)
-	server := cmp.Or(summary.Survivor, f.host.selfID)
 	if f.host.rebuildQueues[server] == nil {
 		f.host.rebuildQueues[server] = &rebuildQueue{}
 	}
@@ -164,7 +173,7 @@ func (q *rebuildQueue) runNext() {
 }
 
 func (h *Host) inspectReplica(rangeID wire.RangeID) []byte {
-	if r := h.ranges[rangeID]; r != nil {
+	if r := h.GetRange(rangeID); r != nil {
 		return mustMarshal(r.buildLogReport())
 	}
 	return nil
@@ -180,7 +189,7 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 	}
 	state := snapshot{last: position{term: max(order.Term, 1), index: 1}}
 	recordsRebuild := h.overlay.ClusterVersion() >= wire.ProtocolVersion4
-	if old := h.ranges[rangeID]; old != nil {
+	if old := h.GetRange(rangeID); old != nil {
 		if old.Generation() >= order.Generation {
 			old.runWhenDurable(func() { done(nil) })
 			return
@@ -188,13 +197,19 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 		old.applyWholeLog()
 		order.Generation = max(order.Generation, old.Generation()+1)
 		for _, stateMachine := range old.stateMachines {
-			if rebuilder, isRebuilder := stateMachine.(Rebuilder); isRebuilder && recordsRebuild {
+			if rebuilder, isRebuilder := stateMachine.(Rebuilder); isRebuilder && recordsRebuild && !rangeID.IsPinned() {
 				rebuilder.PrepareRebuild(order.Generation)
 			}
 		}
 		state = old.captureSnapshot()
 		state.last = position{max(order.Term, old.Term()+1), old.applied.index + 1}
 		h.deleteReplica(old)
+	} else if rangeID.IsPinned() {
+		if rangeID != h.getOwnPinnedRange() || h.encodePinnedState == nil {
+			done(ErrInvalidRequest)
+			return
+		}
+		state.modules = []*wire.RangeModuleState{h.encodePinnedState(h.overlay.Self().Site)}
 	} else if h.encodeLostState != nil && recordsRebuild {
 		state.modules = []*wire.RangeModuleState{h.encodeLostState(order.Generation)}
 	}
@@ -204,7 +219,11 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 		done(err)
 		return
 	}
-	h.env.Logger.Warn("forced recovery of a range", "range", rangeID,
+	level, message := slog.LevelWarn, "forced recovery of a range"
+	if rangeID.IsPinned() {
+		level, message = slog.LevelInfo, "new generation of a pinned range"
+	}
+	h.env.Logger.Log(context.Background(), level, message, "range", rangeID,
 		"generation", order.Generation, "last_index", state.last.index-1)
 	rebuilt.runWhenDurable(func() {
 		rebuilt.startCampaign()

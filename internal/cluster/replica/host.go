@@ -43,7 +43,10 @@ type Host struct {
 	modules   []registration
 	observers []func(wire.RangeID)
 	// ranges has one element per range of the ring, which is nil without a local replica.
-	ranges []*Range
+	ranges       []*Range
+	pinnedRanges []*Range
+	// isFounding is set while foundRange asks the other servers.
+	isFounding bool
 	// removedReplicaIDs holds the highest replica ID of each range that this process has deleted.
 	removedReplicaIDs map[wire.RangeID]uint64
 	// firstReplicaIDs holds the lowest replica ID of each range that this process has opened.
@@ -60,7 +63,8 @@ type Host struct {
 	rebuildQueues         map[wire.ID]*rebuildQueue
 	replacedStates        []*ReplacedState
 	// snapshotSenders includes every replica whose paced snapshot is in flight.
-	snapshotSenders []*Range
+	snapshotSenders   []*Range
+	encodePinnedState func(site string) *wire.RangeModuleState
 	// encodeLostState and notifyReplacedState may be nil.
 	notifyReplacedState func()
 	encodeLostState     func(generation uint64) *wire.RangeModuleState
@@ -127,21 +131,32 @@ func (h *Host) Start() error {
 
 // GetRange returns the local replica of a range, which may be a learner, or nil.
 func (h *Host) GetRange(rangeID wire.RangeID) *Range {
-	if !h.isValidRange(rangeID) {
-		return nil
+	if int(rangeID) >= len(h.ranges) {
+		return h.findPinnedRange(rangeID)
 	}
 	return h.ranges[rangeID]
 }
 
-// ListLocalRanges returns the local replicas, ordered by range ID.
-func (h *Host) ListLocalRanges() []*Range { return slices.Collect(h.iterateReplicas) }
+// ListLocalRanges returns the local replicas of the ring's ranges, ordered by range ID.
+func (h *Host) ListLocalRanges() []*Range { return slices.Collect(h.iterateRingReplicas) }
 
 // StoreFault returns why the replicas' store takes no writes, or nil.
 func (h *Host) StoreFault() error { return h.disk.Fault() }
 
-func (h *Host) isValidRange(rangeID wire.RangeID) bool { return int(rangeID) < len(h.ranges) }
+func (h *Host) isValidRange(rangeID wire.RangeID) bool {
+	return int(rangeID) < len(h.ranges) || rangeID.IsPinned()
+}
 
 func (h *Host) iterateReplicas(yield func(*Range) bool) {
+	for r := range h.iterateRingReplicas {
+		if !yield(r) {
+			return
+		}
+	}
+	slices.Values(h.pinnedRanges)(yield)
+}
+
+func (h *Host) iterateRingReplicas(yield func(*Range) bool) {
 	for _, r := range h.ranges {
 		if r != nil && !yield(r) {
 			return
@@ -153,7 +168,8 @@ func (h *Host) iterateReplicas(yield func(*Range) bool) {
 func (h *Host) openReplica(rangeID wire.RangeID, hardState *wire.RangeHardState, state snapshot) (*Range, error) {
 	hardState.Term, hardState.Commit = max(hardState.Term, state.last.term), max(hardState.Commit, state.last.index)
 	r := newRange(h, rangeID, hardState, state)
-	h.ranges[rangeID], h.firstReplicaIDs[rangeID] = r, cmp.Or(h.firstReplicaIDs[rangeID], r.replicaID)
+	h.setRange(rangeID, r)
+	h.firstReplicaIDs[rangeID] = cmp.Or(h.firstReplicaIDs[rangeID], r.replicaID)
 	for _, registered := range h.modules {
 		r.stateMachines = append(r.stateMachines, registered.create(r))
 	}
@@ -188,7 +204,7 @@ func (h *Host) deleteReplica(r *Range) {
 
 func (h *Host) closeReplica(r *Range) {
 	r.stopNode()
-	h.ranges[r.id] = nil
+	h.setRange(r.id, nil)
 	for _, m := range r.configuration.members {
 		h.overlay.Unwatch(m.server)
 	}
@@ -208,6 +224,7 @@ func (h *Host) notifyObservers(rangeID wire.RangeID) {
 // failed before it could, and resumes handoffs that waited for the overlay.
 func (h *Host) sweepReplicas() {
 	h.sweepTimer.ResetAfter(sweepInterval)
+	h.replaceLostSoleVoter()
 	for r := range h.iterateReplicas {
 		r.checkApplyLag()
 		published := h.overlay.LocateRange(r.id)

@@ -20,7 +20,7 @@ var ErrDiskNotEmpty = errors.New("replica: the store is already initialized")
 // InitializeDisk writes the first replicas of the founding server self to its empty disk. place
 // returns the voters of a range and must be the same function for every founder. So must initialModules.
 //
-// Nothing else creates ranges. In particular, a founder that later starts on an empty disk joins
+// Nothing else creates a range of the ring. In particular, a founder that later starts on an empty disk joins
 // like a new server.
 func InitializeDisk(
 	disk storage.Disk, self wire.ID, rangeCount int, place func(wire.RangeID) []wire.ID,
@@ -33,17 +33,22 @@ func InitializeDisk(
 	batch.Put([]byte(headerKey), encodeHeader(self, rangeCount))
 	first := position{term: 1, index: 1}
 	for rangeID := range wire.RangeID(rangeCount) {
-		voters := place(rangeID)
-		if index := slices.Index(voters, self); index >= 0 {
-			initial := snapshot{last: first, configuration: newConfiguration(0, first, voters), modules: initialModules}
-			hardState := &wire.RangeHardState{
-				ReplicaId: initial.configuration.members[index].id, Lineage: disk.Lineage(),
-			}
-			batch.Put(encodeKey(rangeID, hardStateTag), mustMarshal(hardState))
-			batch.Put(encodeKey(rangeID, snapshotTag), initial.encode(rangeID, rangeCount))
-		}
+		initial := snapshot{last: first, configuration: newConfiguration(0, first, place(rangeID)), modules: initialModules}
+		putFirstReplica(batch, disk, self, rangeID, rangeCount, initial)
 	}
 	return disk.Commit(batch)
+}
+
+// putFirstReplica adds nothing to batch unless self is a member of initial.
+func putFirstReplica(
+	batch *storage.Batch, disk storage.Disk, self wire.ID, rangeID wire.RangeID, rangeCount int, initial snapshot,
+) {
+	members := initial.configuration.members
+	if index := slices.IndexFunc(members, func(m member) bool { return m.server == self }); index >= 0 {
+		hardState := &wire.RangeHardState{ReplicaId: members[index].id, Lineage: disk.Lineage()}
+		batch.Put(encodeKey(rangeID, hardStateTag), mustMarshal(hardState))
+		batch.Put(encodeKey(rangeID, snapshotTag), initial.encode(rangeID, rangeCount))
+	}
 }
 
 // loader rebuilds the replicas from records in key order, holding one range's log at a time.

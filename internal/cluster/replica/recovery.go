@@ -205,6 +205,9 @@ func (r *Range) hasEnoughReports() bool {
 	isAwaitingPeer := slices.ContainsFunc(newest.listVoters(), func(m member) bool {
 		return m.id != r.replicaID && r.recovery.isSilent(m)
 	})
+	if r.isPinnedSoleVoter() {
+		return !newest.isOlderThan(published.Generation, published.ConfigIndex) && r.host.mayRestartAlone(r.id)
+	}
 	if (incoming || outgoing) && !isAwaitingPeer {
 		// This replica is the sole voter, at least of one half of a joint configuration.
 		return !newest.isOlderThan(published.Generation, published.ConfigIndex) &&
@@ -224,6 +227,10 @@ func (r *Range) canSkipVoteFloor() bool {
 }
 
 func (r *Range) finishRecovery() {
+	if r.isPinnedSoleVoter() && !mutation.IsRemoved(mutation.RecoveryRule) {
+		r.host.restartSoleVoter(r.id)
+		return
+	}
 	isRestricted := !r.canSkipVoteFloor() && !mutation.IsRemoved(mutation.RecoveryRule)
 	hasLeader := false
 	r.voteFloor = position{}

@@ -70,7 +70,7 @@ func (h *Host) FetchRebuildGeneration(rangeID wire.RangeID, minGeneration uint64
 
 // deleteExcludedReplica is deleteReplica for a replica that a configuration of generation excludes.
 func (h *Host) deleteExcludedReplica(r *Range, generation uint64) {
-	if own := getRebuildGeneration(r.replicaID); generation > own {
+	if own := getRebuildGeneration(r.replicaID); generation > own && !r.id.IsPinned() {
 		r.applyWholeLog()
 		replaced := &ReplacedState{RangeID: r.id, RebuildGeneration: own, Exported: r.encodeExport()}
 		h.addReplacedState(replaced)

@@ -57,6 +57,10 @@ func (h *Host) executeRequest(request *wire.RangeRequest, deadline clock.Time, r
 		respond(nil, ErrInvalidRequest)
 	case h.env.Scheduler.Now() >= deadline:
 		respond(nil, errDeadlinePassed)
+	case request.Operation == wire.RangeOperation_RANGE_OPERATION_FOUND:
+		h.foundRange(rangeID, respond)
+	case h.isFounding && rangeID.IsPinned():
+		respond(nil, ErrNotLeader) // Another founder must not take this server as vacant.
 	case request.Operation == wire.RangeOperation_RANGE_OPERATION_INSPECT:
 		respond(h.inspectReplica(rangeID), nil)
 	case request.Operation == wire.RangeOperation_RANGE_OPERATION_REBUILD:

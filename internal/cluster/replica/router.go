@@ -169,7 +169,7 @@ func (r *router) HandleRefusal(server wire.ID, response *wire.RangeResponse) tim
 
 // findLeader returns the leader according to the local replica, or else to the overlay.
 func (h *Host) findLeader(rangeID wire.RangeID) wire.ID {
-	if r := h.ranges[rangeID]; r != nil {
+	if r := h.GetRange(rangeID); r != nil {
 		return r.Leader()
 	}
 	return h.overlay.LocateRange(rangeID).Leader

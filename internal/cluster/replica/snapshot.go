@@ -161,7 +161,7 @@ func (r *Range) compactLog() {
 	if !r.isCompactionQueued && r.stored.entryBytes >= max(minCompactionBytes, r.stored.snapshotBytes) {
 		r.isCompactionQueued = true
 		r.host.background.add(backgroundJob{run: func() {
-			if r.isCompactionQueued = false; r.host.ranges[r.id] == r {
+			if r.isCompactionQueued = false; r.host.GetRange(r.id) == r {
 				r.writeSnapshot(r.encodeSnapshot())
 			}
 		}})

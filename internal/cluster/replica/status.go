@@ -39,7 +39,7 @@ type Stats struct {
 func (h *Host) Stats() Stats {
 	stats := h.stats
 	stats.IsDiskStalled, stats.DiskSyncs, stats.DiskErrors = h.writer.isStalled, h.writer.syncCount, h.writer.errorCount
-	for r := range h.iterateReplicas {
+	for r := range h.iterateRingReplicas {
 		stats.ReplicaCount++
 		if !r.IsCurrent() {
 			stats.RecoveringCount++
@@ -57,7 +57,7 @@ func (h *Host) Stats() Stats {
 // IsReady reports whether this server has joined the overlay, and has a current replica that can
 // vote for every range that counts on it. A rolling restart waits for it before the next server.
 func (h *Host) IsReady() bool {
-	if h.startedAt == 0 || !h.overlay.IsJoined() || h.writer.isStalled {
+	if h.startedAt == 0 || !h.overlay.IsJoined() || h.writer.isStalled || h.isAwaitingPinnedReplica() {
 		return false
 	}
 	for rangeID, r := range h.ranges {
@@ -114,7 +114,7 @@ func (h *Host) IsDrained() bool {
 			return false
 		}
 	}
-	return h.overlay.IsJoined()
+	return h.overlay.IsJoined() && !h.hasPinnedReplica()
 }
 
 // CheckRemoval returns ErrUnsafeRemoval, with the first affected range, unless every range in which
@@ -141,6 +141,9 @@ func (h *Host) CheckRemoval() error {
 			after = after.addMember(member{server: activeServers[index].ID, isVoter: true})
 		}
 		if len(activeServers) == 0 || !r.configuration.hasQuorum(r.canAcknowledge) || !after.hasQuorum(r.canAcknowledge) {
+			if r.id.IsPinned() {
+				return fmt.Errorf("%w: that of the site's fallback group; see 'ringtalk fallback list'", ErrUnsafeRemoval)
+			}
 			return fmt.Errorf("%w: range %d, with %d other active servers", ErrUnsafeRemoval, r.id, len(activeServers))
 		}
 	}

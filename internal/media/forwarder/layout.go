@@ -96,6 +96,9 @@ func (l layout) getRedundancy() redundancy {
 // ListFanoutServers returns the servers to which a group of memberCount members is delegated: in
 // each site that is not cut off, the weighted successors of a position derived from the group's ID.
 func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Member {
+	if group.IsFallbackGroup() {
+		return s.listFallbackServers(group)
+	}
 	sites := s.ring.Sites()
 	if memberCount <= delegationThreshold || len(sites) == 0 {
 		return nil

@@ -63,6 +63,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	s.Repairer = restore.NewRepairer(s.Client, s.List,
 		func(filter audit.Filter, done func(audit.Page, error)) { s.auditReader(filter, done) })
 	host.SetLostState(state.EncodeLostState)
+	host.SetPinnedState(state.EncodeFallbackState)
 	host.Register(wire.ModuleDirectory, s.createStateMachine)
 	return s
 }
@@ -117,7 +118,7 @@ func (s *Service) OnGroupChange(observer func(groupID wire.ID)) {
 func (s *Service) Stats() Stats {
 	stats := Stats{RegisteredHandsets: s.CountHandsets(), Revocations: s.CountEntries()}
 	for _, local := range s.Shards {
-		if local.Replica.IsLeader() {
+		if local.Replica.IsLeader() && !local.Replica.ID().IsPinned() {
 			stats.Groups += len(local.Groups)
 			stats.OutboxEntries += local.Outbox.CountEntries()
 		}

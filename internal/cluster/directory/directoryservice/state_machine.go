@@ -74,6 +74,9 @@ func (s *stateMachine) Restore(snapshot []byte) error {
 }
 
 func (s *stateMachine) HandleStatusChange() {
+	if s.Replica.ID().IsPinned() {
+		return
+	}
 	if len(s.Outbox) > 0 && s.Replica.IsLeader() {
 		s.service.outboxSender.Schedule()
 	}

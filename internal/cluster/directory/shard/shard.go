@@ -34,6 +34,9 @@ func (s *Shard) NewRevision(version uint64) *wire.DirectoryRevision {
 
 // GetRollback returns the record of the range's latest restore or forced recovery, or nil.
 func (s *Shard) GetRollback() *wire.Rollback {
+	if s.Replica.ID().IsPinned() {
+		return nil // Its directory never changes.
+	}
 	return s.ComputeRollback(s.Replica.Generation(), s.env.WallClock().UnixMilli())
 }
 

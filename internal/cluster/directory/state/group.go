@@ -68,6 +68,9 @@ func (g *Group) MemberCount() int { return len(g.Members) }
 // GetMember returns the permissions of a handset, and whether it is a member.
 func (g *Group) GetMember(handsetID wire.ID) (Member, bool) {
 	member, isMember := g.Members[handsetID]
+	if !isMember && g.IsFallback() {
+		return Member{MaxPriority: directory.DefaultMaxPriority}, true
+	}
 	return member, isMember
 }
 

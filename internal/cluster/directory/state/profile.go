@@ -51,7 +51,7 @@ func (t *Transaction) changeBroadcast(group *Group, settings *wire.GroupRecord, 
 // RequiresVersion4 reports whether s has records that a server of wire.ProtocolVersion3 would discard or ignore.
 func (s *State) RequiresVersion4() bool {
 	for _, group := range s.Groups {
-		if len(group.inputs) > 0 || group.IsBroadcast {
+		if len(group.inputs) > 0 || group.IsBroadcast || group.IsFallback() {
 			return true
 		}
 	}

@@ -19,7 +19,7 @@ func (s *State) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.Re
 		answer.MemberVersions = make([]uint64, len(query.Handsets))
 		for index, handset := range query.Handsets {
 			if isOpen || group.IsIncident {
-				answer.MemberVersions[index] = group.MemberVersions[wire.ParseID(handset)]
+				answer.MemberVersions[index] = group.getMemberVersion(wire.ParseID(handset))
 			}
 		}
 		version := query.MembersAtVersion
@@ -59,7 +59,7 @@ func listWasMember(incarnations []*Group, handsets [][]byte) (wasMember []bool) 
 	for _, encoded := range handsets {
 		id, isMember := wire.ParseID(encoded), false
 		for _, group := range incarnations {
-			_, isFound := group.Members[id]
+			_, isFound := group.GetMember(id)
 			isMember = isMember || isFound
 		}
 		if !isMember && isFormer == nil {

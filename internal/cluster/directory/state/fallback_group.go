@@ -1,0 +1,37 @@
+package state
+
+import (
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+)
+
+// A fallback group has no member list, which a site that is cut off could not keep current. Every handset whose
+// certificate the servers accept is a member. Its definition never changes, so a pinned range that has lost its state
+// continues with the same one, and needs no backup.
+
+// fallbackGroupVersion is the only version of a fallback group.
+const fallbackGroupVersion = 1
+
+// EncodeFallbackState returns the state with which the range that is pinned to site starts.
+func EncodeFallbackState(site string) *wire.RangeModuleState {
+	initial, name := New(1), wire.FormatFallbackGroup(site)
+	initial.Groups[wire.GroupID(name)] = DecodeGroup(&wire.GroupRecord{
+		Name: name, Version: fallbackGroupVersion,
+		MaxBurstMs: uint32(directory.DefaultMaxBurst.Milliseconds()), QueueLimit: directory.DefaultQueueLimit,
+	})
+	return &wire.RangeModuleState{Module: uint32(wire.ModuleDirectory), State: initial.EncodeSnapshot()}
+}
+
+// IsFallback reports whether g is the fallback group of a site.
+func (g *Group) IsFallback() bool {
+	_, isFallback := wire.ParseFallbackGroup(g.Name)
+	return isFallback
+}
+
+// getMemberVersion returns the version that added a handset, or zero unless it is a member.
+func (g *Group) getMemberVersion(handsetID wire.ID) uint64 {
+	if g.IsFallback() {
+		return fallbackGroupVersion
+	}
+	return g.MemberVersions[handsetID]
+}

@@ -1,0 +1,103 @@
+// Package fallback tells handsets that their site is cut off, and which group still works there. It only advises:
+// the floor of a fallback group is decided by its pinned range, like any other. See docs/fallback.md.
+package fallback
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// announcementDelay follows the failure verdicts, which take up to 1.7 s, so that a shorter cut moves nobody.
+	// With the handset's queries, Talk moves about 3 s after the cut.
+	announcementDelay = 750 * time.Millisecond
+	// noticeInterval is how soon a handset that connects during a cut learns of it.
+	noticeInterval = time.Second
+)
+
+// announcer is one server's source of notices and answers. It has no timer while the site is connected.
+type announcer struct {
+	env      machine.Environment
+	endpoint *transport.Endpoint
+	ring     *overlay.Overlay
+	timer    *clock.Timer
+	// cutOffSince is zero unless the site is cut off from unreachableSites.
+	cutOffSince      clock.Time
+	unreachableSites []string
+	// hasQueried has the sessions that need no further notice in this round.
+	hasQueried map[*transport.Session]bool
+}
+
+// StartAnnouncer serves the handsets of endpoint.
+func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay) {
+	a := &announcer{env: env, endpoint: endpoint, ring: ring, hasQueried: map[*transport.Session]bool{}}
+	a.timer = env.Scheduler.NewTimer(a.sendNotices)
+	ring.OnMemberChange(func(server wire.ID) {
+		if a.cutOffSince != 0 || !ring.IsAlive(server) {
+			a.updateVerdict()
+		}
+	})
+	transport.HandleProto(endpoint, wire.KindFallbackQuery, transport.FromHandsets, a.handleQuery)
+}
+
+func (a *announcer) updateVerdict() {
+	var isCutOff bool
+	if a.unreachableSites, isCutOff = a.ring.ListUnreachableSites(); !isCutOff {
+		a.cutOffSince = 0
+		a.timer.Stop()
+		clear(a.hasQueried)
+	} else if a.cutOffSince == 0 {
+		a.cutOffSince = a.env.Scheduler.Now()
+		a.timer.ResetAfter(announcementDelay)
+	}
+}
+
+// findOfferedGroup returns the fallback group that this server offers to its handsets, or the empty string.
+func (a *announcer) findOfferedGroup() string {
+	site := a.ring.Self().Site
+	if a.cutOffSince == 0 || a.env.Scheduler.Since(a.cutOffSince) < announcementDelay ||
+		!a.ring.HasPinnedRange(site) || !a.reachesMajority(wire.GetPinnedRange(site)) {
+		return ""
+	}
+	return wire.FormatFallbackGroup(site)
+}
+
+// reachesMajority also counts the voters of an unreachable site that this server does not watch as down.
+func (a *announcer) reachesMajority(rangeID wire.RangeID) bool {
+	voters, reachableCount := a.ring.LocateRange(rangeID).ListVoters(), 0
+	for _, voter := range voters {
+		if member, _ := a.ring.GetMember(voter); a.ring.IsAlive(voter) && !slices.Contains(a.unreachableSites, member.Site) {
+			reachableCount++
+		}
+	}
+	return 2*reachableCount > len(voters)
+}
+
+func (a *announcer) sendNotices() {
+	a.timer.ResetAfter(noticeInterval)
+	if a.updateVerdict(); a.findOfferedGroup() != "" {
+		for _, session := range a.endpoint.ListHandsetSessions(wire.ProtocolVersion4) {
+			if !a.hasQueried[session] {
+				session.Send(wire.KindFallbackNotice, nil)
+			}
+		}
+	}
+	clear(a.hasQueried)
+}
+
+func (a *announcer) handleQuery(session *transport.Session, query *wire.FallbackQuery) {
+	answer := &wire.FallbackAnswer{IsCutOff: a.cutOffSince != 0, FallbackGroup: a.findOfferedGroup()}
+	if answer.FallbackGroup != "" {
+		a.hasQueried[session] = true
+		answer.AvailableGroups = slices.DeleteFunc(query.Groups, func(group []byte) bool {
+			return !a.reachesMajority(wire.ParseID(group).Range(a.ring.RangeCount()))
+		})
+	}
+	session.SendProto(wire.KindFallbackAnswer, answer)
+}

@@ -1,0 +1,232 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/cluster/storage"
+)
+
+// A pinned range is an ordinary Raft group whose placement is limited to one site. It differs in two ways: it can be
+// founded in a running overlay (spec/founding.pml), and its site may have only one server (spec/sole_voter.pml).
+
+// pinnedReadinessTimeout bounds how long after the start a pinned replica delays readiness. A fallback group that
+// has lost its majority must not take a server out of normal service.
+const pinnedReadinessTimeout = 10 * time.Second
+
+// ErrPinningRefused is wrapped by the errors that name an unmet precondition of the founding or the recovery of a
+// pinned range.
+var ErrPinningRefused = errors.New("nothing was changed")
+
+// InitializePinnedRange adds the replica of the founder self to a disk that InitializeDisk has just written. All other
+// arguments must be the same for each of voters. Tokens start above createdAt, and so above those of a replaced overlay.
+func InitializePinnedRange(
+	disk storage.Disk, self wire.ID, rangeCount int, site string, voters []wire.ID, createdAt time.Time,
+	initialModules ...*wire.RangeModuleState,
+) error {
+	generation := uint64(max(createdAt.Unix(), 1))
+	first := position{term: generation, index: 1}
+	initial := snapshot{last: first, configuration: newConfiguration(generation, first, voters), modules: initialModules}
+	batch := &storage.Batch{Sync: true}
+	putFirstReplica(batch, disk, self, wire.GetPinnedRange(site), rangeCount, initial)
+	return disk.Commit(batch)
+}
+
+// SetPinnedState sets the source of the state with which the range of a site starts, also after the loss of all replicas.
+func (h *Host) SetPinnedState(encode func(site string) *wire.RangeModuleState) {
+	h.encodePinnedState = encode
+}
+
+// setRange stores or, with a nil r, removes the local replica of a range.
+func (h *Host) setRange(rangeID wire.RangeID, r *Range) {
+	if !rangeID.IsPinned() {
+		h.ranges[rangeID] = r
+		return
+	}
+	// A new slice, because the sweep deletes replicas while it iterates.
+	h.pinnedRanges = slices.DeleteFunc(slices.Clone(h.pinnedRanges), func(other *Range) bool { return other.id == rangeID })
+	if r != nil {
+		h.pinnedRanges = append(h.pinnedRanges, r)
+	}
+}
+
+func (h *Host) findPinnedRange(rangeID wire.RangeID) *Range {
+	if index := slices.IndexFunc(h.pinnedRanges, func(r *Range) bool { return r.id == rangeID }); index >= 0 {
+		return h.pinnedRanges[index]
+	}
+	return nil
+}
+
+func (h *Host) getOwnPinnedRange() wire.RangeID { return wire.GetPinnedRange(h.overlay.Self().Site) }
+
+// PinRange founds the range of site, from any server, unless it exists. Every server of the site must answer.
+func (h *Host) PinRange(site string, done func(error)) {
+	rangeID := wire.GetPinnedRange(site)
+	servers := h.overlay.ListPinnedServers(rangeID)
+	founderIndex := slices.IndexFunc(servers, h.canLead)
+	switch {
+	case h.overlay.HasPinnedRange(site):
+		done(nil)
+	case h.overlay.ClusterVersion() < wire.ProtocolVersion4:
+		done(fmt.Errorf("a fallback group needs protocol version %d on every server, but one has version %d; "+
+			"finish the upgrade first: %w", wire.ProtocolVersion4, h.overlay.ClusterVersion(), ErrPinningRefused))
+	case founderIndex < 0:
+		done(fmt.Errorf("site %q has no active server that answers: %w", site, ErrPinningRefused))
+	default:
+		request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_FOUND, 0, nil)
+		h.callServer(servers[founderIndex], request, RequestTimeout, func(result []byte, err error) {
+			if err != nil {
+				done(h.newSilenceError(servers[founderIndex : founderIndex+1]))
+			} else if len(result) > 0 {
+				done(h.newSilenceError(splitIDs(result)))
+			} else {
+				done(nil)
+			}
+		})
+	}
+}
+
+func splitIDs(concatenated []byte) (ids []wire.ID) {
+	for encoded := range slices.Chunk(concatenated, wire.IDSize) {
+		ids = append(ids, wire.ParseID(encoded))
+	}
+	return ids
+}
+
+func (h *Host) newSilenceError(servers []wire.ID) error {
+	return fmt.Errorf("%s did not answer, and may serve the fallback group; start or remove each: %w",
+		strings.Join(h.overlay.ListServerNames(servers, nil), ", "), ErrPinningRefused)
+}
+
+// foundRange creates the first replica of this site's range if no server of the site has one, or is founding it too.
+// The result lists those that did not say so.
+func (h *Host) foundRange(rangeID wire.RangeID, respond func(silentServers []byte, err error)) {
+	if rangeID != h.getOwnPinnedRange() || h.isFounding || !h.overlay.IsJoined() {
+		respond(nil, ErrNotLeader)
+		return
+	}
+	h.isFounding = true
+	var silentServers []byte
+	hasReplica := false
+	peers := slices.DeleteFunc(h.overlay.ListPinnedServers(rangeID), func(id wire.ID) bool { return id == h.selfID })
+	rpc.VisitAll(peers, func(peer wire.ID, finish func()) {
+		request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_INSPECT, 0, nil)
+		h.callServer(peer, request, inspectionTimeout, func(report []byte, err error) {
+			if hasReplica = hasReplica || len(report) > 0; err != nil {
+				silentServers = append(silentServers, peer[:]...)
+			}
+			finish()
+		})
+	}, func() {
+		switch h.isFounding = false; {
+		case hasReplica || h.overlay.HasPinnedRange(h.overlay.Self().Site) || h.GetRange(rangeID) != nil:
+			respond(nil, nil)
+		case len(silentServers) > 0:
+			respond(silentServers, nil)
+		default:
+			h.beginGeneration(rangeID, func(err error) { respond(nil, err) })
+		}
+	})
+}
+
+// beginGeneration makes this server the only voter of a new generation. The controller of that waits for the leases
+// of earlier ones, and continues above their tokens.
+func (h *Host) beginGeneration(rangeID wire.RangeID, done func(error)) {
+	published := h.overlay.LocateRange(rangeID)
+	if old := h.GetRange(rangeID); old != nil {
+		published.Generation = max(published.Generation, old.Generation())
+	}
+	generation := h.computeNextGeneration(published.Generation)
+	h.rebuildRange(rangeID, mustMarshal(&wire.RangeRebuild{
+		Generation: generation, Term: max(published.Term+1, generation),
+	}), done)
+}
+
+// isPinnedSoleVoter reports whether no peer can tell this replica what its disk has lost.
+func (r *Range) isPinnedSoleVoter() bool {
+	voters := r.recovery.newest.listVoters()
+	return r.id.IsPinned() && len(voters) == 1 && voters[0].id == r.replicaID
+}
+
+// mayRestartAlone reports whether the Unix time has passed the generation of the previous process, and gossip could
+// have shown that other servers of the site have become voters. A site of one server cannot wait for gossip.
+func (h *Host) mayRestartAlone(rangeID wire.RangeID) bool {
+	isAlone := slices.Equal(h.overlay.ListPinnedServers(rangeID), []wire.ID{h.selfID})
+	return h.env.Scheduler.Since(h.startedAt) >= soleVoterDelay && (isAlone || h.overlay.IsJoined())
+}
+
+func (h *Host) restartSoleVoter(rangeID wire.RangeID) {
+	h.beginGeneration(rangeID, func(err error) {
+		if err != nil {
+			h.env.Logger.Error("cannot restart the only voter of a pinned range", "range", rangeID, "error", err)
+		}
+	})
+}
+
+// replaceLostSoleVoter treats an empty disk like an old one.
+func (h *Host) replaceLostSoleVoter() {
+	if !h.overlay.HasPinnedRange(h.overlay.Self().Site) {
+		return
+	}
+	rangeID := h.getOwnPinnedRange()
+	isSoleVoter := slices.Equal(h.overlay.LocateRange(rangeID).ListVoters(), []wire.ID{h.selfID})
+	if isSoleVoter && h.firstReplicaIDs[rangeID] == 0 && h.overlay.IsJoined() && h.mayRestartAlone(rangeID) {
+		h.restartSoleVoter(rangeID)
+	}
+}
+
+// isOutsidePinnedSite reports whether m is a voter from the time when the site of a pinned range had no server.
+func (r *Range) isOutsidePinnedSite(m member) bool {
+	record, _ := r.host.overlay.GetMember(m.server)
+	return r.id.IsPinned() && wire.GetPinnedRange(record.Site) != r.id
+}
+
+// isAwaitingPinnedReplica reports whether a rolling restart must wait, because the other voters of this site's range
+// count on this server.
+func (h *Host) isAwaitingPinnedReplica() bool {
+	r := h.GetRange(h.getOwnPinnedRange())
+	if r == nil || h.env.Scheduler.Since(h.startedAt) >= pinnedReadinessTimeout {
+		return false
+	}
+	voters := r.configuration.listVoters()
+	return len(voters) > 1 && !slices.ContainsFunc(voters, func(m member) bool { return !r.isReachable(m) }) &&
+		(!r.IsCurrent() || !r.mayVoteForSelf())
+}
+
+// hasPinnedReplica reports whether this server has a replica of a pinned range, or one counts on it.
+func (h *Host) hasPinnedReplica() bool {
+	return len(h.pinnedRanges) > 0 || slices.ContainsFunc(h.overlay.ListPinnedRanges(), func(rangeID wire.RangeID) bool {
+		return h.overlay.LocateRange(rangeID).HasReplica(h.selfID)
+	})
+}
+
+// selectPinnedSurvivor returns the server on which a forced recovery rebuilds a pinned range. Such a range is meant
+// to serve beyond a partition, so it refuses while any server is silent that has not been removed.
+func (s *survey) selectPinnedSurvivor(survivor wire.ID) (wire.ID, error) {
+	ring := s.host.overlay
+	silentServers := slices.DeleteFunc(wire.SortedIDs(s.hasAnswered), func(server wire.ID) bool {
+		record, _ := ring.GetMember(server)
+		return s.hasAnswered[server] || record.State == overlay.StateLeft
+	})
+	if len(silentServers) > 0 {
+		return wire.ID{}, s.host.newSilenceError(silentServers)
+	}
+	servers := slices.DeleteFunc(ring.ListPinnedServers(s.rangeID), func(id wire.ID) bool { return !s.hasAnswered[id] })
+	if len(servers) == 0 || !slices.Contains(ring.ListPinnedRanges(), s.rangeID) {
+		return wire.ID{}, fmt.Errorf("the site has no server or no fallback group: %w", ErrPinningRefused)
+	}
+	return cmp.Or(survivor, servers[0]), nil
+}
+
+// PingRange passes nil to done if a leader of the range confirms its majority within timeout.
+func (h *Host) PingRange(rangeID wire.RangeID, timeout time.Duration, done func(error)) {
+	ping := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil)
+	h.callLeader(ping, timeout, func(_ []byte, err error) { done(err) })
+}

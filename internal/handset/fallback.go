@@ -1,0 +1,181 @@
+package handset
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/subscription"
+	"ringtalk/internal/network/transport"
+)
+
+// EventFallbackChanged reports a new result of Handset.Fallback.
+const EventFallbackChanged EventType = "fallback_changed"
+
+const (
+	// The first promptQueryCount queries are promptQueryInterval apart, because the servers of a site notice a cut at
+	// different times. No decision precedes decisiveQueryCount of them, which a server of another site may answer.
+	promptQueryCount    = 10
+	promptQueryInterval = 250 * time.Millisecond
+	decisiveQueryCount  = 2
+	queryInterval       = time.Second
+	// answerLifetime outlasts two lost queries.
+	answerLifetime = 3*queryInterval + queryInterval/2
+	// fallbackHangTime is how long a handset that has returned still hears the fallback group, in which the others
+	// may not have finished.
+	fallbackHangTime = 10 * time.Second
+)
+
+// Fallback says whether a site's fallback group stands in for the handset's own groups. The zero value is normal service.
+type Fallback struct {
+	// Group is the fallback group that the handset should hear, or empty.
+	Group string
+	// IsActive means that every server that the handset reaches is cut off.
+	IsActive bool
+	// AvailableGroups are the joined groups that have a majority nevertheless.
+	AvailableGroups []string
+}
+
+// fallbackAnswer is the latest answer of one server.
+type fallbackAnswer struct {
+	*wire.FallbackAnswer
+	receivedAt clock.Time
+	roundTrip  time.Duration
+}
+
+// fallbackMonitor queries all of the handset's servers from the first notice of a cut until none offers a group.
+type fallbackMonitor struct {
+	handset *Handset
+	timer   *clock.Timer
+	state   Fallback
+	// queryCount is zero while the monitor is idle.
+	queryCount int
+	answers    map[wire.ID]fallbackAnswer
+	// heardUntil is when state.Group is dropped.
+	heardUntil clock.Time
+}
+
+// Fallback returns the current state. The caller must not modify it, and joins its Group itself.
+func (h *Handset) Fallback() Fallback { return h.fallback.state }
+
+func (h *Handset) startFallbackMonitor() {
+	m := &h.fallback
+	m.handset, m.timer = h, h.env.Scheduler.NewTimer(m.sendQueries)
+	h.endpoint.Handle(wire.KindFallbackNotice, transport.FromServers, func(*transport.Session, []byte) {
+		if m.queryCount == 0 {
+			m.answers = map[wire.ID]fallbackAnswer{}
+			m.sendQueries()
+		}
+	})
+	transport.HandleProto(h.endpoint, wire.KindFallbackAnswer, transport.FromServers, m.handleAnswer)
+}
+
+func (m *fallbackMonitor) sendQueries() {
+	h := m.handset
+	if h.isClosed {
+		return
+	}
+	if m.updateState(); m.queryCount >= promptQueryCount && m.state.Group == "" && m.selectOffer() == "" {
+		m.queryCount, m.answers = 0, nil
+		return
+	}
+	query := &wire.FallbackQuery{}
+	for _, joined := range h.calls {
+		query.Groups = append(query.Groups, joined.group.Bytes())
+	}
+	for _, session := range h.pool.ListLiveSessions() {
+		if session.ProtocolVersion() >= wire.ProtocolVersion4 {
+			session.SendProto(wire.KindFallbackQuery, query)
+		}
+	}
+	if m.queryCount++; m.queryCount < promptQueryCount {
+		m.timer.ResetAfter(promptQueryInterval)
+	} else {
+		m.timer.ResetAfter(queryInterval)
+	}
+}
+
+func (m *fallbackMonitor) handleAnswer(session *transport.Session, answer *wire.FallbackAnswer) {
+	if _, isFallback := wire.ParseFallbackGroup(answer.FallbackGroup); !isFallback {
+		answer.FallbackGroup = ""
+	}
+	if m.queryCount > 0 && !m.handset.isClosed {
+		m.answers[session.Peer().ID] = fallbackAnswer{answer, m.handset.env.Scheduler.Now(), session.RoundTripTime()}
+		m.updateState()
+	}
+}
+
+// selectOffer prefers the group of the configured site, then the current one, then that of the nearest server.
+func (m *fallbackMonitor) selectOffer() string {
+	var offers []fallbackAnswer
+	for _, server := range wire.SortedIDs(m.answers) {
+		if m.answers[server].FallbackGroup != "" {
+			offers = append(offers, m.answers[server])
+		}
+	}
+	if len(offers) == 0 {
+		return ""
+	}
+	preferred := []string{m.state.Group, wire.FormatFallbackGroup(m.handset.config.Site)}
+	return slices.MinFunc(offers, func(a, b fallbackAnswer) int {
+		return cmp.Or(slices.Index(preferred, b.FallbackGroup)-slices.Index(preferred, a.FallbackGroup),
+			cmp.Compare(a.roundTrip, b.roundTrip))
+	}).FallbackGroup
+}
+
+func (m *fallbackMonitor) updateState() {
+	h, now := m.handset, m.handset.env.Scheduler.Now()
+	maps.DeleteFunc(m.answers, func(_ wire.ID, answer fallbackAnswer) bool {
+		return now.Sub(answer.receivedAt) >= answerLifetime
+	})
+	if m.queryCount <= decisiveQueryCount {
+		return
+	}
+	offered := m.selectOffer()
+	next := Fallback{Group: m.state.Group, IsActive: offered != ""}
+	for _, answer := range m.answers {
+		next.IsActive = next.IsActive && answer.IsCutOff
+	}
+	switch {
+	case next.IsActive:
+		next.Group, next.AvailableGroups, m.heardUntil = offered, m.listAvailableGroups(), now.Add(fallbackHangTime)
+	case offered != "" && h.isDispatcher(): // It may reach the other sites, while its crews do not.
+		next.Group, m.heardUntil = offered, now.Add(fallbackHangTime)
+	case now >= m.heardUntil && !m.hasBurst():
+		next.Group = ""
+	}
+	if next.Group != m.state.Group || next.IsActive != m.state.IsActive ||
+		!slices.Equal(next.AvailableGroups, m.state.AvailableGroups) {
+		m.state = next
+		h.emitEvent(Event{Type: EventFallbackChanged})
+	}
+}
+
+func (m *fallbackMonitor) listAvailableGroups() (groups []string) {
+	isAvailable := map[wire.ID]bool{}
+	for _, answer := range m.answers {
+		for _, group := range answer.AvailableGroups {
+			isAvailable[wire.ParseID(group)] = true
+		}
+	}
+	for _, joined := range m.handset.calls {
+		if isAvailable[joined.group] && !joined.group.IsFallbackGroup() {
+			groups = append(groups, joined.name)
+		}
+	}
+	return groups
+}
+
+// hasBurst reports whether the handset is hearing a burst in the fallback group.
+func (m *fallbackMonitor) hasBurst() bool {
+	c, err := m.handset.findJoinedCall(m.state.Group)
+	return err == nil && (c.cursor.isPlaying || c.getTime().Sub(c.buffer.LastArrival()) < subscription.BurstTimeout)
+}
+
+func (h *Handset) isDispatcher() bool {
+	return cmp.Or(h.profile.Role, h.Credentials().Role.String()) != identity.RoleCrew.String()
+}
