@@ -88,6 +88,10 @@ func writeBackup(
 	return s.printResponse(err, created, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %d ranges to %s. It does not hold the CA key; keep a copy of authority.key too.\n",
 			created.RangeCount, path)
+		if len(created.OmittedFallbackGroups) > 0 {
+			fmt.Fprintf(w, "It needs and holds nothing of %s; 'init' creates them again.\n",
+				strings.Join(created.OmittedFallbackGroups, ", "))
+		}
 		fmt.Fprintln(w, recordingBackupAdvice)
 	})
 }

@@ -87,7 +87,7 @@ func newHandsetRevokeCommand() *cobra.Command {
 func changeHandset(s *adminSession, change directory.HandsetChange, outcome string) error {
 	result, err := s.client.ChangeHandset(s.ctx, change)
 	if err != nil || !change.IssueCode {
-		return s.confirmChange(err, "handset", change.Name, outcome)
+		return confirmRevocation(s, result, err, change.Name, outcome)
 	}
 	return s.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "enrollment code of handset %q: %s (single use, valid until %s)\n",
@@ -96,7 +96,8 @@ func changeHandset(s *adminSession, change directory.HandsetChange, outcome stri
 }
 
 func deleteHandset(s *adminSession, args []string) error {
-	return s.confirmChange(s.client.DeleteHandset(s.ctx, args[0]), "handset", args[0], "deleted")
+	result, err := s.client.DeleteHandsetForResult(s.ctx, args[0])
+	return confirmRevocation(s, result, err, args[0], "deleted")
 }
 
 func showHandset(s *adminSession, args []string) error {

@@ -55,6 +55,7 @@ func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
 		listPendingRecordings(clusterStatus.Servers), strings.Clone)
 	printSection(w, "Ranges without a majority", clusterStatus.WithoutMajority, formatRange)
 	printSection(w, "Under-replicated ranges", clusterStatus.UnderReplicated, formatRange)
+	printUnavailableFallbackGroups(w, clusterStatus.FallbackGroups)
 	printSection(w, "Handoffs", clusterStatus.Handoffs, formatRange)
 	printQuality(w, clusterStatus.Quality)
 	warnOfMissingShare(w, clusterStatus)

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -132,6 +133,7 @@ func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) err
 		})
 	}
 	placements := overlay.PlaceRanges(members, d.RangeCount)
+	pinRange := d.planPinnedRanges(members)
 	var group errgroup.Group
 	group.SetLimit(initializationConcurrency)
 	for _, founder := range d.Founders {
@@ -140,7 +142,7 @@ func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) err
 				return err
 			}
 			dataDirectory := filepath.Join(d.GetServerDirectory(founder.Name), dataDirectoryName)
-			if err := initializeStore(dataDirectory, founder.Name, placements, initialModules); err != nil {
+			if err := initializeStore(dataDirectory, founder, placements, initialModules, pinRange); err != nil {
 				return fmt.Errorf("initialize %s: %w", dataDirectory, err)
 			}
 			return datadirectory.SaveMembers(dataDirectory, storedMembers)
@@ -149,15 +151,33 @@ func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) err
 	return group.Wait()
 }
 
+// planPinnedRanges returns the function that gives a founder its replica of its site's fallback group. An overlay of
+// one site cannot be cut off, and gets none.
+func (d *Deployment) planPinnedRanges(members []overlay.Member) func(storage.Disk, ServerSpec) error {
+	createdAt := time.Now()
+	return func(disk storage.Disk, founder ServerSpec) error {
+		if !slices.ContainsFunc(members, func(member overlay.Member) bool { return member.Site != founder.Site }) {
+			return nil
+		}
+		voters := overlay.PlacePinnedRange(members, founder.Site, d.RangeCount)
+		return replica.InitializePinnedRange(disk, wire.ServerID(founder.Name), d.RangeCount, founder.Site,
+			voters, createdAt, state.EncodeFallbackState(founder.Site))
+	}
+}
+
 func initializeStore(
-	dataDirectory, name string, placements [][]wire.ID, initialModules []*wire.RangeModuleState,
+	dataDirectory string, founder ServerSpec, placements [][]wire.ID, initialModules []*wire.RangeModuleState,
+	pinRange func(storage.Disk, ServerSpec) error,
 ) error {
 	disk, err := storage.OpenPebble(datadirectory.GetStorePath(dataDirectory), nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
-	err = replica.InitializeDisk(disk, wire.ServerID(name), len(placements), func(id wire.RangeID) []wire.ID {
+	err = replica.InitializeDisk(disk, wire.ServerID(founder.Name), len(placements), func(id wire.RangeID) []wire.ID {
 		return placements[id]
 	}, initialModules...)
+	if err == nil {
+		err = pinRange(disk, founder)
+	}
 	return errors.Join(err, disk.Close())
 }

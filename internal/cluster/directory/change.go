@@ -111,6 +111,8 @@ type Outcome struct {
 
 	// Approval is set if the change was an enrollment or a renewal.
 	Approval *wire.CertificateApproval
+	// UnconfirmedFallbackGroups may serve a handset that the change has revoked, until their site is reachable again.
+	UnconfirmedFallbackGroups []string
 }
 
 // FindError returns the first error among outcomes, or nil.

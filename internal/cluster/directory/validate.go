@@ -11,6 +11,7 @@ import (
 
 	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 )
 
 // Limits on groups and handsets.
@@ -24,12 +25,23 @@ const (
 	maxExpiryYear     = 2999
 )
 
+// ValidateReference is ValidateName for a name that is only read, and so may be that of a fallback group.
+func ValidateReference(kind, name string) error {
+	if site, isFallback := wire.ParseFallbackGroup(name); isFallback && kind == "group" {
+		return ValidateName("site", site)
+	}
+	return ValidateName(kind, name)
+}
+
 // ValidateName checks the name of a group, handset or tag; kind says which, for the error. The
 // rules keep a name intact in a URL, a command line and a spreadsheet cell.
 func ValidateName(kind, name string) error {
 	first, _ := utf8.DecodeRuneInString(name)
 	isForbidden := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError || r == ',' || r == ';' }
-	switch {
+	switch _, isFallback := wire.ParseFallbackGroup(name); {
+	case isFallback:
+		return apierror.New(apierror.CodeInvalid, "%s name %q is reserved for a site's fallback group, which has "+
+			"every handset as a member and cannot be changed", kind, name)
 	case name == "":
 		return apierror.New(apierror.CodeInvalid, "%s name is empty", kind)
 	case len(name) > identity.MaxNameLength:

@@ -224,9 +224,3 @@ func (s *survey) selectPinnedSurvivor(survivor wire.ID) (wire.ID, error) {
 	}
 	return cmp.Or(survivor, servers[0]), nil
 }
-
-// PingRange passes nil to done if a leader of the range confirms its majority within timeout.
-func (h *Host) PingRange(rangeID wire.RangeID, timeout time.Duration, done func(error)) {
-	ping := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil)
-	h.callLeader(ping, timeout, func(_ []byte, err error) { done(err) })
-}

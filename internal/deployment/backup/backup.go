@@ -46,6 +46,8 @@ type Manifest struct {
 	AuditPageCount int `json:"audit_page_count"`
 	// AlarmCount counts the unacknowledged alarms. Unless it is zero, alarms.json has them.
 	AlarmCount int `json:"alarm_count"`
+	// OmittedFallbackGroups names the fallback groups. Their pinned ranges store nothing that a restore needs.
+	OmittedFallbackGroups []string `json:"omitted_fallback_groups,omitempty"`
 	// PartialViews says why ranges, audit entries or alarms may be missing. It is empty in a complete backup.
 	PartialViews []string `json:"partial_views,omitempty"`
 }
@@ -72,6 +74,9 @@ func writeFile(ctx context.Context, client *admin.Client, output io.Writer, sele
 	manifest := Manifest{
 		FormatVersion: formatVersion, OverlayID: status.OverlayID,
 		RangeCount: status.RangeCount, CreatedAt: status.Time,
+	}
+	for _, group := range status.FallbackGroups {
+		manifest.OmittedFallbackGroups = append(manifest.OmittedFallbackGroups, group.Name)
 	}
 	conflicts := map[wire.RangeID]replaced.Conflict{}
 	if selectsReplaced {

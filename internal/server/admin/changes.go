@@ -24,6 +24,8 @@ type ChangeResult struct {
 	EnrollmentCode string         `json:"enrollment_code,omitempty"`
 	CodeExpiresAt  time.Time      `json:"code_expires_at,omitzero"`
 	Failure        *httpapi.Error `json:"failure,omitempty"`
+	// UnconfirmedFallbackGroups is that of directory.Outcome.
+	UnconfirmedFallbackGroups []string `json:"unconfirmed_fallback_groups,omitempty"`
 }
 
 // FindFailure returns the first failure among results, or nil.
@@ -62,7 +64,10 @@ func applyChanges[Change any](r *request, submit submitFunc[Change], changes []C
 func (r ChangeResult) isUnanswered() bool { return r.Failure != nil && !httpapi.IsRefusal(r.Failure) }
 
 func newChangeResult(outcome directory.Outcome) ChangeResult {
-	result := ChangeResult{EnrollmentCode: outcome.EnrollmentCode, CodeExpiresAt: outcome.CodeExpiresAt}
+	result := ChangeResult{
+		EnrollmentCode: outcome.EnrollmentCode, CodeExpiresAt: outcome.CodeExpiresAt,
+		UnconfirmedFallbackGroups: outcome.UnconfirmedFallbackGroups,
+	}
 	if outcome.Err != nil {
 		result.Failure = convertError(outcome.Err)
 	}

@@ -78,6 +78,7 @@ func NewHandler(config Config) *Handler {
 	h.addAuditRoutes()
 	h.addServerRoutes()
 	h.addRangeRoutes()
+	h.addFallbackRoutes()
 	h.addLossRoutes()
 	h.addUploadRoutes()
 	h.addFloorRoutes()

@@ -177,5 +177,11 @@ func (c *Client) ChangeHandsets(ctx context.Context, changes []directory.Handset
 
 // DeleteHandset revokes a handset, deletes its record and removes it from its groups.
 func (c *Client) DeleteHandset(ctx context.Context, name string) error {
-	return c.callPrepared(ctx, http.MethodDelete, joinPath(handsetsPath, name), nil, nil)
+	_, err := c.DeleteHandsetForResult(ctx, name)
+	return err
+}
+
+// DeleteHandsetForResult is DeleteHandset, and also returns the fallback groups that have not confirmed it.
+func (c *Client) DeleteHandsetForResult(ctx context.Context, name string) (ChangeResult, error) {
+	return callPreparedForResult[ChangeResult](ctx, c, http.MethodDelete, joinPath(handsetsPath, name), nil)
 }

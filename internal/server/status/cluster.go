@@ -88,6 +88,7 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
 	}
+	status.FallbackGroups = s.describeFallbackGroups(status.Sites, reports)
 	if len(lostNames) > 0 {
 		status.RecoveryCommand = FormatRecoveryCommand(lostNames)
 	}

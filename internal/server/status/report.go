@@ -36,7 +36,7 @@ func (s *Service) buildReport(includesRanges bool) (report, error) {
 		return result, nil
 	}
 	result.Quality, result.Losses = s.Quality.SumWindow(), s.DescribeLosses()
-	result.UnavailableGroups = map[wire.RangeID][]string{}
+	result.Available, result.UnavailableGroups = s.listAvailablePinnedRanges(), map[wire.RangeID][]string{}
 	for _, local := range s.Host.ListLocalRanges() {
 		if hasMajority, _ := s.AssessRange(local); hasMajority {
 			result.Available = append(result.Available, local.ID())

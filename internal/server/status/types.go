@@ -42,6 +42,8 @@ type Cluster struct {
 	// UnlistedRangeCount counts the ranges of WithoutMajority whose groups no replica has reported. Unless it is
 	// zero, more groups than those of GroupsWithoutMajority may be affected.
 	UnlistedRangeCount int `json:"unlisted_range_count"`
+	// FallbackGroups is ordered by site. Their ranges are in none of the other lists.
+	FallbackGroups []FallbackGroup `json:"fallback_groups"`
 	Losses
 	// Quality is ordered by site, and omits the sites without reports.
 	Quality []quality.Site `json:"quality"`

@@ -41,18 +41,19 @@ func (l *List) ConfirmEnforcement(
 	}
 	var revision *wire.DirectoryRevision
 	var check func()
-	deadline := l.Env.Scheduler.Now().Add(enforcementTimeout)
+	startedAt := l.Env.Scheduler.Now()
 	check = func() {
 		if revision == nil && !slices.ContainsFunc(indexes, isUnlisted) {
 			revision = l.revision
 		}
-		unconfirmedCount := l.pollRanges(revision)
-		if unconfirmedCount > 0 && l.Env.Scheduler.Now() < deadline {
+		unconfirmedCount, elapsed := l.pollRanges(l.ListRanges(), revision), l.Env.Scheduler.Since(startedAt)
+		fallbackGroups, isAwaited := l.pollFallbackGroups(revision)
+		if unconfirmedCount > 0 && elapsed < enforcementTimeout || isAwaited && elapsed < pinnedEnforcementTimeout {
 			l.Env.Scheduler.AfterFunc(enforcementCheckInterval, check)
 			return
 		}
 		for _, index := range indexes {
-			if unconfirmedCount > 0 {
+			if outcomes[index].UnconfirmedFallbackGroups = fallbackGroups; unconfirmedCount > 0 {
 				outcomes[index].Err = fmt.Errorf(
 					"handset %q is revoked on the reachable servers, but no majority of %d ranges has "+
 						"confirmed it. If their servers are running, they serve the handset until they are reachable again",
@@ -66,16 +67,16 @@ func (l *List) ConfirmEnforcement(
 	check()
 }
 
-// pollRanges counts the ranges in which no majority has confirmed revision, and asks their voters again. If revision
-// is nil, all count.
-func (l *List) pollRanges(revision *wire.DirectoryRevision) (unconfirmedCount int) {
+// pollRanges counts those of rangeIDs in which no majority has confirmed revision, and asks their voters again. If
+// revision is nil, all count.
+func (l *List) pollRanges(rangeIDs []wire.RangeID, revision *wire.DirectoryRevision) (unconfirmedCount int) {
 	ring := l.Overlay
 	if revision == nil {
-		return ring.RangeCount()
+		return len(rangeIDs)
 	}
 	hasConfirmed := func(server wire.ID) bool { return server == ring.SelfID() || !revision.IsAfter(l.confirmed[server]) }
 	behind := map[wire.ID]struct{}{}
-	for _, rangeID := range l.ListRanges() {
+	for _, rangeID := range rangeIDs {
 		voters := ring.LocateRange(rangeID).ListVoters()
 		if unconfirmed := slices.DeleteFunc(slices.Clone(voters), hasConfirmed); 2*len(unconfirmed) >= len(voters) {
 			unconfirmedCount++
