@@ -28,8 +28,8 @@ func (a *analysis) checkFallback(handsets map[string]*handsetHistory) {
 			required := interval{cut.start + maxFallbackDelay, min(cut.end, a.endTime)}
 			// The failure of one of the site's servers may end the fallback.
 			for _, failure := range a.faults.scheduled {
-				if failure.start > cut.start {
-					required.end = min(required.end, failure.start)
+				if failure.Time > cut.start {
+					required.end = min(required.end, failure.Time)
 				}
 			}
 			if required.start < required.end && !slices.ContainsFunc(periods, required.isWithin) {
