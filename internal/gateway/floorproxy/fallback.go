@@ -1,0 +1,27 @@
+package floorproxy
+
+import "ringtalk/client"
+
+// The tones by which an endpoint hears that it is in its site's fallback group, and that it has returned.
+var (
+	ToneFallback = Tone{1000, 1000, 500, 500, 0, 1000, 1000, 500, 500, 0, 1000, 1000, 500, 500}
+	ToneReturned = Tone{500, 500, 1000, 1000, 0, 500, 500, 1000, 1000}
+)
+
+// CanRedirect reports whether no hold is in progress or ending.
+func (p *Proxy) CanRedirect() bool { return p.press.state <= stateRequested }
+
+// Redirect moves the open request and the queued speech to group, and announces that with tone. The owner has joined
+// group. Alarms keep their group. It requires CanRedirect.
+func (p *Proxy) Redirect(group string, tone Tone) {
+	if p.press.state == stateRequested {
+		p.Handset.Release(p.Group)
+	}
+	p.Group, p.press, p.talkerBurst = group, press{}, client.Event{}
+	p.queueNotice(tone)
+	p.AnnounceFloor()
+	p.updatePress()
+}
+
+// IsHearingBurst reports whether another handset's burst is in progress.
+func (p *Proxy) IsHearingBurst() bool { return p.talkerBurst.Token != 0 }

@@ -1,0 +1,25 @@
+import type { FallbackState } from "../protocol/protocol";
+
+/** Equals wire.fallbackPrefix. */
+export const FALLBACK_PREFIX = "_fallback-";
+
+/** The fallback group of a site that is cut off. It is never stored, and never changes the selection. */
+export class Fallback {
+  state: FallbackState = {};
+  /** Whether the user has chosen the fallback group although the selected one works. */
+  isChosen = false;
+
+  /** Returns whether state is a change. */
+  applyState(state: FallbackState): boolean {
+    if (JSON.stringify(state) === JSON.stringify(this.state)) return false;
+    this.isChosen &&= state.group === this.state.group;
+    this.state = state;
+    return true;
+  }
+
+  /** Equals client.Handset.TalkGroup. */
+  redirect(selected: string | undefined): string | undefined {
+    const { group, isActive, availableGroups = [] } = this.state;
+    return this.isChosen || (isActive && !availableGroups.includes(selected ?? "")) ? group : selected;
+  }
+}

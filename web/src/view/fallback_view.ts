@@ -1,0 +1,25 @@
+// What the page says while its site is cut off.
+import { FALLBACK_PREFIX } from "../core/group/fallback";
+import type { Session } from "../core/session";
+
+/** Returns the name by which users know group. */
+export function formatGroupName(group: string): string {
+  return group.startsWith(FALLBACK_PREFIX) ? `Fallback ${group.slice(FALLBACK_PREFIX.length)}` : group;
+}
+
+export function describeFallback({ membership }: Session): { text: string; detail: string } | undefined {
+  const { group, isActive } = membership.fallback.state;
+  if (!group) return undefined;
+  const name = formatGroupName(group);
+  if (!isActive)
+    return { text: `Your groups work. You still hear ${name}.`, detail: "It ends by itself." };
+  return membership.talkGroup === group
+    ? {
+        text: `Your site is cut off. Talk goes to ${name}.`,
+        detail: "Every crew and dispatcher in the site hears it. Talk returns by itself.",
+      }
+    : {
+        text: `Your site is cut off, but ${membership.talkGroup ?? "your group"} works in it.`,
+        detail: `You also hear ${name}, in which the other crews talk.`,
+      };
+}
