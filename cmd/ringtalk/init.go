@@ -57,6 +57,8 @@ func newInitCommand() *cobra.Command {
 			return nil
 		},
 	})
+	command.Flags().BoolVar(&spec.OmitsFallbackGroups, "no-fallback-groups", false,
+		"give the sites no fallback group, in which every enrolled handset may talk and listen")
 	command.Flags().IntVar(&spec.RangeCount, "ranges", 0, "number of ranges, which can never change (default 256 to 4096, by the number of servers)")
 	command.Flags().StringVar(&authorityPath, "authority", "", "reuse both CAs of a lost overlay, given its authority.key `file`, for a restore")
 	command.Flags().DurationVar(&spec.Options.HoldDown, "hold-down", 0, "how long a server is down before its replicas are replaced (default 1m)")

@@ -39,6 +39,8 @@ const (
 
 // Spec describes a new overlay.
 type Spec struct {
+	// OmitsFallbackGroups leaves them to `ringtalk fallback add`.
+	OmitsFallbackGroups bool `yaml:"-"`
 	// RangeCount can never change. Zero selects it from the number of founders.
 	RangeCount int `yaml:"range_count"`
 	// Founders hold the first replicas. All of them must start once before every range serves.

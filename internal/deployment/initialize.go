@@ -156,7 +156,8 @@ func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) err
 func (d *Deployment) planPinnedRanges(members []overlay.Member) func(storage.Disk, ServerSpec) error {
 	createdAt := time.Now()
 	return func(disk storage.Disk, founder ServerSpec) error {
-		if !slices.ContainsFunc(members, func(member overlay.Member) bool { return member.Site != founder.Site }) {
+		isElsewhere := func(member overlay.Member) bool { return member.Site != founder.Site }
+		if d.OmitsFallbackGroups || !slices.ContainsFunc(members, isElsewhere) {
 			return nil
 		}
 		voters := overlay.PlacePinnedRange(members, founder.Site, d.RangeCount)

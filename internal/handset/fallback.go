@@ -88,7 +88,9 @@ func (m *fallbackMonitor) sendQueries() {
 		query.Groups = append(query.Groups, joined.group.Bytes())
 	}
 	for _, session := range h.pool.ListLiveSessions() {
-		if session.ProtocolVersion() >= wire.ProtocolVersion4 {
+		// All streams of a Feed pass through its server, so what the others reach does not matter.
+		isRelevant := h.feed.Feed == nil || session.Peer().ID == h.feed.server
+		if isRelevant && session.ProtocolVersion() >= wire.ProtocolVersion4 {
 			session.SendProto(wire.KindFallbackQuery, query)
 		}
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	SiteCount int
 	// RangeCount of zero means the default of deployment.Spec.
 	RangeCount int
+	// OmitsFallbackGroups is that of deployment.Spec.
+	OmitsFallbackGroups bool
 	// UsesTLS serves HTTPS on loopback too.
 	UsesTLS bool
 	// Options applies to every server. Isolate requires Options.FaultInjection.
@@ -81,7 +83,9 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 			cluster.Close()
 		}
 	}()
-	spec := deployment.Spec{RangeCount: config.RangeCount, Options: config.Options}
+	spec := deployment.Spec{
+		RangeCount: config.RangeCount, Options: config.Options, OmitsFallbackGroups: config.OmitsFallbackGroups,
+	}
 	var names []string
 	for range config.ServerCount {
 		founder, err := cluster.completeSpec(deployment.ServerSpec{})

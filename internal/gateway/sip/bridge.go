@@ -39,6 +39,7 @@ type bridge struct {
 	listener *groupListener
 	// hasEmergency means that this call, and not only another of its account, has raised an alarm.
 	hasEmergency bool
+	fallback     client.Fallback
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
@@ -87,6 +88,7 @@ func (b *bridge) run(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			b.updateState(func() {
+				b.followFallback()
 				b.proxy.Tick()
 				b.sendAudioPacket(b.downlink.GeneratePacket(time.Now()))
 			})
@@ -135,7 +137,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.handset, b.listener = &callHandset{handset, b.account, []string{b.proxy.AlarmGroup}}, listener
-	b.proxy.Handset, b.isRunning = b.handset, true
+	b.proxy.Handset, b.isRunning, b.fallback = b.handset, true, handset.Fallback()
 	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
 	b.reportHearing()
 }
@@ -194,6 +196,10 @@ func (b *bridge) handleEvent(event client.Event) {
 			b.proxy.HandleEvent(event)
 		}
 		b.continueEmergency()
+		if event.Type == client.EventFallbackChanged {
+			b.fallback = b.handset.Fallback()
+		}
+		b.followFallback()
 	})
 }
 

@@ -148,6 +148,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 	c.announceAlarm(handset)
 	err = handset.Join(c.group)
 	c.account.resumeQueuedSpeech(listener)
+	c.bridge.updateState(c.bridge.followFallback)
 	if c.isEmergency {
 		c.bridge.beginEmergency()
 		// The call is answered without waiting for a server, and hears the group once it is admitted.

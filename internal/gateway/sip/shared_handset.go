@@ -37,6 +37,9 @@ type groupListener struct {
 	bridge *bridge
 	// isRestored means that the listener must not replace another.
 	isRestored bool
+	// isInFallback means that group is a fallback group. The listener then has an entry for ownGroup too.
+	isInFallback bool
+	ownGroup     string
 
 	connection *handsetConnection
 	detached   chan struct{}
@@ -122,6 +125,10 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	connection := listener.connection
 	connection.handset.Leave(listener.group)
 	delete(connection.listeners, listener.group)
+	if listener.isInFallback {
+		connection.handset.Leave(listener.ownGroup)
+		delete(connection.listeners, listener.ownGroup)
+	}
 	s.closeIfUnused()
 }
 
@@ -214,7 +221,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 	}
 	config.OnEvent = func(event client.Event) {
 		s.handleEvent(connection, event)
-		for _, listener := range s.listListeners(connection, event.Group) {
+		for _, listener := range s.listListeners(connection, getAudience(event)) {
 			listener.onEvent(event)
 		}
 	}
@@ -312,8 +319,8 @@ func (s *sharedHandset) stop() {
 func (s *sharedHandset) listListeners(connection *handsetConnection, group string) (listeners []*groupListener) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, listener := range connection.listeners {
-		if group == "" || listener.group == group {
+	for key, listener := range connection.listeners {
+		if key == listener.group && (group == "" || key == group) {
 			listeners = append(listeners, listener)
 		}
 	}
