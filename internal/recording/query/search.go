@@ -110,7 +110,7 @@ func validateOptionalName(kind, name string) error {
 	if name == "" {
 		return nil
 	}
-	return directory.ValidateName(kind, name)
+	return directory.ValidateReference(kind, name)
 }
 
 // Search asks the stores for one page of recordings.

@@ -124,7 +124,7 @@ func (s *Service) FetchDeliveries(group string, token uint64, done func([]Delive
 
 // collectEvidence reads the receipts of handset, or of all handsets if it is nil.
 func (s *Service) collectEvidence(group string, token uint64, handset []byte, done func(*evidence, error)) {
-	if err := directory.ValidateName("group", group); err != nil {
+	if err := directory.ValidateReference("group", group); err != nil {
 		done(nil, err)
 		return
 	}

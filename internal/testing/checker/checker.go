@@ -94,6 +94,7 @@ func (c *Checker) Check(options Options) (*Report, error) {
 	run.checkAlarms(c.handsets)
 	run.checkOverloadRecovery(c)
 	run.checkReconnections(c)
+	run.checkFallback(c.handsets)
 	duration := options.Duration
 	if duration == 0 && run.presses.start < run.presses.end {
 		duration = (run.presses.end - run.presses.start).Duration()

@@ -57,6 +57,8 @@ var (
 	ruleNoReconnection        = rule{"P9", "no_reconnection"}
 	ruleRemovedListener       = rule{"other", "removed_listener"}
 	ruleRemovedTalker         = rule{"other", "removed_talker"}
+	ruleNoFallback            = rule{"other", "no_fallback"}
+	ruleNeedlessFallback      = rule{"other", "needless_fallback"}
 	ruleMaxBurst              = rule{"other", "max_burst"}
 )
 

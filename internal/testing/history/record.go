@@ -54,6 +54,9 @@ const (
 	TypeConnected Type = "connected" // Handset; it receives all of its groups, for the first time since its restart
 	TypeOverload  Type = "overload"  // EndTime; the workload may exceed the servers' capacity
 
+	TypeSiteCut  Type = "site_cut" // Handset, EndTime; it reaches only its own site, which has a fallback group
+	TypeFallback Type = "fallback" // Handset; InFallback from now on, or not
+
 	TypeLinkModel Type = "link_model" // Model; only with outages or traces
 	TypeLink      Type = "link"       // Handset, Site, Seed; Time is the start of the link's schedule
 
@@ -104,7 +107,8 @@ type Record struct {
 	// Suspended means that the offline handset keeps its state, so its requests must still end.
 	Suspended bool `json:"suspended,omitzero"`
 	// Restarted means that the handset has lost its state, and that a connected record is due.
-	Restarted bool `json:"restarted,omitzero"`
+	Restarted  bool `json:"restarted,omitzero"`
+	InFallback bool `json:"in_fallback,omitzero"`
 	// CatchUp means that the member fetches each burst that it missed.
 	CatchUp     bool `json:"catch_up,omitzero"`
 	CaptureTime Time `json:"capture_t,omitzero"`
@@ -194,7 +198,7 @@ func (r *Record) Validate() error {
 	switch r.Type {
 	case TypeJoin, TypeLeave, TypeRecovered:
 		isValid, requirement = r.Handset != "" && r.Group != "", "handset and group"
-	case TypeOffline, TypeOnline, TypeConnected, TypeAlarmRaised, TypeAlarmStored:
+	case TypeOffline, TypeOnline, TypeConnected, TypeAlarmRaised, TypeAlarmStored, TypeSiteCut, TypeFallback:
 		isValid, requirement = r.Handset != "", "handset"
 	case TypeRequest:
 		isValid, requirement = r.Handset != "" && r.Group != "" && r.Request != "", "handset, group and request"

@@ -56,6 +56,11 @@ func (r *Recorder) RecordRecovered(now Time, group string, token uint64, frameCo
 	})
 }
 
+// RecordFallback records whether the handset uses its site's fallback group from now on.
+func (r *Recorder) RecordFallback(now Time, isActive bool) {
+	r.sink.Add(&Record{Type: TypeFallback, Time: now, Handset: r.handset, InFallback: isActive})
+}
+
 // RecordAlarmRaised records the alarm of an emergency press.
 func (r *Recorder) RecordAlarmRaised(now Time, sequence uint64) {
 	r.sink.Add(&Record{Type: TypeAlarmRaised, Time: now, Handset: r.handset, Sequence: sequence})

@@ -76,6 +76,8 @@ type Config struct {
 	ServerLinkPacketsPerSecond int
 	// DiskLatency is the mean duration of a write. Default 2 ms.
 	DiskLatency time.Duration
+	// HasFallbackGroups gives each site a fallback group, as the initialization of a real overlay does.
+	HasFallbackGroups bool
 	// HoldDown is overlay.Config.HoldDown.
 	HoldDown time.Duration
 	// DurableMarkerCount is how many servers, from the first on, have Server.HasDurableMarker.
@@ -181,6 +183,9 @@ func (c *Cluster) startFounders() error {
 	for _, server := range c.Servers {
 		if err := replica.InitializeDisk(server.Disk, server.ID, c.config.RangeCount, placeRange); err != nil {
 			return fmt.Errorf("initialize the disk of %s: %w", server.Name(), err)
+		}
+		if err := c.initializePinnedRange(server, founders); err != nil {
+			return err
 		}
 		server.knownMembers = founders
 		server.SaveDiskCopy()

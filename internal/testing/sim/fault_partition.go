@@ -15,6 +15,19 @@ const (
 // InjectPartition separates servers and handsets, which still reach each other, from all other
 // nodes. Those handsets do not count as connected meanwhile.
 func (c *Cluster) InjectPartition(servers []*Server, handsets []*Handset) *Fault {
+	fault := c.separateNodes(servers, handsets)
+	for _, insider := range handsets {
+		insider.faultCount++
+		insider.user.RecordSuspend(c.getHistoryTime())
+		fault.reverts = append(fault.reverts, func() {
+			insider.faultCount--
+			insider.user.RecordOnline(c.getHistoryTime())
+		})
+	}
+	return fault
+}
+
+func (c *Cluster) separateNodes(servers []*Server, handsets []*Handset) *Fault {
 	fault := c.InjectServerFault(workload.ActionIsolate, servers...)
 	fault.Record.Action = string(actionPartition)
 	c.quorum.startTracking()
@@ -31,14 +44,6 @@ func (c *Cluster) InjectPartition(servers []*Server, handsets []*Handset) *Fault
 				fault.cutLink(user.Host, insider.Host)
 			}
 		}
-	}
-	for _, insider := range handsets {
-		insider.faultCount++
-		insider.user.RecordSuspend(c.getHistoryTime())
-		fault.reverts = append(fault.reverts, func() {
-			insider.faultCount--
-			insider.user.RecordOnline(c.getHistoryTime())
-		})
 	}
 	return fault
 }

@@ -184,6 +184,7 @@ func (h *Handset) handleEvent(event handset.Event) {
 	h.user.HandleEvent(h.getHistoryTime(), event)
 	h.catchUp(event)
 	h.noteStoredBurst(event)
+	h.followFallback(event)
 	if joined := h.findMembership(event.Group); joined != nil {
 		switch event.Type {
 		case handset.EventJoined, handset.EventInterrupted, handset.EventJoinRefused:

@@ -50,6 +50,9 @@ func selectKind(seed uint64) scenarioKind {
 	if seed >= FirstOutageSeed && seed < FirstOutageSeed+FirstLinkSeed {
 		return kindOutage
 	}
+	if seed >= FirstFallbackSeed && seed < FirstFallbackSeed+FirstLinkSeed {
+		return kindFallback
+	}
 	if seed >= FirstLinkSeed {
 		return linkKinds[seed%uint64(len(linkKinds))]
 	}
@@ -191,6 +194,8 @@ func (s *scenario) runFaultPhase() {
 	case kindOutage:
 		duration = outagePhaseDuration
 		s.repeatRandomly(time.Second, s.startOutage)
+	case kindFallback:
+		s.scheduleSiteCuts()
 	case kindSiteLink:
 		s.repeatRandomly(time.Second, s.cutSiteLink)
 	case kindDelayStep:
@@ -203,7 +208,7 @@ func (s *scenario) runFaultPhase() {
 	}
 	s.endTime = s.Now() + duration
 	s.repeatRandomly(pressInterval, s.pressRandomly)
-	if s.kind != kindLargeRing && s.random.IntN(2) == 0 {
+	if s.kind != kindLargeRing && s.kind != kindFallback && s.random.IntN(2) == 0 {
 		s.scheduleDirectoryChanges()
 	}
 	s.RunFor(duration)

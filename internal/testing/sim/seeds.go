@@ -60,6 +60,8 @@ func runScenario(result *Result, options SeedOptions) error {
 		shareCores(&config, random)
 	case kindOutage:
 		config.DurableMarkerCount = sampleElement(random, 0, 0, 2, maxServerCount)
+	case kindFallback:
+		enableFallbackGroups(&config, random)
 	case kindSiteLink:
 		config.SiteCount = 3
 	case kindDelayStep:

@@ -65,6 +65,20 @@ func TestOutageSeedsPassAndCoverTheirFaults(t *testing.T) {
 	}
 }
 
+func TestFallbackSeedsPassAndCoverTheirFaults(t *testing.T) {
+	const seedCount = 12
+	var totals Totals
+	requirePass := func(result Result) {
+		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
+		totals.AddResult(result)
+	}
+	workerCount := runtime.GOMAXPROCS(0)
+	require.NoError(t, RunSeeds(t.Context(), FirstFallbackSeed, seedCount, workerCount, SeedOptions{}, requirePass))
+	for _, name := range []string{"fallback_press", "fallback_voter_failure", "small_site_failure"} {
+		assert.Contains(t, totals.Coverage, name)
+	}
+}
+
 func TestOverloadSeedsPass(t *testing.T) {
 	const seedCount = 1
 	requirePass := func(result Result) {
