@@ -12,9 +12,9 @@ func (h *Handset) PressEmergency() (group string, request RequestID, err error) 
 
 // SelectEmergencyGroup selects and returns the emergency group of the handset's profile. Without one it keeps the
 // selected group if the handset may talk in it, and otherwise selects one in which it may. The previous group stays
-// scanned.
+// scanned. While a Fallback replaces that group, it returns the fallback group.
 func (h *Handset) SelectEmergencyGroup() (group string) {
-	h.runOnLoop(func() { group = h.scanner.selectTalkGroup() })
+	h.runOnLoop(func() { group = h.scanner.fallback.redirect(h.scanner.selectTalkGroup()) })
 	return group
 }
 

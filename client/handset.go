@@ -74,6 +74,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		if !config.ReportsPlayout { // Otherwise only the gateway's user knows what it has heard.
 			h.trackReadBacks()
 		}
+		h.scanner.getFallback = h.inline.Fallback
 		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
 		h.inline.core.SetOutputQueue(func(group string, token uint64) { h.callbacks.pushEnd(h.inline.Now(), group, token) })
 		h.callbacks.confirmEnd = h.confirmEnd

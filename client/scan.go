@@ -47,15 +47,17 @@ type scannedGroup struct {
 
 // scanner applies a Selection. It belongs to the loop's goroutine.
 type scanner struct {
-	subscriber subscriber
-	onEvent    func(Event)
-	onFrame    func(Frame)
-	getTime    func() time.Time
+	subscriber  subscriber
+	onEvent     func(Event)
+	onFrame     func(Frame)
+	getTime     func() time.Time
+	getFallback func() Fallback
 	// activeAt is the latest activeAt of any group.
 	activeAt time.Time
 
 	selection Selection
-	// priorityOrder caches selection.listGroups().
+	fallback  Fallback
+	// priorityOrder caches listGroups().
 	priorityOrder []string
 	// unjoinedGroups has the groups of priorityOrder whose Join failed.
 	unjoinedGroups []string
@@ -110,7 +112,8 @@ func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) 
 		selection.followProfile(profile, cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
 	if !reflect.DeepEqual(selection, s.selection) {
-		s.selection, s.priorityOrder, s.unjoinedGroups = selection, selection.listGroups(), selection.listGroups()
+		s.selection = selection
+		s.priorityOrder, s.unjoinedGroups = s.listGroups(), s.listGroups()
 		s.onEvent(Event{Type: EventSelectionChanged, Group: selection.Selected})
 		s.leaveUnusedGroups()
 	}
@@ -175,6 +178,9 @@ func (s *scanner) setPressOpen(name string, isOpen bool) {
 }
 
 func (s *scanner) handleEvent(event Event) {
+	if event.Type == EventFallbackChanged {
+		s.followFallback()
+	}
 	s.onEvent(event)
 	s.followOrder(event)
 	if event.Type == EventProfileChanged {

@@ -42,6 +42,8 @@ type radio struct {
 	operations chan func()
 
 	selectedGroup string
+	// fallbackGroup is empty unless it replaces selectedGroup.
+	fallbackGroup string
 	proxies       map[string]*floorproxy.Proxy
 	talk          talkState
 	output        output
@@ -191,6 +193,8 @@ func (r *radio) handleEvent(event client.Event) {
 	case client.EventSelectionChanged:
 		r.updateSelectedGroup()
 		r.updateScannedGroups()
+	case client.EventFallbackChanged:
+		r.updateFallback()
 	case client.EventAlarmChanged:
 		r.getProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
 	case client.EventBurstMissed, client.EventReplayEnded:
@@ -224,6 +228,7 @@ func (r *radio) updateSelectedGroup() {
 	if group := cmp.Or(r.handset.Selection().GetTalkGroup(), r.config.Groups[0]); group != r.selectedGroup {
 		r.selectedGroup = group
 		r.output.queueTone(toneGroupChanged)
+		r.updateFallback()
 	}
 }
 
