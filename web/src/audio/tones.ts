@@ -11,6 +11,7 @@ export const TONES = {
   reconnected: { waveform: "triangle", noteSeconds: 0.12, frequencies: [294, 440] },
   incident: { waveform: "sine", noteSeconds: 0.11, frequencies: [784, 988, 784, 988] },
   groupChanged: { waveform: "sine", noteSeconds: 0.16, frequencies: [988, 784, 0, 988, 784] },
+  fallback: { waveform: "triangle", noteSeconds: 0.12, frequencies: [1000, 500, 0, 1000, 500, 0, 1000, 500] },
   notLive: { waveform: "sawtooth", noteSeconds: 0.07, frequencies: [330, 0, 330, 0, 330] },
   alarmSent: { waveform: "sine", noteSeconds: 0.06, frequencies: [523, 0, 523] },
   acknowledged: { waveform: "sine", noteSeconds: 0.18, frequencies: [523, 659, 784] },

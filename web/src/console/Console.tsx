@@ -29,7 +29,7 @@ export function Console({ session }: { session: Session }) {
       {listsOwnedAlarms && <OwnedAlarms {...context} />}
     </>
   );
-  const { selected } = session.membership.selection;
+  const selected = session.membership.talkGroup;
   const hasDetailsArea = matchMedia("(min-width: 900px) and (min-height: 640px)").matches;
   const hasAsideArea = matchMedia("(min-width: 1280px)").matches;
   const details = selected && <GroupDetails key={selected} {...context} group={selected} cluster={cluster} />;

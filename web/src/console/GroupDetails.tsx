@@ -18,6 +18,7 @@ type DetailsProps = ConsoleContext & { group: string; cluster: ClusterStatus | u
 
 /** The holder, queue and members of the selected group. */
 export function GroupDetails(props: DetailsProps) {
+  if (props.session.membership.isFallback(props.group)) return <FloorSection {...props} />;
   const isIncident = props.session.membership.isIncident(props.group);
   return (
     <>

@@ -58,6 +58,14 @@ function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
       </ul>
       <UnavailableGroups cluster={cluster} />
       <RangeWaits cluster={cluster} />
+      {cluster.fallback_groups?.map(
+        ({ site, has_majority }) =>
+          !has_majority && (
+            <p key={site} class="warning">
+              The fallback group of {site} does not answer. If that site is cut off, its crews talk there.
+            </p>
+          ),
+      )}
       {cluster.awaiting_restore && (
         <p class="error">
           Groups and handsets are missing in {formatCount(cluster.awaiting_restore.length, "range")} until an

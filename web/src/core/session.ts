@@ -162,7 +162,7 @@ export class Session implements ConnectionListener, MembershipListener {
   pressEmergency(control: string | undefined): void {
     this.heardOrders.skipReadBack();
     this.membership.selectEmergencyGroup();
-    this.alarms.raiseAlarm(this.membership.selection.selected ?? "");
+    this.alarms.raiseAlarm(this.membership.talkGroup ?? "");
     if (control === undefined) return;
     // A request that cannot pre-empt would only give up the hold, or the queue position, of the open one.
     const { press } = this.transmitter;
@@ -284,6 +284,7 @@ export class Session implements ConnectionListener, MembershipListener {
     if (!this.pool.primary) return;
     press?.moveTo(this.pool.primary);
     press?.copyOverdueFrames(this.pool.findConnection(true));
+    this.membership.applyFallback(this.pool.primary.fallback);
     // Only the primary's profile counts, because a standby that is cut off has an outdated one.
     const profile = this.pool.primary.takeProfile();
     if (profile) this.applyProfile(profile, this.pool.primary);
@@ -309,7 +310,8 @@ export class Session implements ConnectionListener, MembershipListener {
     }
     if (!knownGroups) return;
     for (const group of this.membership.groups) {
-      if (knownGroups.includes(group) || !this.membership.isMonitored(group)) continue;
+      const isKnown = knownGroups.includes(group) || this.membership.isFallback(group);
+      if (isKnown || !this.membership.isMonitored(group)) continue;
       tokens.startGroup(group, 0n);
       this.requestMissedBursts(group);
     }
@@ -387,8 +389,8 @@ export class Session implements ConnectionListener, MembershipListener {
       this.status = "offline";
       this.isRecovering = true;
     }
-    const { selected } = this.membership.selection;
-    const hasService = this.status === "online" && (!selected || this.getFloor(selected)?.isAvailable);
+    const { talkGroup } = this.membership;
+    const hasService = this.status === "online" && (!talkGroup || this.getFloor(talkGroup)?.isAvailable);
     if (!this.isRecovering || !hasService) return;
     this.isRecovering = false;
     this.playTone("reconnected");

@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { MAX_SCANNED_GROUPS } from "../core/group/membership";
 import type { Session } from "../core/session";
+import { formatGroupName } from "../view/fallback_view";
 import { viewGroup } from "../view/group_view";
 import { describeLastBurst } from "../view/page_view";
 import { useReportOutcome } from "./Toast";
@@ -26,11 +27,11 @@ export function GroupCard({ session, group, ...props }: GroupCardProps) {
     <article
       class={`card ${props.class}`}
       aria-label={group}
-      aria-current={group === membership.selection.selected}
+      aria-current={group === membership.talkGroup}
       data-state={state}
     >
       <button class="card-select" aria-label={`Select ${group}`} onClick={selectGroup}>
-        <strong>{group}</strong>
+        <strong>{formatGroupName(group)}</strong>
         <span class="floor-line truncate" title={detail}>
           {state === "held" ? `${text} ${detail ?? ""}` : text}
         </span>
@@ -44,6 +45,7 @@ export function GroupCard({ session, group, ...props }: GroupCardProps) {
 /** Says why the handset hears group whatever the user chooses, if it does. */
 export function GroupBadge({ session: { membership }, group }: { session: Session; group: string }) {
   if (membership.isIncident(group)) return <span class="badge incident">Incident</span>;
+  if (membership.isFallback(group)) return <span class="badge incident">Whole site</span>;
   if (membership.isBroadcast(group)) return <span class="badge broadcast">Broadcast</span>;
   if (!membership.isAssigned(group)) return null;
   return <span class="badge">{group === membership.assigned.homeGroup ? "Home" : "Always on"}</span>;

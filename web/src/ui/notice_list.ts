@@ -4,6 +4,7 @@ import { isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarm/alar
 import { getAlarmKey, type Alarm } from "../core/protocol/protocol";
 import { replayOldestMissedBurst } from "../core/replay";
 import type { Session } from "../core/session";
+import { describeFallback } from "../view/fallback_view";
 import {
   describeBurstOutcome,
   describeOwnAlarm,
@@ -33,6 +34,7 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
   return [
     ...[...urgentAlarms].map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     buildConnectionNotice(session),
+    buildFallbackNotice(session),
     buildAlarmWatchNotice(session),
     ...otherAlarms
       .filter((alarm) => !alarm.isWithdrawn)
@@ -102,6 +104,11 @@ function buildConnectionNotice(session: Session): Notice | undefined {
     text: problem,
     action: action && { reload: RELOAD_ACTION, sign_in: SIGN_IN_ACTION }[action],
   };
+}
+
+function buildFallbackNotice(session: Session): Notice | undefined {
+  const texts = session.status === "online" ? describeFallback(session) : undefined;
+  return texts && { id: "fallback", kind: "warning", needsAction: true, Icon: ArrowRightLeft, ...texts };
 }
 
 function buildAlarmWatchNotice({ membership, alarms, isStarting }: Session): Notice | undefined {

@@ -60,6 +60,7 @@ export function viewConnection(session: Session): ConnectionView {
       problem: `${cause} Check your signal. The page reconnects by itself.`,
     };
   }
+  if (membership.fallback.state.isActive) return { status: "degraded", label: "Fallback" };
   if (!membership.isConfirmed) {
     if (session.isStarting) return { status: "connecting", label: "Connecting…" };
     const problem = "Some servers are down, so your list of groups may be incomplete or out of date.";

@@ -22,6 +22,7 @@ import {
   type Request,
   type GatewayMessage,
   type HandsetEvent,
+  type FallbackState,
   type PageMessage,
   type Profile,
   type Selection,
@@ -114,6 +115,7 @@ export class Connection {
   private unreadProfile: Profile | undefined;
   private watchedGroups: string[] = [];
   private isWatchingAlarms = false;
+  fallback: FallbackState = {};
   isDraining = false;
   private isBusy = false;
   private hasSentHello = false;
@@ -341,6 +343,9 @@ export class Connection {
       case "profile":
         this.hasConfirmedSelection = message.revision === this.selectionRevision;
         if (this.hasConfirmedSelection) this.unreadProfile = message;
+        break;
+      case "fallback":
+        this.fallback = message.fallback;
         break;
       case "delegation_request":
         void this.answerDelegationRequest(message.request);

@@ -1,7 +1,8 @@
 import type { Tone } from "../../audio/tones";
 import type { Account, TalkGroupChange } from "../account/account_format";
 import { readClock } from "../base/clock";
-import type { Assignment, Priority, Profile, Selection } from "../protocol/protocol";
+import type { Assignment, FallbackState, Priority, Profile, Selection } from "../protocol/protocol";
+import { Fallback } from "./fallback";
 
 /** Equals client.MaxScannedGroups. */
 export const MAX_SCANNED_GROUPS = 200;
@@ -27,6 +28,7 @@ export class Membership {
   priorityLimits = new Map<string, Priority>();
   /** Called when the user selects a group. */
   onChoice: (() => void) | undefined;
+  readonly fallback = new Fallback();
   private profileVersion = "";
   private profileGroups: string[];
   /**
@@ -51,7 +53,14 @@ export class Membership {
   }
 
   get groups(): string[] {
-    return this.account.knownGroups ?? [];
+    const { group } = this.fallback.state;
+    const { knownGroups = [] } = this.account;
+    return group ? [group, ...knownGroups] : knownGroups;
+  }
+
+  /** The group of the next press. */
+  get talkGroup(): string | undefined {
+    return this.fallback.redirect(this.selection.selected);
   }
 
   get formerGroups(): string[] {
@@ -70,6 +79,10 @@ export class Membership {
     return this.isFollowedIncident(group) || this.pendingChanges.get(group)?.change === "added_to_incident";
   }
 
+  isFallback(group: string): boolean {
+    return group === this.fallback.state.group;
+  }
+
   isBroadcast(group: string): boolean {
     return this.assigned.broadcastGroups?.includes(group) ?? false;
   }
@@ -77,13 +90,13 @@ export class Membership {
   /** Returns whether the handset hears group whatever the user chooses. */
   isAssigned(group: string): boolean {
     const { homeGroup, scanGroups = [] } = this.assigned;
-    return group === homeGroup || scanGroups.includes(group) || this.isBroadcast(group);
+    return group === homeGroup || scanGroups.includes(group) || this.isBroadcast(group) || this.isFallback(group);
   }
 
   /** Equals client.Selection.MaySelect. */
   maySelect(group: string): boolean {
     const { isLocked, homeGroup, emergencyGroup } = this.assigned;
-    return !isLocked || group === homeGroup || group === emergencyGroup || this.isIncident(group);
+    return !isLocked || group === homeGroup || group === emergencyGroup || this.isIncident(group) || this.isFallback(group);
   }
 
   isReceiveOnly(group: string): boolean {
@@ -109,7 +122,18 @@ export class Membership {
   selectGroup(group: string): void {
     this.onChoice?.();
     this.account.talkGroupChange = undefined;
-    this.setSelection({ ...this.selection, selected: group }, true);
+    this.fallback.isChosen = this.isFallback(group);
+    this.setSelection(this.fallback.isChosen ? this.selection : { ...this.selection, selected: group }, true);
+  }
+
+  applyFallback(state: FallbackState): void {
+    const previous = { talkGroup: this.talkGroup, group: this.fallback.state.group };
+    if (!this.fallback.applyState(state)) return;
+    if (this.talkGroup !== previous.talkGroup)
+      this.listener.playTone(this.isFallback(this.talkGroup ?? "") ? "fallback" : "groupChanged");
+    if (previous.group && previous.group !== state.group)
+      this.account.formerGroups = [...new Set([previous.group, ...this.formerGroups])];
+    this.listener.handleSelectionChange(false);
   }
 
   /** Equals client.Handset.SelectEmergencyGroup. */

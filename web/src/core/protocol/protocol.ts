@@ -10,6 +10,13 @@ export const Priority = { normal: 1, high: 2, emergency: 3 } as const;
 export type Priority = (typeof Priority)[keyof typeof Priority];
 
 /** The state of client.Scanner, which the page stores and gives to each gateway. */
+/** Equals client.Fallback. */
+export interface FallbackState {
+  group?: string;
+  isActive?: boolean;
+  availableGroups?: string[];
+}
+
 export interface Selection {
   selected?: string;
   /** In descending priority. */
@@ -189,6 +196,7 @@ export type GatewayMessage =
   | { type: "servers"; servers: Server[] }
   | { type: "event"; event: HandsetEvent }
   | ({ type: "profile" } & Profile)
+  | { type: "fallback"; fallback: FallbackState }
   | { type: "delegation_request"; request: string }
   | { type: "announcement"; group: string }
   | { type: "keepalive" }
