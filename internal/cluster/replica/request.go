@@ -14,7 +14,8 @@ var errDeadlinePassed = errors.New("replica: the request's deadline has passed")
 func isWrite(request *wire.RangeRequest) bool {
 	return request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE ||
 		request.Operation == wire.RangeOperation_RANGE_OPERATION_IMPORT ||
-		request.Operation == wire.RangeOperation_RANGE_OPERATION_REBUILD
+		request.Operation == wire.RangeOperation_RANGE_OPERATION_REBUILD ||
+		request.Operation == wire.RangeOperation_RANGE_OPERATION_FOUND
 }
 
 func (h *Host) isValidRequest(request *wire.RangeRequest) bool {
