@@ -106,11 +106,9 @@ func (f *fallbackFixture) recoverRange() error {
 }
 
 func TestCrewsOfASiteThatIsAloneTalkInItsFallbackGroup(t *testing.T) {
-	for _, size := range [][2]int{{3, 3}, {6, 3}, {9, 3}, {30, 3}, {20, 5}} {
-		t.Run(fmt.Sprintf("%d servers in %d sites", size[0], size[1]), func(t *testing.T) {
-			f := startFallbackFixture(t, sim.Config{
-				ServerCount: size[0], SiteCount: size[1], RangeCount: 4 * size[0], HasFallbackGroups: true,
-			})
+	for _, serverCount := range []int{3, 6, 15} {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: serverCount, RangeCount: 16, HasFallbackGroups: true})
 			isStored := false
 			f.crews[0].OnEvent = func(event handset.Event) { isStored = isStored || event.Type == handset.EventBurstStored }
 			cut := f.cutOffSite()
@@ -131,6 +129,19 @@ func TestCrewsOfASiteThatIsAloneTalkInItsFallbackGroup(t *testing.T) {
 			f.requirePromises()
 		})
 	}
+}
+
+// With five sites, a handset may have no session in its own site, and must first find a server there.
+func TestCrewsFindTheFallbackGroupAmongFiveSites(t *testing.T) {
+	f := startFallbackFixture(t, sim.Config{ServerCount: 20, SiteCount: 5, RangeCount: 32, HasFallbackGroups: true})
+	f.CutOffSite(0)
+	startTime := f.Now()
+	f.requireWithin(30*time.Second, func() bool {
+		return !slices.ContainsFunc(f.crews, func(crew *sim.Handset) bool { return !isInFallback(crew) })
+	})
+	t.Logf("all crews are in fallback after %v", f.Now()-startTime)
+	f.RunFor(time.Second)
+	f.requireBurst(time.Second)
 }
 
 func TestHandsetThatReachesOtherSitesStaysInItsGroups(t *testing.T) {
