@@ -172,6 +172,20 @@ func (m *fallbackMonitor) listAvailableGroups() (groups []string) {
 	return groups
 }
 
+// pickEntry prefers the servers that offer group, since those beyond the cut do not reach it.
+func (h *Handset) pickEntry(group string, attempt int) *transport.Session {
+	if h.fallback.queryCount == 0 {
+		return h.pool.PickEntry(attempt)
+	}
+	offering := slices.DeleteFunc(h.pool.ListLiveSessions(), func(session *transport.Session) bool {
+		return h.fallback.answers[session.Peer().ID].GetFallbackGroup() != group
+	})
+	if len(offering) == 0 {
+		return h.pool.PickEntry(attempt)
+	}
+	return offering[attempt%len(offering)]
+}
+
 // hasBurst reports whether the handset is hearing a burst in the fallback group.
 func (m *fallbackMonitor) hasBurst() bool {
 	c, err := m.handset.findJoinedCall(m.state.Group)

@@ -26,7 +26,8 @@ func enableFallbackGroups(config *Config, random *rand.Rand) {
 }
 
 func (s *scenario) scheduleSiteCuts() {
-	s.AddHandsets(2*s.config.SiteCount, handset.RelayConfig{})
+	s.groups = append(s.groups,
+		requireValue(s.CreateGroup("all-sites", false, s.AddHandsets(3*s.config.SiteCount, handset.RelayConfig{}))))
 	s.repeatRandomly(time.Second, s.cutOffRandomSite)
 	s.repeatRandomly(200*time.Millisecond, s.pressInFallback)
 }
