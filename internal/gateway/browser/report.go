@@ -47,6 +47,9 @@ func (s *session) reportEvent(event client.Event) {
 	case client.EventProfileChanged:
 		s.reportProfile()
 		return
+	case client.EventFallbackChanged:
+		s.page.sendMessage(gatewayMessage{"type": "fallback", "fallback": s.handset.Fallback()})
+		return
 	case client.EventSelectionChanged:
 		return // Its only causes are a profile and the page's command, and both report the selection.
 	}
