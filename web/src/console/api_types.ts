@@ -62,6 +62,7 @@ export interface ClusterStatus {
   without_majority: RangeStatus[] | null;
   recovery_command?: string;
   groups_without_majority: string[] | null;
+  fallback_groups?: { site: string; has_majority: boolean }[];
   unlisted_range_count: number;
   awaiting_restore?: number[];
   emptied_at_ms?: Record<string, number>;
