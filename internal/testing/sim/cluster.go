@@ -111,6 +111,8 @@ type Cluster struct {
 	checker   *checker.Checker
 	sink      synchronizedSink
 	faults    []*Fault
+	// consoles are the handsets of the dispatchers, who listen only to fallback groups.
+	consoles []*Handset
 	// recordsAlarms is set by AddSiteDispatchers.
 	recordsAlarms bool
 	restrictions  []*Restriction
@@ -223,7 +225,7 @@ func (c *Cluster) AreServersReady() bool {
 func (c *Cluster) CheckHistory(options checker.Options) (*checker.Report, error) {
 	c.releasePresses()
 	c.RunFor(time.Second)
-	for _, handset := range c.Handsets {
+	for _, handset := range slices.Concat(c.Handsets, c.consoles) {
 		handset.user.Flush()
 	}
 	for _, server := range c.Servers {

@@ -29,6 +29,7 @@ func (c *Cluster) AddDispatcher(name string, site int, reactionTime time.Duratio
 			added.HandleChanges(added.getHistoryTime())
 		}
 	}
+	c.consoles = append(c.consoles, added.Handset)
 	added.startCore()
 	added.Call(func() { added.Console = requireValue(added.Core.WatchAlarms()) })
 	return added

@@ -117,7 +117,7 @@ func (s *scenario) verifyDeliveries(server *Server, stored handset.Event, done f
 	server.Node.Recordings.Receipts.FetchDeliveries(stored.Group, stored.Token,
 		func(deliveries []receipt.Delivery, err error) {
 			playedCounts := map[string]int{}
-			for _, user := range s.Handsets {
+			for _, user := range slices.Concat(s.Handsets, s.consoles) {
 				playedCounts[user.Name()] += user.playedCounts[burstID{stored.Group, stored.Token}]
 			}
 			for _, delivery := range deliveries {
