@@ -26,8 +26,9 @@ func enableFallbackGroups(config *Config, random *rand.Rand) {
 }
 
 func (s *scenario) scheduleSiteCuts() {
-	s.groups = append(s.groups,
-		requireValue(s.CreateGroup("all-sites", false, s.AddHandsets(3*s.config.SiteCount, handset.RelayConfig{}))))
+	s.AddHandsets(2*s.config.SiteCount, handset.RelayConfig{})
+	// A handset without any group may have no session in its own site.
+	s.groups = append(s.groups, requireValue(s.CreateGroup("all-sites", false, s.Handsets)))
 	s.repeatRandomly(time.Second, s.cutOffRandomSite)
 	s.repeatRandomly(200*time.Millisecond, s.pressInFallback)
 }

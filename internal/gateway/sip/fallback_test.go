@@ -1,0 +1,65 @@
+package sip
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/sip/mcptt"
+)
+
+// pauseOtherSites leaves the site of the first server alone, and returns its fallback group once the native handset hears that.
+func (n *network) pauseOtherSites(t *testing.T) string {
+	servers := n.cluster.Servers()
+	for _, server := range servers[1:] {
+		require.NoError(t, server.Pause())
+	}
+	group := wire.FormatFallbackGroup(servers[0].Site)
+	receiveMatch(t, n.native.events, func(event client.Event) bool {
+		return event.Type == client.EventJoined && event.Group == group
+	})
+	return group
+}
+
+func countPackets(tone floorproxy.Tone) int { return int(tone.Duration() / client.FrameDuration) }
+
+func TestCallerMovesToTheFallbackGroupAndReturns(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	group := network.pauseOtherSites(t)
+	require.Equal(t, countPackets(floorproxy.ToneFallback), console.countTonePackets())
+	console.acquireFloor()
+	network.requireUplink(t, console)
+	require.Equal(t, group, network.native.waitForEvent(t, client.EventBurstStarted).Group)
+
+	_, err := network.native.Press(network.native.TalkGroup(), client.PriorityNormal)
+	require.NoError(t, err)
+	network.native.waitForEvent(t, client.EventGranted)
+	require.NoError(t, network.native.SendFrame(group, floorproxy.SilenceFrame))
+	console.waitForFloorMessage(mcptt.FloorTaken)
+	network.native.Release(group)
+
+	for _, server := range network.cluster.Servers()[1:] {
+		require.NoError(t, server.Resume())
+	}
+	for console.countTonePackets() != countPackets(floorproxy.ToneReturned) {
+		// On a slow host, the warning that the burst is not stored yet comes first.
+	}
+	console.acquireFloor()
+	network.requireUplink(t, console)
+	require.Equal(t, testGroup, network.native.waitForEvent(t, client.EventBurstStarted).Group)
+}
+
+func TestCallDuringACutIsAnsweredAndARedialReplacesIt(t *testing.T) {
+	network := startNetwork(t)
+	network.pauseOtherSites(t)
+	for range 2 {
+		console := connectCaller(t, network.gateway, testGroup)
+		require.Equal(t, countPackets(floorproxy.ToneFallback), console.countTonePackets())
+		console.acquireFloor()
+		network.requireUplink(t, console)
+	}
+}

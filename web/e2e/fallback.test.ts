@@ -1,0 +1,42 @@
+import { expect, test } from "vitest";
+import { checkControls, checkLayout, Fixture } from "./fixture";
+
+const fixture = new Fixture(3, { hasFallbackGroups: true });
+const { cluster } = fixture;
+const GROUP = "_fallback-north";
+
+test("a crew and the dispatcher of a site that is alone talk in its fallback group, and return", async () => {
+  await cluster.runCommand("group", "create", "Line", "Truck");
+  await cluster.runCommand("group", "create", "Desk", "Dana");
+  const [truck, dana] = await Promise.all([
+    fixture.signIn("Truck"),
+    fixture.signIn("Dana", { role: "dispatcher" }),
+  ]);
+  const otherServers = ["south-1", "west-1"];
+  for (const server of otherServers) cluster.signalServer(server, "SIGSTOP");
+  for (const user of [truck, dana]) {
+    await user.waitForText(".notice", "Your site is cut off. Talk goes to Fallback north.");
+    await user.waitForText(".display", "Floor is free");
+  }
+  await checkLayout(dana.page, "fallback-console");
+  await checkControls(truck.page, "fallback");
+  await truck.pressTalkKey();
+  expect(await dana.listAudibleGroups()).toEqual([GROUP]);
+  await truck.releaseTalkKey();
+
+  await truck.page.reload();
+  await truck.waitForText(".display h1", "Fallback north");
+  await truck.waitUntilReady();
+  await truck.waitForText(".display", "Floor is free");
+  await dana.pressTalkKey();
+  expect(await truck.listAudibleGroups()).toEqual([GROUP]);
+  await dana.releaseTalkKey();
+
+  for (const server of otherServers) cluster.signalServer(server, "SIGCONT");
+  await truck.waitForText(".display h1", "Line");
+  await dana.waitForText(".display h1", "Desk");
+  await truck.talkAndStore(10);
+  const listTalkers = async () => JSON.stringify(await cluster.runCommand("recording", "list", "--group", GROUP));
+  await expect.poll(listTalkers).toMatch(/Truck.*Dana|Dana.*Truck/);
+  await expect.poll(() => truck.page.locator(`[aria-label=${GROUP}]`).count(), { timeout: 30_000 }).toBe(0);
+});
