@@ -16,6 +16,8 @@ const READY_TIMEOUT_MS = 60_000;
 export interface ClusterOptions {
   usesTls?: boolean;
   rangeCount?: number;
+  /** Without them, a page whose server is alone shows that its own groups have no majority. */
+  hasFallbackGroups?: boolean;
 }
 
 export interface GroupStatus {
@@ -35,7 +37,8 @@ export class Cluster {
   private readonly processes = new Map<string, ChildProcess>();
   private reservations: Reservation[] = [];
 
-  async start(serverCount: number, { usesTls = false, rangeCount = 32 }: ClusterOptions): Promise<void> {
+  async start(serverCount: number, options: ClusterOptions): Promise<void> {
+    const { usesTls = false, rangeCount = 32, hasFallbackGroups = false } = options;
     if (usesTls) this.tlsAuthorityPath = path.join(this.directory, "overlay", "tls-ca.pem");
     this.reservations = await Promise.all(Array.from({ length: serverCount }, reservePort));
     const specs = this.reservations.map(({ port }, index) => {
@@ -46,7 +49,7 @@ export class Cluster {
     });
     await runProgram(
       this.binary,
-      ["init", `--ranges=${rangeCount}`, "--hold-down=1h", `--fault-injection=${SITE_DELAY}`, ...specs],
+      ["init", `--ranges=${rangeCount}`, "--hold-down=1h", `--fault-injection=${SITE_DELAY}`, `--no-fallback-groups=${!hasFallbackGroups}`, ...specs],
       {
         cwd: this.directory,
       },

@@ -1,4 +1,5 @@
 import type { Session } from "../core/session";
+import { formatGroupName } from "../view/fallback_view";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
 import { describeLatestActivity } from "../view/page_view";
 import { formatTime } from "../view/text";
@@ -13,7 +14,7 @@ export function Display({ session }: { session: Session }) {
     return (
       <div class="display" data-state="replay">
         <div class="display-heading">
-          <h1>{replay.recording.group}</h1>
+          <h1>{formatGroupName(replay.recording.group)}</h1>
           <span class="badge recording">Recording</span>
         </div>
         <p class="display-floor">{session.names.lookUpTalker(replay.recording)}</p>
@@ -42,7 +43,7 @@ export function Display({ session }: { session: Session }) {
   return (
     <div class="display" data-state={view.state}>
       <div class="display-heading">
-        <h1>{group}</h1>
+        <h1>{formatGroupName(group)}</h1>
         {session.membership.isBroadcast(group) ? (
           <span class="badge broadcast">Broadcast</span>
         ) : (

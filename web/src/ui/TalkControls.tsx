@@ -103,7 +103,7 @@ function TalkButton({ session }: { session: Session }) {
       )}
       <strong>{view?.prompt ?? idleLabel}</strong>
       {group !== getDisplayedGroup(session) ? (
-        <span class="truncate">in {group}</span>
+        <span class="truncate">in {formatGroupName(group)}</span>
       ) : (
         <kbd>{loadTalkKey() ?? "Space"}</kbd>
       )}
