@@ -49,7 +49,14 @@ export class Cluster {
     });
     await runProgram(
       this.binary,
-      ["init", `--ranges=${rangeCount}`, "--hold-down=1h", `--fault-injection=${SITE_DELAY}`, `--no-fallback-groups=${!hasFallbackGroups}`, ...specs],
+      [
+        "init",
+        `--ranges=${rangeCount}`,
+        "--hold-down=1h",
+        `--fault-injection=${SITE_DELAY}`,
+        `--no-fallback-groups=${!hasFallbackGroups}`,
+        ...specs,
+      ],
       {
         cwd: this.directory,
       },

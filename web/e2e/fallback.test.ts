@@ -36,7 +36,8 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
   await truck.waitForText(".display h1", "Line");
   await dana.waitForText(".display h1", "Desk");
   await truck.talkAndStore(10);
-  const listTalkers = async () => JSON.stringify(await cluster.runCommand("recording", "list", "--group", GROUP));
+  const listTalkers = async () =>
+    JSON.stringify(await cluster.runCommand("recording", "list", "--group", GROUP));
   await expect.poll(listTalkers).toMatch(/Truck.*Dana|Dana.*Truck/);
   await expect.poll(() => truck.page.locator(`[aria-label=${GROUP}]`).count(), { timeout: 30_000 }).toBe(0);
 });

@@ -87,7 +87,12 @@ function GroupTile({ session, api, group }: ConsoleContext & { group: string }) 
         >
           {isMonitored ? <Volume2 /> : <VolumeX />}
         </button>
-        <button class="icon-button" title={`Remove the tile of ${group}`} disabled={membership.isFallback(group)} onClick={() => setRemoving(true)}>
+        <button
+          class="icon-button"
+          title={`Remove the tile of ${group}`}
+          disabled={membership.isFallback(group)}
+          onClick={() => setRemoving(true)}
+        >
           <X />
         </button>
       </div>

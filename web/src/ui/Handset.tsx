@@ -13,7 +13,9 @@ export function Handset({ session }: { session: Session }) {
         label="groups"
         source={session.membership.groups}
         getText={String}
-        getSortName={(group) => `${session.membership.isIncident(group) || session.membership.isFallback(group) ? 0 : 1} ${group}`}
+        getSortName={(group) =>
+          `${session.membership.isIncident(group) || session.membership.isFallback(group) ? 0 : 1} ${group}`
+        }
         emptyText=""
         renderItem={(group) => <GroupRow key={group} session={session} group={group} />}
       />

@@ -4,6 +4,7 @@ import { readUptime } from "../core/base/clock";
 import { loadTalkKey } from "../core/floor/talk_key";
 import { replayLatestRecording } from "../core/replay";
 import type { Session } from "../core/session";
+import { formatGroupName } from "../view/fallback_view";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
 import { getRejection } from "../view/page_view";
 import { useReportOutcome } from "./Toast";

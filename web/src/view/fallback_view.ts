@@ -11,8 +11,7 @@ export function describeFallback({ membership }: Session): { text: string; detai
   const { group, isActive } = membership.fallback.state;
   if (!group) return undefined;
   const name = formatGroupName(group);
-  if (!isActive)
-    return { text: `Your groups work. You still hear ${name}.`, detail: "It ends by itself." };
+  if (!isActive) return { text: `Your groups work. You still hear ${name}.`, detail: "It ends by itself." };
   return membership.talkGroup === group
     ? {
         text: `Your site is cut off. Talk goes to ${name}.`,

@@ -90,13 +90,21 @@ export class Membership {
   /** Returns whether the handset hears group whatever the user chooses. */
   isAssigned(group: string): boolean {
     const { homeGroup, scanGroups = [] } = this.assigned;
-    return group === homeGroup || scanGroups.includes(group) || this.isBroadcast(group) || this.isFallback(group);
+    return (
+      group === homeGroup || scanGroups.includes(group) || this.isBroadcast(group) || this.isFallback(group)
+    );
   }
 
   /** Equals client.Selection.MaySelect. */
   maySelect(group: string): boolean {
     const { isLocked, homeGroup, emergencyGroup } = this.assigned;
-    return !isLocked || group === homeGroup || group === emergencyGroup || this.isIncident(group) || this.isFallback(group);
+    return (
+      !isLocked ||
+      group === homeGroup ||
+      group === emergencyGroup ||
+      this.isIncident(group) ||
+      this.isFallback(group)
+    );
   }
 
   isReceiveOnly(group: string): boolean {
