@@ -6,8 +6,8 @@ import (
 	"ringtalk/internal/handset"
 )
 
-// EventFallbackChanged reports a new result of Handset.Fallback. An application should tell its user when that
-// changes the result of Handset.TalkGroup.
+// EventFallbackChanged reports a change of Selection.Fallback. An application should tell its user when that changes
+// the result of Selection.GetTalkGroup.
 const EventFallbackChanged = EventType(handset.EventFallbackChanged)
 
 // Fallback says whether the fallback group of a site that is cut off stands in for the handset's own groups. Every
@@ -33,40 +33,18 @@ func (f Fallback) redirect(group string) string {
 	return group
 }
 
-// Fallback returns the current state of fallback.
-func (h *Handset) Fallback() (fallback Fallback) {
-	h.runOnLoop(func() { fallback = h.inline.Fallback() })
-	return fallback
+// Fallback returns what a Handset has in Selection.Fallback. An InlineHandset must join the group itself.
+func (h *InlineHandset) Fallback() Fallback { return Fallback(h.core.Fallback()).clone() }
+
+func (f Fallback) clone() Fallback {
+	f.AvailableGroups = slices.Clone(f.AvailableGroups)
+	return f
 }
 
-// TalkGroup returns the group that the talk button should use: Selection.Selected, unless a Fallback replaces it.
-func (h *Handset) TalkGroup() (group string) {
-	h.runOnLoop(func() { group = h.scanner.fallback.redirect(h.scanner.selection.Selected) })
-	return group
-}
-
-// Fallback is like Handset.Fallback. An InlineHandset must join the group itself.
-func (h *InlineHandset) Fallback() Fallback {
-	fallback := Fallback(h.core.Fallback())
-	fallback.AvailableGroups = slices.Clone(fallback.AvailableGroups)
-	return fallback
-}
-
-// followFallback joins and leaves the fallback group. It never changes the selection, so there is nothing to restore.
+// followFallback joins and leaves the fallback group. Selected stays as it is, so there is nothing to restore.
 func (s *scanner) followFallback() {
 	s.fallback = s.getFallback()
-	s.priorityOrder, s.unjoinedGroups = s.listGroups(), s.listGroups()
-	s.leaveUnusedGroups()
-	if err := s.joinSelectedGroups(); err != nil {
+	if err := s.applySelection(s.selection, !s.defersIncidents); err != nil {
 		s.reportUnjoinedGroups(err)
 	}
-}
-
-// listGroups is Selection.listGroups with the fallback group, which ranks just below the selected one.
-func (s *scanner) listGroups() []string {
-	groups := s.selection.listGroups()
-	if s.fallback.Group == "" || s.selection.IgnoresAssignment || slices.Contains(groups, s.fallback.Group) {
-		return groups
-	}
-	return slices.Insert(groups, slices.Index(groups, s.selection.Selected)+1, s.fallback.Group)
 }
