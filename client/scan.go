@@ -57,7 +57,7 @@ type scanner struct {
 
 	selection Selection
 	fallback  Fallback
-	// priorityOrder caches listGroups().
+	// priorityOrder caches selection.listGroups().
 	priorityOrder []string
 	// unjoinedGroups has the groups of priorityOrder whose Join failed.
 	unjoinedGroups []string
@@ -102,7 +102,7 @@ func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) 
 		return err
 	}
 	selection = selection.clone()
-	selection.ReadBackGroup = s.readBack.group
+	selection.ReadBackGroup, selection.Fallback = s.readBack.group, s.fallback
 	if s.hasProfile {
 		profile := s.subscriber.Profile()
 		if !followsNewIncidents {
@@ -112,8 +112,7 @@ func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) 
 		selection.followProfile(profile, cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
 	if !reflect.DeepEqual(selection, s.selection) {
-		s.selection = selection
-		s.priorityOrder, s.unjoinedGroups = s.listGroups(), s.listGroups()
+		s.selection, s.priorityOrder, s.unjoinedGroups = selection, selection.listGroups(), selection.listGroups()
 		s.onEvent(Event{Type: EventSelectionChanged, Group: selection.Selected})
 		s.leaveUnusedGroups()
 	}

@@ -13,13 +13,15 @@ const MaxScannedGroups = 200
 // and leaves groups to match it. The zero value follows the handset's profile and its incidents.
 //
 // Priority scan delivers the frames of one group at a time. An emergency burst wins, then one in a broadcast group,
-// and then an order. Otherwise the sequence is Selected, Incidents from the newest, the groups that they replaced,
-// the home group and the scan groups of Assigned, and Scanned.
+// and then an order. Otherwise the sequence is Selected, a fallback group, Incidents from the newest, the groups
+// that they replaced, the home group and the scan groups of Assigned, and Scanned.
 type Selection struct {
 	// Selected is the group that the user works in, or empty. The talk button should use GetTalkGroup.
 	Selected string `json:"selected,omitempty"`
 	// ReadBackGroup, unless it is empty, is the group of an order that awaits the user's reply. The handset maintains it.
 	ReadBackGroup string `json:"-"`
+	// Fallback is set while the site is cut off. The handset maintains it.
+	Fallback Fallback `json:"-"`
 	// Scanned lists further groups to listen to, in descending priority.
 	Scanned []string `json:"scanned,omitempty"`
 	// MixesAudio disables priority scan: the frames of all groups are delivered, as for a console.
@@ -71,7 +73,9 @@ func (h *Handset) SelectGroup(group string) error {
 }
 
 // GetTalkGroup returns the group that the talk button should use. An incident does not change it before a read-back.
-func (s Selection) GetTalkGroup() string { return cmp.Or(s.ReadBackGroup, s.Selected) }
+func (s Selection) GetTalkGroup() string {
+	return s.Fallback.redirect(cmp.Or(s.ReadBackGroup, s.Selected))
+}
 
 func (s Selection) validate() error {
 	if len(s.Scanned) > MaxScannedGroups {
@@ -83,12 +87,16 @@ func (s Selection) validate() error {
 
 func (s Selection) clone() Selection {
 	s.Scanned, s.Incidents, s.Assigned = slices.Clone(s.Scanned), slices.Clone(s.Incidents), s.Assigned.clone()
+	s.Fallback = s.Fallback.clone()
 	return s
 }
 
 // listGroups returns the groups to join, in descending priority. No group is repeated.
 func (s Selection) listGroups() []string {
 	groups := append([]string{s.Selected}, s.Assigned.BroadcastGroups...)
+	if !s.IgnoresAssignment {
+		groups = slices.Insert(groups, 1, s.Fallback.Group)
+	}
 	if !s.IgnoresIncidents {
 		for _, incident := range slices.Backward(s.Incidents) {
 			groups = append(groups, incident.Group)

@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +22,7 @@ import (
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/server/datadirectory"
+	"ringtalk/internal/server/node"
 )
 
 const (
@@ -133,7 +133,10 @@ func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) err
 		})
 	}
 	placements := overlay.PlaceRanges(members, d.RangeCount)
-	pinRange := d.planPinnedRanges(members)
+	pinRange, err := d.planPinnedRanges(members)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(initializationConcurrency)
 	for _, founder := range d.Founders {
@@ -153,17 +156,21 @@ func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) err
 
 // planPinnedRanges returns the function that gives a founder its replica of its site's fallback group. An overlay of
 // one site cannot be cut off, and gets none.
-func (d *Deployment) planPinnedRanges(members []overlay.Member) func(storage.Disk, ServerSpec) error {
-	createdAt := time.Now()
+func (d *Deployment) planPinnedRanges(members []overlay.Member) (_ func(storage.Disk, ServerSpec) error, err error) {
+	createdAt, states := time.Now(), map[string][]*wire.RangeModuleState{}
+	for _, member := range members {
+		if states[member.Site], err = node.EncodePinnedState(member.Site, rand.Reader); err != nil {
+			return nil, err
+		}
+	}
 	return func(disk storage.Disk, founder ServerSpec) error {
-		isElsewhere := func(member overlay.Member) bool { return member.Site != founder.Site }
-		if d.OmitsFallbackGroups || !slices.ContainsFunc(members, isElsewhere) {
+		if d.OmitsFallbackGroups || len(states) == 1 {
 			return nil
 		}
 		voters := overlay.PlacePinnedRange(members, founder.Site, d.RangeCount)
 		return replica.InitializePinnedRange(disk, wire.ServerID(founder.Name), d.RangeCount, founder.Site,
-			voters, createdAt, state.EncodeFallbackState(founder.Site))
-	}
+			voters, createdAt, states[founder.Site]...)
+	}, nil
 }
 
 func initializeStore(

@@ -17,16 +17,20 @@ const (
 	// announcementDelay follows the failure verdicts, which take up to 1.7 s, so that a shorter cut moves nobody.
 	// With the handset's queries, Talk moves about 3 s after the cut.
 	announcementDelay = 750 * time.Millisecond
-	// noticeInterval is how soon a handset that connects during a cut learns of it.
-	noticeInterval = time.Second
+	// noticeInterval is how soon a handset that connects during a cut learns of it. For promptNoticePeriod the notices
+	// are promptNoticeInterval apart, so that a few lost ones delay nobody beyond 5 s.
+	noticeInterval       = time.Second
+	promptNoticeInterval = 250 * time.Millisecond
+	promptNoticePeriod   = 3 * time.Second
 )
 
 // announcer is one server's source of notices and answers. It has no timer while the site is connected.
 type announcer struct {
-	env      machine.Environment
-	endpoint *transport.Endpoint
-	ring     *overlay.Overlay
-	timer    *clock.Timer
+	env       machine.Environment
+	endpoint  *transport.Endpoint
+	ring      *overlay.Overlay
+	timer     *clock.Timer
+	startedAt clock.Time
 	// cutOffSince is zero unless the site is cut off from unreachableSites.
 	cutOffSince      clock.Time
 	unreachableSites []string
@@ -37,7 +41,7 @@ type announcer struct {
 // StartAnnouncer serves the handsets of endpoint.
 func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay) {
 	a := &announcer{env: env, endpoint: endpoint, ring: ring, hasQueried: map[*transport.Session]bool{}}
-	a.timer = env.Scheduler.NewTimer(a.sendNotices)
+	a.timer, a.startedAt = env.Scheduler.NewTimer(a.sendNotices), env.Scheduler.Now()
 	ring.OnMemberChange(func(server wire.ID) {
 		if a.cutOffSince != 0 || !ring.IsAlive(server) {
 			a.updateVerdict()
@@ -80,7 +84,11 @@ func (a *announcer) reachesMajority(rangeID wire.RangeID) bool {
 }
 
 func (a *announcer) sendNotices() {
-	a.timer.ResetAfter(noticeInterval)
+	if a.env.Scheduler.Since(a.cutOffSince) < promptNoticePeriod {
+		a.timer.ResetAfter(promptNoticeInterval)
+	} else {
+		a.timer.ResetAfter(noticeInterval)
+	}
 	if a.updateVerdict(); a.findOfferedGroup() != "" {
 		for _, session := range a.endpoint.ListHandsetSessions(wire.ProtocolVersion4) {
 			if !a.hasQueried[session] {
@@ -92,6 +100,12 @@ func (a *announcer) sendNotices() {
 }
 
 func (a *announcer) handleQuery(session *transport.Session, query *wire.FallbackQuery) {
+	if a.env.Scheduler.Since(a.startedAt) < promptNoticePeriod {
+		a.updateVerdict() // A server that restarts during a cut must not claim to reach the sites that it has not tried.
+	}
+	if a.cutOffSince != 0 && a.env.Scheduler.Since(a.cutOffSince) < announcementDelay {
+		return
+	}
 	answer := &wire.FallbackAnswer{IsCutOff: a.cutOffSince != 0, FallbackGroup: a.findOfferedGroup()}
 	if answer.FallbackGroup != "" {
 		a.hasQueried[session] = true

@@ -209,7 +209,10 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 			done(ErrInvalidRequest)
 			return
 		}
-		state.modules = []*wire.RangeModuleState{h.encodePinnedState(h.overlay.Self().Site)}
+		if state.modules, err = h.encodePinnedState(h.overlay.Self().Site, h.env.Entropy); err != nil {
+			done(err)
+			return
+		}
 	} else if h.encodeLostState != nil && recordsRebuild {
 		state.modules = []*wire.RangeModuleState{h.encodeLostState(order.Generation)}
 	}

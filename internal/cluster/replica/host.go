@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ type Host struct {
 	replacedStates        []*ReplacedState
 	// snapshotSenders includes every replica whose paced snapshot is in flight.
 	snapshotSenders   []*Range
-	encodePinnedState func(site string) *wire.RangeModuleState
+	encodePinnedState func(site string, entropy io.Reader) ([]*wire.RangeModuleState, error)
 	// encodeLostState and notifyReplacedState may be nil.
 	notifyReplacedState func()
 	encodeLostState     func(generation uint64) *wire.RangeModuleState

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -39,7 +40,7 @@ func InitializePinnedRange(
 	return disk.Commit(batch)
 }
 
-// SetPinnedState sets the source of the state with which the range of a site starts, also after the loss of all replicas.
+// SetPinnedState sets the source of the state with which the range of a site starts, also after its loss.
 func (h *Host) SetPinnedState(encode func(site string) *wire.RangeModuleState) {
 	h.encodePinnedState = encode
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 )
 
 // A ticket must stay valid after the restore of a backup that precedes its grant. So a range gets a root key before its
@@ -19,6 +20,16 @@ const rootKeyRetryInterval = time.Second
 
 func deriveTicketKey(rootKey []byte, group wire.ID) []byte {
 	return computeTicketTag(rootKey, group.Bytes())
+}
+
+// EncodeInitialState returns floors that have a root key from the start. The tickets of a pinned range then stay valid
+// if its only voter returns with an old disk, so that their talkers can still upload.
+func EncodeInitialState(entropy io.Reader) (*wire.RangeModuleState, error) {
+	var table floor.Table
+	key := make([]byte, ticketKeySize)
+	_, err := io.ReadFull(entropy, key)
+	table.Apply(&wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_CREATE_ROOT_KEY, TicketKey: key})
+	return &wire.RangeModuleState{Module: uint32(wire.ModuleFloor), State: mustMarshal(table.Snapshot())}, err
 }
 
 // ListTicketKeys returns the keys of the local replica that authenticate the group's tickets.

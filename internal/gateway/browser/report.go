@@ -48,7 +48,7 @@ func (s *session) reportEvent(event client.Event) {
 		s.reportProfile()
 		return
 	case client.EventFallbackChanged:
-		s.page.sendMessage(gatewayMessage{"type": "fallback", "fallback": s.handset.Fallback()})
+		s.page.sendMessage(gatewayMessage{"type": "fallback", "fallback": s.handset.Selection().Fallback})
 		return
 	case client.EventSelectionChanged:
 		return // Its only causes are a profile and the page's command, and both report the selection.

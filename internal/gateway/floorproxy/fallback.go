@@ -5,7 +5,7 @@ import "ringtalk/client"
 // The tones by which an endpoint hears that it is in its site's fallback group, and that it has returned.
 var (
 	ToneFallback = Tone{1000, 1000, 500, 500, 0, 1000, 1000, 500, 500, 0, 1000, 1000, 500, 500}
-	ToneReturned = Tone{500, 500, 1000, 1000, 0, 500, 500, 1000, 1000}
+	ToneReturned = Tone{500, 500, 1000, 1000, 0, 500, 500, 1000, 1000, 1000, 1000}
 )
 
 // CanRedirect reports whether no hold is in progress or ending.

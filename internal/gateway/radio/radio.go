@@ -18,6 +18,7 @@ import (
 	"github.com/pion/opus"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/speechfile"
@@ -42,8 +43,6 @@ type radio struct {
 	operations chan func()
 
 	selectedGroup string
-	// fallbackGroup is empty unless it replaces selectedGroup.
-	fallbackGroup string
 	proxies       map[string]*floorproxy.Proxy
 	talk          talkState
 	output        output
@@ -193,8 +192,6 @@ func (r *radio) handleEvent(event client.Event) {
 	case client.EventSelectionChanged:
 		r.updateSelectedGroup()
 		r.updateScannedGroups()
-	case client.EventFallbackChanged:
-		r.updateFallback()
 	case client.EventAlarmChanged:
 		r.getProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
 	case client.EventBurstMissed, client.EventReplayEnded:
@@ -226,9 +223,15 @@ func (r *radio) logEvent(event client.Event) {
 
 func (r *radio) updateSelectedGroup() {
 	if group := cmp.Or(r.handset.Selection().GetTalkGroup(), r.config.Groups[0]); group != r.selectedGroup {
+		tone := toneGroupChanged
+		if wire.GroupID(group).IsFallbackGroup() {
+			tone = floorproxy.ToneFallback
+		} else if wire.GroupID(r.selectedGroup).IsFallbackGroup() {
+			tone = floorproxy.ToneReturned
+		}
 		r.selectedGroup = group
-		r.output.queueTone(toneGroupChanged)
-		r.updateFallback()
+		r.output.queueTone(tone)
+		r.logger.Info("talk group changed", "group", group)
 	}
 }
 

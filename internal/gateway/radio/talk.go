@@ -51,7 +51,7 @@ func (r *radio) handleKey(source, action string, isDown bool) {
 	}
 	switch action {
 	case actionWithdraw:
-		r.getProxy(r.getTalkGroup()).WithdrawAlarms()
+		r.getProxy(r.selectedGroup).WithdrawAlarms()
 	case actionReplay:
 		r.requestReplay()
 	case actionAcknowledge:
@@ -91,7 +91,7 @@ func (r *radio) handleCommand(line string) {
 func (r *radio) requestEmergency() {
 	r.handset.SelectEmergencyGroup()
 	r.updateSelectedGroup()
-	if r.talk.proxy != r.getProxy(r.getTalkGroup()) {
+	if r.talk.proxy != r.getProxy(r.selectedGroup) {
 		r.endTalk()
 	}
 	r.requestFloor(client.PriorityEmergency)
@@ -101,7 +101,7 @@ func (r *radio) requestEmergency() {
 func (r *radio) requestFloor(priority client.Priority) {
 	t := &r.talk
 	if t.proxy == nil {
-		t.proxy = r.getProxy(r.getTalkGroup())
+		t.proxy = r.getProxy(r.selectedGroup)
 		r.interruptReplay()
 	}
 	t.keyedAt, t.needsRequest = time.Now(), false

@@ -137,7 +137,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.handset, b.listener = &callHandset{handset, b.account, []string{b.proxy.AlarmGroup}}, listener
-	b.proxy.Handset, b.isRunning, b.fallback = b.handset, true, handset.Fallback()
+	b.proxy.Handset, b.isRunning, b.fallback = b.handset, true, handset.Selection().Fallback
 	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
 	b.reportHearing()
 }
@@ -197,7 +197,7 @@ func (b *bridge) handleEvent(event client.Event) {
 		}
 		b.continueEmergency()
 		if event.Type == client.EventFallbackChanged {
-			b.fallback = b.handset.Fallback()
+			b.fallback = b.handset.Selection().Fallback
 		}
 		b.followFallback()
 	})

@@ -35,7 +35,7 @@ func TestCallerMovesToTheFallbackGroupAndReturns(t *testing.T) {
 	network.requireUplink(t, console)
 	require.Equal(t, group, network.native.waitForEvent(t, client.EventBurstStarted).Group)
 
-	_, err := network.native.Press(network.native.TalkGroup(), client.PriorityNormal)
+	_, err := network.native.Press(network.native.Selection().GetTalkGroup(), client.PriorityNormal)
 	require.NoError(t, err)
 	network.native.waitForEvent(t, client.EventGranted)
 	require.NoError(t, network.native.SendFrame(group, floorproxy.SilenceFrame))
@@ -45,8 +45,9 @@ func TestCallerMovesToTheFallbackGroupAndReturns(t *testing.T) {
 	for _, server := range network.cluster.Servers()[1:] {
 		require.NoError(t, server.Resume())
 	}
-	for console.countTonePackets() != countPackets(floorproxy.ToneReturned) {
-		// On a slow host, the warning that the burst is not stored yet comes first.
+	// On a slow host, the warning that the burst is not stored yet comes first.
+	for hasReturned := false; !hasReturned; {
+		hasReturned = console.countTonePackets() == countPackets(floorproxy.ToneReturned)
 	}
 	console.acquireFloor()
 	network.requireUplink(t, console)

@@ -181,12 +181,13 @@ func (c *Cluster) startFounders() error {
 		founders = append(founders, overlay.Member{Name: server.Name(), Site: server.Site(), Address: server.Address()})
 	}
 	placement := overlay.PlaceRanges(founders, c.config.RangeCount)
+	pinnedStates := map[string][]*wire.RangeModuleState{}
 	placeRange := func(rangeID wire.RangeID) []wire.ID { return placement[rangeID] }
 	for _, server := range c.Servers {
 		if err := replica.InitializeDisk(server.Disk, server.ID, c.config.RangeCount, placeRange); err != nil {
 			return fmt.Errorf("initialize the disk of %s: %w", server.Name(), err)
 		}
-		if err := c.initializePinnedRange(server, founders); err != nil {
+		if err := c.initializePinnedRange(server, founders, pinnedStates); err != nil {
 			return err
 		}
 		server.knownMembers = founders

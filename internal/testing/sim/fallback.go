@@ -6,10 +6,10 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
@@ -19,13 +19,18 @@ func GetFallbackGroup(site int) *Group {
 	return &Group{Name: wire.FormatFallbackGroup(workload.FormatSiteName(site))}
 }
 
-func (c *Cluster) initializePinnedRange(server *Server, founders []overlay.Member) error {
+func (c *Cluster) initializePinnedRange(
+	server *Server, founders []overlay.Member, states map[string][]*wire.RangeModuleState,
+) error {
 	if !c.config.HasFallbackGroups {
 		return nil
 	}
 	site, rangeCount := server.Site(), c.config.RangeCount
+	if states[site] == nil {
+		states[site] = requireValue(node.EncodePinnedState(site, c.entropy))
+	}
 	err := replica.InitializePinnedRange(server.Disk, server.ID, rangeCount, site,
-		overlay.PlacePinnedRange(founders, site, rangeCount), c.WallClock(), state.EncodeFallbackState(site))
+		overlay.PlacePinnedRange(founders, site, rangeCount), c.WallClock(), states[site]...)
 	if err != nil {
 		return fmt.Errorf("initialize the pinned range of %s: %w", server.Name(), err)
 	}

@@ -133,7 +133,8 @@ export class Session implements ConnectionListener, MembershipListener {
 
   /** The group of the next press. Equals client.Selection.GetTalkGroup. */
   get talkGroup(): string | undefined {
-    return this.heardOrders.findAwaitedReadBack()?.group ?? this.membership.selection.selected;
+    const { fallback, selection } = this.membership;
+    return fallback.redirect(this.heardOrders.findAwaitedReadBack()?.group ?? selection.selected);
   }
 
   isJoined(group: string): boolean {

@@ -104,7 +104,7 @@ function TalkButton({ session }: { session: Session }) {
       )}
       <strong>{view?.prompt ?? idleLabel}</strong>
       {group !== getDisplayedGroup(session) ? (
-        <span class="truncate">in {formatGroupName(group)}</span>
+        <span class="truncate">in {formatGroupName(group ?? "")}</span>
       ) : (
         <kbd>{loadTalkKey() ?? "Space"}</kbd>
       )}

@@ -110,7 +110,7 @@ export function describeTalkGroupChange({
   transmitter,
   talkGroup,
 }: Session): string | undefined {
-  if (!account.talkGroupChange) return undefined;
+  if (!account.talkGroupChange || membership.isFallback(talkGroup ?? "")) return undefined;
   const { previousGroup, cause } = account.talkGroupChange;
   const { selected } = membership.selection;
   const isMemberAgain =

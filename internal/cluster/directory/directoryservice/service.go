@@ -63,7 +63,6 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	s.Repairer = restore.NewRepairer(s.Client, s.List,
 		func(filter audit.Filter, done func(audit.Page, error)) { s.auditReader(filter, done) })
 	host.SetLostState(state.EncodeLostState)
-	host.SetPinnedState(state.EncodeFallbackState)
 	host.Register(wire.ModuleDirectory, s.createStateMachine)
 	return s
 }

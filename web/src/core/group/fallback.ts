@@ -17,7 +17,7 @@ export class Fallback {
     return true;
   }
 
-  /** Equals client.Handset.TalkGroup. */
+  /** Equals client.Fallback.redirect. */
   redirect(selected: string | undefined): string | undefined {
     const { group, isActive, availableGroups = [] } = this.state;
     return this.isChosen || (isActive && !availableGroups.includes(selected ?? "")) ? group : selected;

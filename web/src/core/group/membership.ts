@@ -58,7 +58,7 @@ export class Membership {
     return group ? [group, ...knownGroups] : knownGroups;
   }
 
-  /** The group of the next press. */
+  /** The selected group, or the fallback group that replaces it. */
   get talkGroup(): string | undefined {
     return this.fallback.redirect(this.selection.selected);
   }

@@ -132,11 +132,11 @@ export class Reception {
   }
 
   private selectGain(group: string, burst: Burst, isTalking: boolean): number {
-    const { selected, mixesAudio } = this.membership.selection;
-    if (group === selected || burst.isEmergency || this.membership.isBroadcast(group)) return 1;
+    const { talkGroup, selection } = this.membership;
+    if (group === talkGroup || burst.isEmergency || this.membership.isBroadcast(group)) return 1;
     if (burst.isOrder && !isTalking) return 1;
     // Some tile of a large console is always active, so its replays take precedence over unselected groups.
-    if (mixesAudio) return this.speaker.replay.current ? 0 : UNSELECTED_GAIN;
+    if (selection.mixesAudio) return this.speaker.replay.current ? 0 : UNSELECTED_GAIN;
     // A handset is half-duplex: scanned groups must not reach the open microphone.
     return isTalking ? 0 : 1;
   }
