@@ -41,7 +41,7 @@ func InitializePinnedRange(
 }
 
 // SetPinnedState sets the source of the state with which the range of a site starts, also after its loss.
-func (h *Host) SetPinnedState(encode func(site string) *wire.RangeModuleState) {
+func (h *Host) SetPinnedState(encode func(site string, entropy io.Reader) ([]*wire.RangeModuleState, error)) {
 	h.encodePinnedState = encode
 }
 
