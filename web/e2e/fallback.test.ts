@@ -26,7 +26,7 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
 
   await truck.page.reload();
   await truck.waitForText(".display h1", "Fallback north");
-  await truck.waitUntilReady();
+  await truck.page.locator(".display").click(); // It lifts the autoplay restriction.
   await truck.waitForText(".display", "Floor is free");
   await dana.pressTalkKey();
   expect(await truck.listAudibleGroups()).toEqual([GROUP]);

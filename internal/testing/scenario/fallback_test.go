@@ -196,13 +196,19 @@ func TestSoleVoterStartsANewGenerationOnAnyDisk(t *testing.T) {
 	}
 }
 
-func TestSoleVoterWithAnEmptyDiskRebuildsItsGroup(t *testing.T) {
+func TestSoleVoterRebuildsItsGroupOnTheDiskOfAnEarlierGeneration(t *testing.T) {
+	for _, action := range []workload.Action{workload.ActionWipe, workload.ActionRollback} {
+		t.Run(string(action), func(t *testing.T) { requireRebuildAfter(t, action) })
+	}
+}
+
+func requireRebuildAfter(t *testing.T, action workload.Action) {
 	f := startFallbackFixture(t, sim.Config{ServerCount: 3, HasFallbackGroups: true})
 	cut := f.cutOffSite()
 	first := f.requireBurst(time.Second)
 	cut.End()
 	f.RunFor(20 * time.Second)
-	f.InjectServerFault(workload.ActionWipe, f.Servers[0]).End()
+	f.InjectServerFault(action, f.Servers[0]).End()
 	f.RunFor(30 * time.Second)
 	f.cutOffSite()
 	require.Greater(t, f.requireBurst(time.Second).Token, first.Token)
