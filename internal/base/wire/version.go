@@ -32,6 +32,7 @@ const (
 	//   - the confirmed end of a burst: FloorRequest.seal, KindEndQuery and KindEndReport.
 	//   - orders: FloorEntry.is_order, BatchIsOrder, answers in receipts, and OrderStatusRequest.
 	//   - the consent to a suspension, FloorCommand.tracks_recordings, and the audit log's offers and packed transfers.
+	//   - pinned ranges, and the notices, queries and answers about fallback groups.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

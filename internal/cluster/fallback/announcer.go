@@ -26,14 +26,14 @@ const (
 
 // announcer is one server's source of notices and answers. It has no timer while the site is connected.
 type announcer struct {
-	env       machine.Environment
-	endpoint  *transport.Endpoint
-	ring      *overlay.Overlay
-	timer     *clock.Timer
-	startedAt clock.Time
-	// cutOffSince is zero unless the site is cut off from unreachableSites.
-	cutOffSince      clock.Time
-	unreachableSites []string
+	env        machine.Environment
+	endpoint   *transport.Endpoint
+	ring       *overlay.Overlay
+	timer      *clock.Timer
+	assessedAt clock.Time
+	// cutOffSince is zero unless unreachableSites are at least as many as reachableSites and the own site.
+	cutOffSince                      clock.Time
+	reachableSites, unreachableSites []string
 	// hasQueried has the sessions that need no further notice in this round.
 	hasQueried map[*transport.Session]bool
 }
@@ -41,7 +41,7 @@ type announcer struct {
 // StartAnnouncer serves the handsets of endpoint.
 func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay) {
 	a := &announcer{env: env, endpoint: endpoint, ring: ring, hasQueried: map[*transport.Session]bool{}}
-	a.timer, a.startedAt = env.Scheduler.NewTimer(a.sendNotices), env.Scheduler.Now()
+	a.timer = env.Scheduler.NewTimer(a.sendNotices)
 	ring.OnMemberChange(func(server wire.ID) {
 		if a.cutOffSince != 0 || !ring.IsAlive(server) {
 			a.updateVerdict()
@@ -51,8 +51,8 @@ func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring 
 }
 
 func (a *announcer) updateVerdict() {
-	var isCutOff bool
-	if a.unreachableSites, isCutOff = a.ring.ListUnreachableSites(); !isCutOff {
+	a.assessedAt = a.env.Scheduler.Now()
+	if a.reachableSites, a.unreachableSites = a.ring.AssessSites(); len(a.unreachableSites) <= len(a.reachableSites) {
 		a.cutOffSince = 0
 		a.timer.Stop()
 		clear(a.hasQueried)
@@ -100,10 +100,12 @@ func (a *announcer) sendNotices() {
 }
 
 func (a *announcer) handleQuery(session *transport.Session, query *wire.FallbackQuery) {
-	if a.env.Scheduler.Since(a.startedAt) < promptNoticePeriod {
-		a.updateVerdict() // A server that restarts during a cut must not claim to reach the sites that it has not tried.
+	if a.env.Scheduler.Since(a.assessedAt) >= promptNoticeInterval {
+		a.updateVerdict()
 	}
-	if a.cutOffSince != 0 && a.env.Scheduler.Since(a.cutOffSince) < announcementDelay {
+	// One answer that denies the cut ends a handset's fallback, so a server without a verdict gives none.
+	isConnected := a.cutOffSince == 0 && len(a.reachableSites) > 0
+	if !isConnected && (a.cutOffSince == 0 || a.env.Scheduler.Since(a.cutOffSince) < announcementDelay) {
 		return
 	}
 	answer := &wire.FallbackAnswer{IsCutOff: a.cutOffSince != 0, FallbackGroup: a.findOfferedGroup()}

@@ -97,20 +97,28 @@ func PlacePinnedRange(members []Member, site string, rangeCount int) []wire.ID {
 	return buildFounderRing(members).placeRange(wire.GetPinnedRange(site), rangeCount)
 }
 
-// ListUnreachableSites returns the other sites in which every peer that this server has pinged is down. isCutOff
-// means that they are at least as many as the sites that answer, its own included.
-func (o *Overlay) ListUnreachableSites() (unreachable []string, isCutOff bool) {
-	isReachable := map[string]bool{o.self.Site: true}
+// AssessSites returns the other sites in which a watched peer answers, and those in which every peer that this server
+// knows about is down or has failed. It omits a site of which it watches nobody.
+func (o *Overlay) AssessSites() (reachable, unreachable []string) {
+	isReachable := map[string]bool{}
+	for _, entry := range o.ring {
+		if entry.IsFailed && entry.State != StateLeft && !slices.Contains(o.Sites(), entry.Site) {
+			isReachable[entry.Site] = false
+		}
+	}
 	for _, link := range o.linkList {
-		// Only a watched link has a recent verdict, except that a failed peer is no longer watched.
+		// Only a watched link has a recent verdict that its peer is alive.
 		if entry := o.members[link.id]; entry != nil && entry.State != StateLeft && (link.watchCount > 0 || link.isDown) {
 			isReachable[entry.Site] = isReachable[entry.Site] || !link.isDown && link.confirmedAt != 0
 		}
 	}
+	delete(isReachable, o.self.Site)
 	for _, site := range slices.Sorted(maps.Keys(isReachable)) {
-		if !isReachable[site] {
+		if isReachable[site] {
+			reachable = append(reachable, site)
+		} else {
 			unreachable = append(unreachable, site)
 		}
 	}
-	return unreachable, 2*len(unreachable) >= len(isReachable)
+	return reachable, unreachable
 }

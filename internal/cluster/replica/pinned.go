@@ -163,6 +163,10 @@ func (h *Host) mayRestartAlone(rangeID wire.RangeID) bool {
 	return h.env.Scheduler.Since(h.startedAt) >= soleVoterDelay && (isAlone || h.overlay.IsJoined())
 }
 
+func (h *Host) isPublishedSoleVoter(rangeID wire.RangeID) bool {
+	return slices.Equal(h.overlay.LocateRange(rangeID).ListVoters(), []wire.ID{h.selfID})
+}
+
 func (h *Host) restartSoleVoter(rangeID wire.RangeID) {
 	h.beginGeneration(rangeID, func(err error) {
 		if err != nil {
@@ -177,8 +181,8 @@ func (h *Host) replaceLostSoleVoter() {
 		return
 	}
 	rangeID := h.getOwnPinnedRange()
-	isSoleVoter := slices.Equal(h.overlay.LocateRange(rangeID).ListVoters(), []wire.ID{h.selfID})
-	if isSoleVoter && h.firstReplicaIDs[rangeID] == 0 && h.overlay.IsJoined() && h.mayRestartAlone(rangeID) {
+	hasNeverRun := h.firstReplicaIDs[rangeID] == 0
+	if hasNeverRun && h.isPublishedSoleVoter(rangeID) && h.overlay.IsJoined() && h.mayRestartAlone(rangeID) {
 		h.restartSoleVoter(rangeID)
 	}
 }

@@ -206,7 +206,9 @@ func (r *Range) hasEnoughReports() bool {
 		return m.id != r.replicaID && r.recovery.isSilent(m)
 	})
 	if r.isPinnedSoleVoter() {
-		return !newest.isOlderThan(published.Generation, published.ConfigIndex) && r.host.mayRestartAlone(r.id)
+		// An old disk lacks the generations of this server's own later starts.
+		isCurrent := !newest.isOlderThan(published.Generation, published.ConfigIndex)
+		return (isCurrent || r.host.isPublishedSoleVoter(r.id)) && r.host.mayRestartAlone(r.id)
 	}
 	if (incoming || outgoing) && !isAwaitingPeer {
 		// This replica is the sole voter, at least of one half of a joint configuration.

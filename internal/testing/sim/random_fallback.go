@@ -29,6 +29,7 @@ func (s *scenario) scheduleSiteCuts() {
 	s.AddHandsets(2*s.config.SiteCount, handset.RelayConfig{})
 	// A handset without any group may have no session in its own site.
 	s.groups = append(s.groups, requireValue(s.CreateGroup("all-sites", false, s.Handsets)))
+	s.exclusiveUntil = s.Now() + time.Second // A handset that has only just joined may have none either.
 	s.repeatRandomly(time.Second, s.cutOffRandomSite)
 	s.repeatRandomly(200*time.Millisecond, s.pressInFallback)
 }
