@@ -23,8 +23,9 @@ const (
 	promptQueryInterval = 250 * time.Millisecond
 	decisiveQueryCount  = 2
 	queryInterval       = time.Second
-	// answerLifetime outlasts two lost queries.
+	// answerLifetime outlasts two lost queries. An offer lasts longer, because silence is no reason to return.
 	answerLifetime = 3*queryInterval + queryInterval/2
+	offerLifetime  = 10 * queryInterval
 	// fallbackHangTime is how long a handset that has returned still hears the fallback group, in which the others
 	// may not have finished.
 	fallbackHangTime = 10 * time.Second
@@ -132,7 +133,8 @@ func (m *fallbackMonitor) selectOffer() string {
 func (m *fallbackMonitor) updateState() {
 	h, now := m.handset, m.handset.env.Scheduler.Now()
 	maps.DeleteFunc(m.answers, func(_ wire.ID, answer fallbackAnswer) bool {
-		return now.Sub(answer.receivedAt) >= answerLifetime
+		age := now.Sub(answer.receivedAt)
+		return age >= offerLifetime || age >= answerLifetime && answer.FallbackGroup == ""
 	})
 	if m.queryCount <= decisiveQueryCount {
 		return

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// announcementDelay follows the failure verdicts, which take up to 1.7 s, so that a shorter cut moves nobody.
+	// announcementDelay follows the verdict, which takes about 1.5 s, so that a shorter cut moves nobody.
 	// With the handset's queries, Talk moves about 3 s after the cut.
 	announcementDelay = 750 * time.Millisecond
 	// noticeInterval is how soon a handset that connects during a cut learns of it. For promptNoticePeriod the notices
@@ -26,11 +26,12 @@ const (
 
 // announcer is one server's source of notices and answers. It has no timer while the site is connected.
 type announcer struct {
-	env        machine.Environment
-	endpoint   *transport.Endpoint
-	ring       *overlay.Overlay
-	timer      *clock.Timer
-	assessedAt clock.Time
+	env      machine.Environment
+	endpoint *transport.Endpoint
+	ring     *overlay.Overlay
+	timer    *clock.Timer
+	// failedAt is when a peer was last found to be down.
+	failedAt, assessedAt clock.Time
 	// cutOffSince is zero unless unreachableSites are at least as many as reachableSites and the own site.
 	cutOffSince                      clock.Time
 	reachableSites, unreachableSites []string
@@ -43,8 +44,9 @@ func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring 
 	a := &announcer{env: env, endpoint: endpoint, ring: ring, hasQueried: map[*transport.Session]bool{}}
 	a.timer = env.Scheduler.NewTimer(a.sendNotices)
 	ring.OnMemberChange(func(server wire.ID) {
-		if a.cutOffSince != 0 || !ring.IsAlive(server) {
-			a.updateVerdict()
+		if !ring.IsAlive(server) && ring.HasPinnedRange(ring.Self().Site) {
+			a.failedAt = env.Scheduler.Now()
+			a.timer.ResetIfEarlier(a.failedAt.Add(promptNoticeInterval))
 		}
 	})
 	transport.HandleProto(endpoint, wire.KindFallbackQuery, transport.FromHandsets, a.handleQuery)
@@ -54,11 +56,9 @@ func (a *announcer) updateVerdict() {
 	a.assessedAt = a.env.Scheduler.Now()
 	if a.reachableSites, a.unreachableSites = a.ring.AssessSites(); len(a.unreachableSites) <= len(a.reachableSites) {
 		a.cutOffSince = 0
-		a.timer.Stop()
-		clear(a.hasQueried)
 	} else if a.cutOffSince == 0 {
 		a.cutOffSince = a.env.Scheduler.Now()
-		a.timer.ResetAfter(announcementDelay)
+		a.timer.ResetIfEarlier(a.cutOffSince.Add(promptNoticeInterval))
 	}
 }
 
@@ -84,12 +84,14 @@ func (a *announcer) reachesMajority(rangeID wire.RangeID) bool {
 }
 
 func (a *announcer) sendNotices() {
-	if a.env.Scheduler.Since(a.cutOffSince) < promptNoticePeriod {
+	a.updateVerdict()
+	// The verdict may change for promptNoticePeriod after a failure, while the other peers fall silent.
+	if a.env.Scheduler.Since(max(a.cutOffSince, a.failedAt)) < promptNoticePeriod {
 		a.timer.ResetAfter(promptNoticeInterval)
-	} else {
+	} else if a.cutOffSince != 0 {
 		a.timer.ResetAfter(noticeInterval)
 	}
-	if a.updateVerdict(); a.findOfferedGroup() != "" {
+	if a.findOfferedGroup() != "" {
 		for _, session := range a.endpoint.ListHandsetSessions(wire.ProtocolVersion4) {
 			if !a.hasQueried[session] {
 				session.Send(wire.KindFallbackNotice, nil)

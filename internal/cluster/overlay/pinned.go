@@ -7,8 +7,12 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// maxPinnedRangeCount bounds the descriptors of pinned ranges, of which each site has at most one.
-const maxPinnedRangeCount = 1024
+const (
+	// maxPinnedRangeCount bounds the descriptors of pinned ranges, of which each site has at most one.
+	maxPinnedRangeCount = 1024
+	// maxSiteSilence is a heartbeat interval, a tick and a round trip.
+	maxSiteSilence = heartbeatInterval * 3 / 2
+)
 
 // ListPinnedRanges returns the pinned ranges of which a descriptor has arrived, in ascending order.
 func (o *Overlay) ListPinnedRanges() []wire.RangeID {
@@ -97,8 +101,8 @@ func PlacePinnedRange(members []Member, site string, rangeCount int) []wire.ID {
 	return buildFounderRing(members).placeRange(wire.GetPinnedRange(site), rangeCount)
 }
 
-// AssessSites returns the other sites in which a watched peer answers, and those in which every peer that this server
-// knows about is down or has failed. It omits a site of which it watches nobody.
+// AssessSites returns the other sites from which a peer has just answered, and those of the rest in which a peer is
+// down or all have failed. It does not wait for a verdict on every peer, because each verdict starts a further link.
 func (o *Overlay) AssessSites() (reachable, unreachable []string) {
 	isReachable := map[string]bool{}
 	for _, entry := range o.ring {
@@ -107,9 +111,9 @@ func (o *Overlay) AssessSites() (reachable, unreachable []string) {
 		}
 	}
 	for _, link := range o.linkList {
-		// Only a watched link has a recent verdict that its peer is alive.
-		if entry := o.members[link.id]; entry != nil && entry.State != StateLeft && (link.watchCount > 0 || link.isDown) {
-			isReachable[entry.Site] = isReachable[entry.Site] || !link.isDown && link.confirmedAt != 0
+		hasAnswered := o.HasAnsweredWithin(link.id, maxSiteSilence+o.GetExcessLateness())
+		if entry := o.members[link.id]; entry != nil && entry.State != StateLeft && (hasAnswered || link.isDown) {
+			isReachable[entry.Site] = isReachable[entry.Site] || hasAnswered
 		}
 	}
 	delete(isReachable, o.self.Site)
