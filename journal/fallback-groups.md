@@ -1,0 +1,56 @@
+# Fallback groups
+
+Session 2.
+
+## Still open
+
+- A handset learns of a cut only from a server of its own site. Without a session there (over three sites, no group, or a join
+  under 1 s old) it must first search its bootstrap addresses. With five sites that exceeded 4 s in one of seven simulated runs, and
+  handsets without a group took over 5 s in about one random scenario of 14. A standing session in the own site would fix it; its cost is unmeasured.
+- A console that reaches both sides moves to a connected gateway, and so does not hear the group. A Go dispatcher does.
+- Only one call of a SIP account enters the group, because a handset has one press per group.
+- The trigger is a cut of the site. A single group without a majority, or sites that run but cannot vote, start no fallback.
+- Every enrolled handset is a member, and the settings are fixed. `heard` knows only the handsets that reported. A group cannot be deleted.
+- A sole voter's disk from before its site grew, started beyond a partition, takes itself for the only voter. A ring range of one voter has the same limit.
+- One floor serves the whole site. It was measured with 300 handsets, not with thousands, and it uses no relays.
+- The browser tests create no fallback groups unless they ask for them, so the older tests of outages run without.
+- The load generator's handsets do not follow a fallback, so no workload measures it.
+
+## Problem
+
+A site that was cut off for 180 s refused all 721 presses of its crews, even in groups whose members were all there. P1 and P5 forbid
+a grant without a majority, so those crews need another group, whose majority is in the site.
+
+## Options
+
+| Question | Chosen | Rejected without building |
+|---|---|---|
+| Where the floor lives | A range outside the ring, whose ID follows from the site's name. Raft, handoff, leases and recording are unchanged | Pinning a range of the ring: it has other groups and handset records, and the range count is fixed. A floor without a log: a second proof of P1 |
+| Members | Every certificate that the local revocation list accepts | A member list: 400,000 entries in each site, and an outbox that cannot deliver during a cut |
+| Definition | A constant, so that no backup, restore or rollback repair applies | Settings in the log |
+| Creation | A mark and the answer of every server of the site (`spec/founding.pml`) | A register in range 0: a new module, with its own backup and restore |
+| The handset's state | Derived from the servers' answers. `Selected` never changes, so nothing is stored or restored | A synthetic incident: it needs a profile, which a handset that starts during the cut lacks |
+| Trigger | The server pushes notices, and the handset then asks all of its servers. One connected server cancels the fallback | The handset's own `no_quorum`: it needs a press, so listeners and dispatchers would not move |
+
+## Measurements
+
+| Run | Result |
+|---|---|
+| 9 server processes in three sites and 300 Go handsets, all on three cores of a host with a load of about 100; 6 presses/s; two sites paused for 20 s. One run | All had joined the fallback group after 2.2 to 2.4 s, and the first grant came after 2.5 s. They returned 0.07 to 0.5 s after the resumption. All 48 bursts were confirmed as stored; 99.0% of their frames were played |
+| Seeds 7,000,000,200 to 7,000,000,599 | No violation in 653 cuts |
+
+## What failed
+
+The random scenarios found all of these, and the scripted ones none.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A talker could not upload after the sole voter's rollback | The ticket key was created by the first grant, and lost with the disk | The range starts with a root key |
+| The group never resumed after a rollback | Gossip showed a later generation of the same server, so it waited for peers that do not exist | It continues if the published descriptor names it as the only voter |
+| Late entry or a brief return, in 2% of the seeds | Each verdict on a gossip neighbor starts a link to the next, whose old confirmation looked like contact | A site is reachable only with an answer in the last 1.5 s. A server without evidence does not answer. An offer outlasts lost queries |
+| Entry after 5.1 s on a lossy link | Probably lost notices, which were 1 s apart | They are 250 ms apart at first |
+
+A scripted test found that a paused founder created the range after the operator had been told that nothing was changed. The request now has a deadline.
+
+Wrong guess: every simulated dispatcher seemed to miss bursts, and I blamed an entry server beyond the cut. The simulator had not flushed
+the dispatchers' last play records. The preference for an offering server (`pickEntry`) stays, but its gain by itself is unmeasured.
