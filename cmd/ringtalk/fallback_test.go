@@ -25,6 +25,9 @@ func TestFallbackCommands(t *testing.T) {
 	}
 	s.waitUntil("all are ready", func() bool { return strings.Count(s.runCommand(0, "fallback list"), "ready") == 3 })
 	assert.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), "needs no recovery")
+	for _, command := range []string{"group delete ", "incident close "} {
+		assert.Regexp(t, "reserved|not an incident", s.runCommand(2, command+group))
+	}
 	assert.Contains(t, s.runCommand(0, "group show "+group), lost.Name)
 	s.runCommand(0, "handset add ann")
 	s.runCommand(0, "handset add bob")

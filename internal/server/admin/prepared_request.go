@@ -90,7 +90,8 @@ func (r *request) unwrapCommit() error {
 		return httpapi.NewError(http.StatusBadRequest, "request body lacks the base that step=%s has returned", stepPrepare)
 	}
 	for rangeID := range prepared.Base.Revisions {
-		if rangeCount := r.handler.config.Node.Overlay.RangeCount(); int(rangeID) >= rangeCount {
+		// The change of a fallback group gets a clearer refusal from its validation.
+		if rangeCount := r.handler.config.Node.Overlay.RangeCount(); int(rangeID) >= rangeCount && !rangeID.IsPinned() {
 			return httpapi.NewError(http.StatusBadRequest, "base has range %d, expected 0 to %d", rangeID, rangeCount-1)
 		}
 	}
