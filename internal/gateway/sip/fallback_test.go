@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
@@ -27,7 +28,7 @@ func (n *network) pauseOtherSites(t *testing.T) string {
 func countPackets(tone floorproxy.Tone) int { return int(tone.Duration() / client.FrameDuration) }
 
 func TestCallerMovesToTheFallbackGroupAndReturns(t *testing.T) {
-	network := startNetwork(t)
+	network := startConfiguredNetwork(t, localcluster.Config{})
 	console := connectCaller(t, network.gateway, testGroup)
 	group := network.pauseOtherSites(t)
 	require.Equal(t, countPackets(floorproxy.ToneFallback), console.countTonePackets())
@@ -55,7 +56,7 @@ func TestCallerMovesToTheFallbackGroupAndReturns(t *testing.T) {
 }
 
 func TestCallDuringACutIsAnsweredAndARedialReplacesIt(t *testing.T) {
-	network := startNetwork(t)
+	network := startConfiguredNetwork(t, localcluster.Config{})
 	network.pauseOtherSites(t)
 	for range 2 {
 		console := connectCaller(t, network.gateway, testGroup)

@@ -42,9 +42,14 @@ type nativeHandset struct {
 	frames chan []byte
 }
 
+// startNetwork omits the fallback groups, so that a call stays in its group when that loses its majority.
 func startNetwork(t *testing.T) *network {
+	return startConfiguredNetwork(t, localcluster.Config{OmitsFallbackGroups: true})
+}
+
+func startConfiguredNetwork(t *testing.T, config localcluster.Config) *network {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Config{})
+	cluster := clustertest.Start(t, config)
 	require.NoError(t, cluster.PutGroup(t.Context(), testGroup, testUser, nativeUser))
 	credentials, err := cluster.IssueHandset(testUser, identity.RoleCrew)
 	require.NoError(t, err)
