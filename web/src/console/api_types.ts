@@ -44,6 +44,7 @@ export interface ChangeResult {
   enrollment_code?: string;
   code_expires_at?: string;
   failure?: ApiError;
+  unconfirmed_fallback_groups?: string[];
 }
 
 export interface ClusterStatus {
@@ -62,8 +63,8 @@ export interface ClusterStatus {
   without_majority: RangeStatus[] | null;
   recovery_command?: string;
   groups_without_majority: string[] | null;
-  fallback_groups?: { site: string; has_majority: boolean }[];
   unlisted_range_count: number;
+  fallback_groups: FallbackGroup[] | null;
   awaiting_restore?: number[];
   emptied_at_ms?: Record<string, number>;
   conflicts?: Conflict[];
@@ -114,6 +115,13 @@ export interface Delivery {
 
 export interface DeliveryList {
   deliveries: Delivery[] | null;
+}
+
+export interface FallbackGroup {
+  site: string;
+  name: string;
+  range: RangeStatus;
+  has_majority: boolean;
 }
 
 export interface FloorRequest {
