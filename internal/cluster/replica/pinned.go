@@ -83,11 +83,12 @@ func (h *Host) PinRange(site string, done func(error)) {
 	default:
 		request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_FOUND, 0, nil)
 		h.callServer(servers[founderIndex], request, RequestTimeout, func(result []byte, err error) {
-			if err != nil {
+			switch {
+			case err != nil:
 				done(h.newSilenceError(servers[founderIndex : founderIndex+1]))
-			} else if len(result) > 0 {
+			case len(result) > 0:
 				done(h.newSilenceError(splitIDs(result)))
-			} else {
+			default:
 				done(nil)
 			}
 		})

@@ -45,7 +45,9 @@ func changeFallbackGroup(r *request, action string, apply func(site string, done
 			}
 			done(change, err)
 		})
-	}, func(FallbackChange) directory.AuditEntry { return directory.AuditEntry{Action: action, Target: change.Name} })
+	}, func(FallbackChange) directory.AuditEntry {
+		return directory.AuditEntry{Action: action, Target: change.Name}
+	})
 }
 
 // AddFallbackGroup creates the fallback group of site, unless it exists.
