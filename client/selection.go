@@ -29,7 +29,8 @@ type Selection struct {
 	// IgnoresIncidents stops the handset from joining and selecting the incidents of its profile. A
 	// dispatcher's or operator's handset joins them, but never selects one by itself.
 	IgnoresIncidents bool `json:"ignoresIncidents,omitempty"`
-	// IgnoresAssignment keeps Assigned empty and joins no fallback group, for a gateway whose users each choose one group.
+	// IgnoresAssignment keeps Assigned empty and joins no fallback group, for a gateway whose users each choose
+	// one group.
 	IgnoresAssignment bool `json:"ignoresAssignment,omitempty"`
 	// Assigned is the latest Profile.Assigned. The handset maintains it, and an application stores it like Incidents.
 	Assigned Assignment `json:"assigned,omitzero"`

@@ -20,7 +20,8 @@ func init() {
 			listFallbackGroups),
 		newAdminCommand(cobra.Command{
 			Use: "add [SITE]...", Short: "Create the fallback group of each named site, or of all",
-			Long: "Create the fallback group of each named site, or of all. Every enrolled handset may talk and listen in it.",
+			Long: "Create the fallback group of each named site, or of all.\n" +
+				"Every enrolled handset may talk and listen in it.",
 		}, addFallbackGroups),
 		newAdminCommand(cobra.Command{
 			Use: "recover SITE", Short: "Rebuild a fallback group that has permanently lost its majority",

@@ -31,7 +31,7 @@ const (
 	fallbackHangTime = 10 * time.Second
 )
 
-// Fallback says whether a site's fallback group stands in for the handset's own groups. The zero value is normal service.
+// Fallback says whether a site's fallback group replaces the handset's own groups. The zero value is normal service.
 type Fallback struct {
 	// Group is the fallback group that the handset should hear, or empty.
 	Group string

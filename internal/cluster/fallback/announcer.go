@@ -76,7 +76,8 @@ func (a *announcer) findOfferedGroup() string {
 func (a *announcer) reachesMajority(rangeID wire.RangeID) bool {
 	voters, reachableCount := a.ring.LocateRange(rangeID).ListVoters(), 0
 	for _, voter := range voters {
-		if member, _ := a.ring.GetMember(voter); a.ring.IsAlive(voter) && !slices.Contains(a.unreachableSites, member.Site) {
+		member, _ := a.ring.GetMember(voter)
+		if a.ring.IsAlive(voter) && !slices.Contains(a.unreachableSites, member.Site) {
 			reachableCount++
 		}
 	}

@@ -190,7 +190,9 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	dropVoters(overlay.ReplicaCount, r.isLeaving)
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
 	if r.isShortageConfirmed(placement) && isPlacementCovered && len(placement) > 0 {
-		dropVoters(len(placement), func(m member) bool { return r.isLost(m) || r.isLeaving(m) || r.isOutsidePinnedSite(m) })
+		dropVoters(len(placement), func(m member) bool {
+			return r.isLost(m) || r.isLeaving(m) || r.isOutsidePinnedSite(m)
+		})
 		if !r.toleratesReboot(voters) { // Servers of protocol version 3 consent to no suspension.
 			dropVoters(overlay.ReplicaCount-1, func(m member) bool { return !r.canAcknowledge(m) })
 		}

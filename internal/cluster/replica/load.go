@@ -33,7 +33,8 @@ func InitializeDisk(
 	batch.Put([]byte(headerKey), encodeHeader(self, rangeCount))
 	first := position{term: 1, index: 1}
 	for rangeID := range wire.RangeID(rangeCount) {
-		initial := snapshot{last: first, configuration: newConfiguration(0, first, place(rangeID)), modules: initialModules}
+		voters := place(rangeID)
+		initial := snapshot{last: first, configuration: newConfiguration(0, first, voters), modules: initialModules}
 		putFirstReplica(batch, disk, self, rangeID, rangeCount, initial)
 	}
 	return disk.Commit(batch)

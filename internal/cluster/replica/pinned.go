@@ -27,7 +27,7 @@ const pinnedReadinessTimeout = 10 * time.Second
 var ErrPinningRefused = errors.New("nothing was changed")
 
 // InitializePinnedRange adds the replica of the founder self to a disk that InitializeDisk has just written. All other
-// arguments must be the same for each of voters. Tokens start above createdAt, and so above those of a replaced overlay.
+// arguments must be the same for each of voters. Tokens start above createdAt, and so above a replaced overlay's.
 func InitializePinnedRange(
 	disk storage.Disk, self wire.ID, rangeCount int, site string, voters []wire.ID, createdAt time.Time,
 	initialModules ...*wire.RangeModuleState,
@@ -52,7 +52,8 @@ func (h *Host) setRange(rangeID wire.RangeID, r *Range) {
 		return
 	}
 	// A new slice, because the sweep deletes replicas while it iterates.
-	h.pinnedRanges = slices.DeleteFunc(slices.Clone(h.pinnedRanges), func(other *Range) bool { return other.id == rangeID })
+	isReplaced := func(other *Range) bool { return other.id == rangeID }
+	h.pinnedRanges = slices.DeleteFunc(slices.Clone(h.pinnedRanges), isReplaced)
 	if r != nil {
 		h.pinnedRanges = append(h.pinnedRanges, r)
 	}

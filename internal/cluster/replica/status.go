@@ -142,7 +142,7 @@ func (h *Host) CheckRemoval() error {
 		}
 		if len(activeServers) == 0 || !r.configuration.hasQuorum(r.canAcknowledge) || !after.hasQuorum(r.canAcknowledge) {
 			if r.id.IsPinned() {
-				return fmt.Errorf("%w: that of the site's fallback group; see 'ringtalk fallback list'", ErrUnsafeRemoval)
+				return fmt.Errorf("%w: that of a fallback group; see 'ringtalk fallback list'", ErrUnsafeRemoval)
 			}
 			return fmt.Errorf("%w: range %d, with %d other active servers", ErrUnsafeRemoval, r.id, len(activeServers))
 		}

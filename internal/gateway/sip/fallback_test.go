@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 
-// pauseOtherSites leaves the site of the first server alone, and returns its fallback group once the native handset hears that.
+// pauseOtherSites returns the fallback group of the first server's site, once the native handset hears that.
 func (n *network) pauseOtherSites(t *testing.T) string {
 	servers := n.cluster.Servers()
 	for _, server := range servers[1:] {

@@ -42,7 +42,8 @@ func (a *analysis) checkFallback(handsets map[string]*handsetHistory) {
 			period.end = min(period.end, a.endTime)
 			if !slices.ContainsFunc(mergeIntervals(permitted), period.isWithin) {
 				a.addViolation(ruleNeedlessFallback, period.start,
-					"handset %s was in fallback from %v to %v, beyond the cut of its site", name, period.start, period.end)
+					"handset %s was in fallback from %v to %v, beyond the cut of its site",
+					name, period.start, period.end)
 			}
 		}
 	}

@@ -86,7 +86,7 @@ func (f *fallbackFixture) waitForPlacement() {
 	})
 }
 
-func (f *fallbackFixture) runOperation(server *sim.Server, start func(host *replica.Host, done func(error))) (err error) {
+func (f *fallbackFixture) runOperation(server *sim.Server, start func(*replica.Host, func(error))) (err error) {
 	isDone := false
 	server.Call(func() { start(server.Node.Host, func(result error) { err, isDone = result, true }) })
 	f.requireWithin(10*time.Second, func() bool { return isDone })
@@ -110,7 +110,9 @@ func TestCrewsOfASiteThatIsAloneTalkInItsFallbackGroup(t *testing.T) {
 		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
 			f := startFallbackFixture(t, sim.Config{ServerCount: serverCount, RangeCount: 16, HasFallbackGroups: true})
 			isStored := false
-			f.crews[0].OnEvent = func(event handset.Event) { isStored = isStored || event.Type == handset.EventBurstStored }
+			f.crews[0].OnEvent = func(event handset.Event) {
+				isStored = isStored || event.Type == handset.EventBurstStored
+			}
 			cut := f.cutOffSite()
 			press := f.requireBurst(500 * time.Millisecond)
 			f.RunFor(90 * time.Second) // Each side reports the other as failed.
@@ -122,7 +124,8 @@ func TestCrewsOfASiteThatIsAloneTalkInItsFallbackGroup(t *testing.T) {
 			f.requireWithin(20*time.Second, func() bool { return isStored })
 			f.RunFor(20 * time.Second)
 			stores := f.ListStorageServers(f.fallback.Name, press.Token, press.FrameCount)
-			require.True(t, slices.ContainsFunc(stores, func(store *sim.Server) bool { return store.Site() != stores[0].Site() }))
+			isInOtherSite := func(store *sim.Server) bool { return store.Site() != stores[0].Site() }
+			require.True(t, slices.ContainsFunc(stores, isInOtherSite))
 			require.Zero(t, f.crews[0].Core.Fallback())
 			require.NoError(t, f.VerifyBurst(f.group))
 			f.waitForPlacement()

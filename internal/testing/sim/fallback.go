@@ -96,6 +96,8 @@ func (c *Cluster) RevokeHandset(server *Server, user *Handset, done func(directo
 	c.BeginRestriction(history.ActionRemove, user.Name(), "")
 	changes := []directory.HandsetChange{{Name: user.Name()}, {Mode: directory.ModeRevoke, Name: user.Name()}}
 	server.Call(func() {
-		server.Node.Directory.ChangeHandsets("simulator", changes, func(outcomes []directory.Outcome) { done(outcomes[1]) })
+		server.Node.Directory.ChangeHandsets("simulator", changes, func(outcomes []directory.Outcome) {
+			done(outcomes[1])
+		})
 	})
 }

@@ -51,7 +51,8 @@ func (s *scenario) cutOffRandomSite() {
 func (s *scenario) failFallbackVoter(site int) {
 	group := GetFallbackGroup(site)
 	voters, duration := s.ListReplicas(group), sampleDuration(s.random, 0, 2*time.Second)
-	action := sampleElement(s.random, workload.ActionKill, ActionPowerLoss, workload.ActionRollback, workload.ActionPause)
+	action := sampleElement(s.random,
+		workload.ActionKill, ActionPowerLoss, workload.ActionRollback, workload.ActionPause)
 	s.InjectServerFault(action, sampleElement(s.random, voters...)).EndAfter(duration)
 	if len(voters) == overlay.ReplicaCount {
 		s.coverage["fallback_voter_failure"]++
