@@ -38,6 +38,11 @@ type Config struct {
 	// ImmediatePlayout delivers frames in order as soon as possible, for an application that has
 	// its own jitter buffer.
 	ImmediatePlayout bool
+	// PlaysAtOnce lets the next talker start as soon as this handset has played a burst, instead of when its frames
+	// expire. It is off because it shortens Frame.Lifetime to as little as 10 ms, so that a queue in front of the audio
+	// device would lose the end of each burst. Turn it on if OnFrame itself hands each frame to the device. It has no
+	// effect with ImmediatePlayout. See journal/playout.md.
+	PlaysAtOnce bool
 	// PrefetchMissed downloads the start of each missed burst before EventBurstMissed, which saves a
 	// round trip and the stalls in it. It is off because it uses data for bursts that nobody replays.
 	// Turn it on if the application fetches every missed burst. See journal/recording-catch-up.md.
@@ -99,6 +104,7 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 		UseHomeServer:     c.UseHomeServer,
 		Instance:          c.Instance,
 		ImmediatePlayout:  c.ImmediatePlayout,
+		PlaysAtOnce:       c.PlaysAtOnce,
 		PrefetchMissed:    c.PrefetchMissed,
 		ReportsPlayout:    c.ReportsPlayout,
 		Relay:             handset.RelayConfig(c.Relay),

@@ -39,3 +39,13 @@ first second of a burst.
 Two fixes came from gaps above 200 ms on separate machines. A repair that needs two datagrams could arrive in reverse
 order, and the player skipped the first; it now waits 15 ms. And a lost last round had no successor until the next regular
 batch; a follow-up round now comes after 70 ms.
+
+## Session 2: short lifetimes are opt-in
+
+Open: `ringtalk radio` queues its speech, so it keeps its groups at the wait for the expiry. It could confirm when its queue has drained.
+
+The confirmed end first cut every Go handset's `Frame.Lifetime` to 20 ms at a burst's last frame. A simulated application that feeds its
+device one frame per 20 ms and obeys the lifetime, as the manual of dcdc0b6 says, then dropped 27 frames in 10 bursts, even without
+a pre-buffer, and none before. The tail arrives at 12 ms per frame, so any queue grows just when the lifetimes shrink. The radio, which ignores the
+lifetime, held its last frames for longer than it had confirmed. `Config.PlaysAtOnce` now selects the short lifetimes. The simulator, the benchmark and the SIP
+gateway set it, so the measured turnover applies to them and to pages, and not to a Go program with the default.

@@ -22,6 +22,7 @@ func main() {
 	handset, err = client.Connect(client.Config{
 		Credentials: credentials,
 		Servers:     []string{os.Args[2]},
+		PlaysAtOnce: true,
 		OnFrame:     func(frame client.Frame) { log.Printf("play frame %d of burst %d", frame.Sequence, frame.Token) },
 		OnEvent: func(event client.Event) {
 			log.Println(event.Type, event.Group, event.Talker, event.Reason)

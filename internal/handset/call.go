@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/quality"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/media/playout"
 	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
@@ -97,7 +98,10 @@ func (h *Handset) Leave(group string) {
 
 func (h *Handset) addCall(name string) *call {
 	c := &call{handset: h, name: name, group: wire.GroupID(name)}
-	c.output.playableUntil = c.getTime().Add(playout.MaxOutputLifetime) // The output may have an earlier call's frames.
+	// The output may have an earlier call's frames.
+	if c.output.playableUntil = c.getTime().Add(floor.MaxFrameLifetime); h.config.PlaysAtOnce {
+		c.output.playableUntil = c.getTime().Add(playout.MaxOutputLifetime)
+	}
 	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
 	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
 	c.subscription = subscription.NewSubscription(h.env, subscription.Config{

@@ -48,7 +48,8 @@ type Config struct {
 	// jitter buffer, and is off because playback then follows the network's jitter. Turn it on if
 	// the application has its own jitter buffer. See journal/playout.md.
 	ImmediatePlayout bool
-	// PrefetchMissed and ReportsPlayout are those of client.Config.
+	// PlaysAtOnce, PrefetchMissed and ReportsPlayout are those of client.Config.
+	PlaysAtOnce    bool
 	PrefetchMissed bool
 	ReportsPlayout bool
 	// Instance identifies this run of the program to floor controllers. Zero selects a random

@@ -6,6 +6,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
@@ -34,7 +35,14 @@ func (h *Handset) SetOutputQueue(handleEnd func(group string, token uint64)) {
 
 // GetOutputLifetime returns for how long an output may hold the frame of group that Config.OnFrame is delivering.
 func (h *Handset) GetOutputLifetime(group string) time.Duration {
-	return h.findCall(wire.GroupID(group)).player.GetOutputLifetime()
+	return h.findCall(wire.GroupID(group)).getOutputLifetime()
+}
+
+func (c *call) getOutputLifetime() time.Duration {
+	if !c.handset.config.PlaysAtOnce {
+		return floor.MaxFrameLifetime
+	}
+	return c.player.GetOutputLifetime()
 }
 
 // ConfirmEnd promises that the user hears no frame of group up to token later than remaining from now. A handset with
@@ -57,7 +65,7 @@ func (c *call) buildEndReport() *wire.EndReport {
 func (c *call) issueLifetime(now clock.Time, frame *subscription.Slot) time.Duration {
 	lifetime := frame.Expiry.Sub(now)
 	if c.handset.handleOutputEnd == nil {
-		lifetime = min(lifetime, c.player.GetOutputLifetime())
+		lifetime = min(lifetime, c.getOutputLifetime())
 	}
 	c.output.playableUntil = max(c.output.playableUntil, now.Add(lifetime))
 	return lifetime

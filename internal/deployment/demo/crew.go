@@ -52,7 +52,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	handset, err := client.Connect(client.Config{
 		Credentials: credentials, Servers: cluster.ListAddressStrings(), Site: servers[c.index%len(servers)].Site,
 		OnEvent: c.handleEvent, OnFrame: func(client.Frame) { c.playedCount++ },
-		AlarmStore: &client.MemoryAlarmStore{},
+		AlarmStore: &client.MemoryAlarmStore{}, PlaysAtOnce: true,
 	})
 	if err != nil {
 		return err

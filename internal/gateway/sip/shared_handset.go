@@ -212,6 +212,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 		Servers:     s.config.Servers,
 		Site:        s.config.Site,
 		Selection:   client.Selection{MixesAudio: true, IgnoresIncidents: true, IgnoresAssignment: true},
+		PlaysAtOnce: true,
 		Renewal:     s.renewal,
 		Logger:      s.logger,
 

@@ -78,6 +78,34 @@ func TestDepartedListenerKeepsTheTimer(t *testing.T) {
 	require.Greater(t, turnover, minTimedTurnover)
 }
 
+// The application feeds its audio device one frame per 20 ms from a queue, and obeys Frame.Lifetime.
+func TestListenerWithAQueuePlaysEveryFrameBeforeTheNextHold(t *testing.T) {
+	const queueDelay = 60 * time.Millisecond
+	f := startSmallGroup(t)
+	listener := f.members[2]
+	listener.QueuesFrames = true
+	f.InjectHandsetFault(workload.ActionKill, listener).EndAfter(time.Second)
+	f.RunFor(10 * time.Second)
+	var playedAt, playableUntil, nextHoldAt time.Duration
+	var expiredCount int
+	listener.OnFrame = func(frame handset.Frame) {
+		if frame.Token != 1 {
+			return
+		}
+		if playedAt = max(playedAt+wire.FrameDuration, f.Now()); frame.Sequence == 0 {
+			playedAt += queueDelay
+		}
+		if playedAt > f.Now()+frame.Lifetime {
+			expiredCount++
+		}
+		playableUntil = max(playableUntil, f.Now()+frame.Lifetime)
+	}
+	turnover := f.measureTurnover(func() { nextHoldAt = f.Now() })
+	require.Positive(t, playedAt)
+	require.Zero(t, expiredCount)
+	require.LessOrEqual(t, playableUntil, nextHoldAt+turnover)
+}
+
 func TestLostConfirmationIsRequested(t *testing.T) {
 	f := startSmallGroup(t)
 	listener := f.members[2]

@@ -29,6 +29,8 @@ type Handset struct {
 	// OnEvent and OnFrame, if not nil, observe the handset. They run inside its machine.
 	OnEvent func(handset.Event)
 	OnFrame func(handset.Frame)
+	// QueuesFrames turns handset.Config.PlaysAtOnce off, from the next start on.
+	QueuesFrames bool
 	// PlayedFrames and RelayedFrames count over all groups.
 	PlayedFrames, RelayedFrames int
 	// SavedAlarms, SavedBursts and SavedReceipts are what the handset keeps across restarts.
@@ -119,7 +121,7 @@ func (h *Handset) startCore() {
 		RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
 		FramesPerDatagram: config.FramesPerDatagram,
 		UseHomeServer:     config.UseHomeServer, PrefetchMissed: config.CatchUp,
-		OnEvent: h.handleEvent, OnFrame: h.PlayFrame,
+		OnEvent: h.handleEvent, OnFrame: h.PlayFrame, PlaysAtOnce: !h.QueuesFrames,
 		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
 		SavedBursts: h.SavedBursts, SaveBursts: func(state []byte) { h.SavedBursts = state },
 		SavedReceipts: h.SavedReceipts, SaveReceipts: func(state []byte) { h.SavedReceipts = state },

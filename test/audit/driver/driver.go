@@ -145,7 +145,7 @@ func (d *driver) getTime() time.Duration { return client.Now().Sub(d.Origin) }
 func (d *driver) buildClientConfig(memberIndex int) client.Config {
 	return client.Config{
 		Credentials: d.credentials[memberIndex], Servers: d.Servers, Site: d.Sites[memberIndex%len(d.Sites)],
-		AlarmStore: &client.MemoryAlarmStore{},
+		AlarmStore: &client.MemoryAlarmStore{}, PlaysAtOnce: true,
 	}
 }
 

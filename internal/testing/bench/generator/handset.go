@@ -87,6 +87,7 @@ func (h *simulatedHandset) buildConfig() client.Config {
 		AlarmStore:        &h.alarmStore,
 		OnEvent:           h.handleEvent,
 		OnFrame:           h.handleFrame,
+		PlaysAtOnce:       true,
 	}
 	for _, server := range selectBootstrap(servers, h.index) {
 		config.Servers = append(config.Servers, server.String())
