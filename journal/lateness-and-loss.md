@@ -4,7 +4,10 @@ Session 2. This amends [repair-policy.md](repair-policy.md) and [stalling-links.
 
 ## Still open
 
-- **K78 is smaller, not fixed.**
+- **storm_small takes 8.5% more datagrams than before** the ramp of batches, this change and the confirmed ends, against a limit of 8%. Frames add 0.026 per listener-frame and probes 0.008.
+  The half train after a proof, which this change deleted, is the first suspect for the probes.
+- **The code did not shrink.** This change added 93 lines, and each remaining rule that was removed for a trial gains on some link.
+- **K78 is smaller, not fixed.** lte_trace has 7 or 8 violations per run instead of 35 to 38, and misses 1.22 times its bound instead of 1.23. With loss added, nothing has changed.
   Without any repair an earlier version still had five per run: each stall costs two or three frames more than the oracle (the deadline of 385 ms, and the wait for a batch),
   and a long burst meets several. Untried: a talker that sends only probes during a stall, and its newest frames afterwards. That would beat the oracle's queue. But a talker cannot
   tell a stall of its uplink from one of its downlink, so the server would have to say that it hears nothing.
@@ -59,11 +62,36 @@ Wrong guesses and failures:
 
 Deleted: both buckets of late audio, the rationed intensity, the half trains after a proof and at the least intensity, and the pause between two gaps' first attempts.
 
-`hard` is a small storm with 4% loss in runs of five, `outage` has long cellular outages. Missed pairs in three seeds:
+`hard` is a small storm with 4% loss in runs of five, and `outage` has long cellular outages. Missed pairs in four seeds:
 
-| Removed | hard | outage | Kept because |
-|---|---|---|---|
-| Nothing | 18 | 407 | |
-| The short copies within a train | 25 | 423 | Both are worse, although within the noise |
-| The earlier final phase of talkers, standbys and late timers | 26 | 409 | The same on `hard` |
-| The talker's six probes per round | 19 | 417 | I deleted it on these figures, and loss_runs rose from 0.27 to 0.75% |
+| Removed | stall | hard | outage | loss_runs | Kept because |
+|---|---|---|---|---|---|
+| Nothing | 5,951 | 29 | 521 | 34 | |
+| The earlier final phase after late timers, and the lower intensity after a stall of the process | 6,109 | 29 | 521 | 34 | `stall`, although within its noise |
+| The earlier final phase of talkers and standbys, and the uncounted answers of other parents | 6,091 | 32 | 569 | 51 | loss_runs got 3 violations |
+| One train for consecutive gaps | 6,024 | 31 | 587 | | 13 to 42% more datagrams |
+
+In three seeds of an earlier version, `hard` missed 25 pairs instead of 18 without the short copies within a train. The talker's six probes per round made no difference on `hard` or
+`outage`, so I deleted them, and loss_runs rose from 0.27 to 0.75%. They are back.
+
+## Results
+
+"Before" is the start of the session, or, with an asterisk, the parent of this change. The last column has the other changes of the session up to then, such as the lower playout delay.
+
+| Workload, seeds | Before | After |
+|---|---|---|
+| 30 servers and 1,500 handsets at 40 ms, with stalls; 1 | 2.27 datagrams, 48.7% missed | 1.19, which is 1.39 times the 0.86 without stalls; 48.4% |
+| loss_runs; 3, then 6 | 0.42%, 18 violations; 2.03 datagrams | 0.27%, none; 2.74. Single seeds range from 0.09 to 0.59% |
+| lte_trace; 2 | 11.4%, 1.229 times the bound; 73 violations | 10.7%, 1.222; 15 |
+| lte_with_loss; 2 | 12.8%; 241 violations | 11.8%; 227 |
+| delay_spikes; 5 | 0.015%; 0.634 datagrams* | 0.016%; 0.661 |
+| busy_stalls; 4 | 6.1% of the admitted bursts* | 6.1% |
+| storm_cellular with 700 handsets; 3 | 0.22%; 2 violations* | 0.23%; 1 |
+| storm_small; 2 | 18 pairs; 0.576 datagrams | 18 pairs; 0.625 |
+| Long cellular outages; 4 | 3.7%; 32 violations* | 3.3%; 42, and 32 without the fixes of K75 and media-1. Single seeds have 3 to 16 |
+
+The constants were tuned on the first seeds of the reduced workloads, and loss_runs has no other seeds. 500 random scenarios from seed 8,800,000 pass. No timed series was run, because the quiet
+machine was taken, and no run had handsets of the previous release. Their formats are unchanged.
+
+Seed 7700333 of the random scenarios no longer shows its loss, because the execution has changed. By its event log, all servers crashed twice within 2.4 s, and one listener then heard nothing until
+7.5 s after their return, while each server was isolated for part of that time. That fits K98: the servers could not ask it to return. No datagrams were traced.
