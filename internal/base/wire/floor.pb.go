@@ -419,8 +419,8 @@ type FloorRequest struct {
 	Seal *BurstSeal `protobuf:"bytes,24,opt,name=seal,proto3" json:"seal,omitempty"`
 	// A copy that is not overdue, sent to another server than the first copy was.
 	IsRedundant bool `protobuf:"varint,30,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
-	// Until the grant, since protocol version 4: the first four bytes of the ID of each replica that could carry the
-	// burst of a small group alone, in the handset's order of preference. FloorStatus.replica names one of them.
+	// Until the grant, since protocol version 4: the ComputeProcessTag of each replica that could carry the burst of a
+	// small group alone, in the handset's order of preference. FloorStatus.replica names one of them.
 	UsableReplicas []uint32 `protobuf:"fixed32,31,rep,packed,name=usable_replicas,json=usableReplicas,proto3" json:"usable_replicas,omitempty"`
 	// Asks for FloorEntry.is_order. A controller of protocol version 3 would copy that field to the log.
 	RequestsOrder bool `protobuf:"varint,40,opt,name=requests_order,json=requestsOrder,proto3" json:"requests_order,omitempty"`

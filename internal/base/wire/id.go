@@ -57,8 +57,10 @@ func (id ID) IsZero() bool { return id == ID{} }
 // Bytes returns a copy of id for a Protocol Buffers field.
 func (id ID) Bytes() []byte { return id[:] }
 
-// GetPrefix returns the first four bytes, which tell a few servers apart.
-func (id ID) GetPrefix() uint32 { return binary.BigEndian.Uint32(id[:]) }
+// ComputeProcessTag returns a short name for one start of the server id, which tells a few processes apart.
+func ComputeProcessTag(id ID, bootID uint64) uint32 {
+	return binary.BigEndian.Uint32(id[:]) ^ uint32(bootID) ^ uint32(bootID>>32)
+}
 
 // Compare orders IDs by ring position.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }

@@ -57,13 +57,18 @@ func (s *Service) TryStartBurst(burst Burst) (replica wire.ID, isAdmitted bool) 
 		return wire.ID{}, false
 	}
 	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad || s.isShedding(cost.Server) }
-	if slices.ContainsFunc(demand.Replicas, isPressed) && slices.Contains(burst.UsableReplicas, costs[0].Server.GetPrefix()) {
+	if slices.ContainsFunc(demand.Replicas, isPressed) && s.isOffered(burst, costs[0].Server) {
 		replica = costs[0].Server
 	}
 	for _, cost := range costs {
 		s.reserve(burst.Group, cost, &wire.LoadReservation{MustShed: slices.Contains(lacking, cost)})
 	}
 	return replica, true
+}
+
+func (s *Service) isOffered(burst Burst, replica wire.ID) bool {
+	member, _ := s.ring.GetMember(replica)
+	return slices.Contains(burst.UsableReplicas, wire.ComputeProcessTag(replica, member.BootID))
 }
 
 // CanQueue reports whether a press may wait for the burst in progress, whose capacity it will take over.

@@ -51,12 +51,12 @@ func estimateFanoutRate(listenerCount int) float64 {
 	return datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCount)
 }
 
-// listUsableReplicas returns those that the talker has offered and that have their listeners. Without any, it returns
-// the one that the talker's route names first.
+// listUsableReplicas returns those that the talker has offered and that have their listeners. A replica that has
+// restarted since looks idle, but has none. Without any, it returns the first one of the talker's route.
 func (t *stream) listUsableReplicas(burst admission.Burst) (usable []wire.ID) {
-	for _, prefix := range burst.UsableReplicas[:min(len(burst.UsableReplicas), len(t.service.replicaBuffer))] {
+	for _, tag := range burst.UsableReplicas[:min(len(burst.UsableReplicas), len(t.service.replicaBuffer))] {
 		for _, replica := range t.layout.replicas[:t.layout.liveCount] {
-			if replica.ID.GetPrefix() == prefix && !t.service.load.IsWarmingUp(replica.ID) {
+			if wire.ComputeProcessTag(replica.ID, replica.BootID) == tag && !t.service.load.IsWarmingUp(replica.ID) {
 				usable = append(usable, replica.ID)
 			}
 		}

@@ -132,13 +132,14 @@ func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 }
 
 // ListUsableReplicas returns wire.FloorRequest.UsableReplicas.
-func (u Uplink) ListUsableReplicas() (prefixes []uint32) {
+func (u Uplink) ListUsableReplicas() (tags []uint32) {
 	if !u.subscription.route.GetDelegated() {
 		for _, candidate := range path.ListEquivalent(u.listTalkCandidates()) {
-			prefixes = append(prefixes, candidate.Peer().GetPrefix())
+			bootID := u.subscription.findParent(candidate.Peer()).report.bootID
+			tags = append(tags, wire.ComputeProcessTag(candidate.Peer(), bootID))
 		}
 	}
-	return prefixes
+	return tags
 }
 
 // listTalkCandidates counts a cold replica as partial only until it expects its listeners.

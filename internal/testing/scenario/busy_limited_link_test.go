@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
@@ -86,6 +88,23 @@ func TestEveryServerKeepsItsLinkLimitDuringARollingRestart(t *testing.T) {
 		report := f.checkHistory()
 		assert.Less(t, report.LostFrames, report.ExpectedFrames/100)
 	})
+}
+
+// The talker still offers the replica's previous process, and the new one has not yet reported its warm-up.
+func TestNoBurstIsAdmittedForAReplicaThatHasJustRestarted(t *testing.T) {
+	t.Parallel()
+	f, runCalls := startBusyLimitedLinks(t, *defaultSeed, 1200, 25*time.Millisecond)
+	runCalls(1)
+	group := &sim.Group{Name: "group-0"}
+	controller, restarted := f.FindController(group).Node, f.ListReplicas(group)[1]
+	burst := admission.Burst{Group: wire.GroupID(group.Name)}
+	for _, replica := range f.ListReplicas(group) {
+		burst.UsableReplicas = append(burst.UsableReplicas, wire.ComputeProcessTag(replica.ID, replica.Node.Overlay.Self().BootID))
+	}
+	require.Len(t, controller.Forwarder.EstimateDemand(burst).Replicas, 3)
+	f.InjectServerFault(sim.ActionRestart, restarted).EndAfter(3 * time.Second)
+	f.RunFor(time.Second)
+	assert.False(t, f.WaitUntil(func() bool { return len(controller.Forwarder.EstimateDemand(burst).Replicas) > 2 }, 30*time.Second))
 }
 
 func TestRestartOnAFasterLinkEndsTheStoredLimit(t *testing.T) {
