@@ -59,6 +59,10 @@ func (o *Overlay) GetStarvation() time.Duration {
 	return o.GetExcessLateness()
 }
 
+// IsOverloaded reports whether this server is so starved that the silence of a peer says nothing. It then declares no
+// peer down and turns to no other, because every verdict and every new peer would add to the load of all.
+func (o *Overlay) IsOverloaded() bool { return o.GetStarvation() >= maxLateness/2 }
+
 // GetExcessLateness returns what a timeout between servers must add for an overload of this server or of its peers.
 // It is zero without one.
 func (o *Overlay) GetExcessLateness() time.Duration {

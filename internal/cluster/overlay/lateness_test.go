@@ -68,6 +68,22 @@ func TestSustainedLatenessCausesNeitherVerdictsNorProbes(t *testing.T) {
 	assert.Zero(t, watcher.GetExcessLateness())
 }
 
+func TestOverloadedServerDeclaresNoPeerDownUntilItHasRecovered(t *testing.T) {
+	ring, watcher := startWatchedRing(t)
+	const stallDuration, overloadDuration = 3 * time.Second, 90 * time.Second
+	for turnAt := time.Duration(0); turnAt < overloadDuration; turnAt += stallDuration + time.Millisecond {
+		ring.network.AfterFunc(turnAt, func() { watcher.host.Stall(stallDuration) })
+	}
+	ring.network.RunFor(30 * time.Second)
+	require.True(t, watcher.IsOverloaded())
+	crashed := ring.servers[1]
+	crashed.host.Crash()
+	ring.network.RunFor(overloadDuration - 30*time.Second)
+	assert.Zero(t, watcher.Stats().DownDeclarations)
+	ring.network.RunFor(20 * time.Second)
+	assert.False(t, watcher.IsAlive(crashed.SelfID()))
+}
+
 func TestLatenessEstimateIsBoundedByItsSamplesAndByTheTicksThatHadAny(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 1000 {

@@ -196,6 +196,7 @@ func (o *Overlay) continueProbe(link *link) {
 	switch {
 	case session == nil && o.env.Scheduler.Since(link.dialedAt) < handshakeWait:
 		link.probeTimer.ResetAfter(o.getProbeInterval())
+	case link.unansweredCount >= probeCount && o.IsOverloaded(): // The next heartbeat starts another probe.
 	case link.unansweredCount >= probeCount:
 		o.setHealth(link, true, link.isDiskStalled)
 	default:

@@ -18,6 +18,9 @@ const (
 	spareCountPerSite = 4
 	// refusalLifetime is how long a server that has reported a full or failed store gets no further copy.
 	refusalLifetime = 3 * time.Second
+	// maxSilentCount is how many servers may leave one placement unanswered. Each costs a handshake and a probe, and
+	// when all are slow the search would cover the ring.
+	maxSilentCount = 8
 	// A replica whose recordings take more than maxReplicaFill of their space ranks with the other candidates.
 	maxReplicaFill = 0.9
 )
@@ -207,6 +210,9 @@ func (s *Store) PlaceCopies(p Placement, done func(storedCount int, refusal wire
 		})
 	}, func() {
 		switch p.Preferred = servers; {
+		case len(p.refusals) > refusalCount && s.isSearchFutile(p):
+			hasRefused := func(server wire.ID) bool { return p.refusals[server] != accepted }
+			done(len(slices.DeleteFunc(slices.Clone(servers), hasRefused)), unavailable)
 		case len(p.refusals) > refusalCount:
 			s.PlaceCopies(p, done)
 		case len(servers) < s.countRequiredCopies():
@@ -215,6 +221,17 @@ func (s *Store) PlaceCopies(p Placement, done func(storedCount int, refusal wire
 			done(len(servers), accepted)
 		}
 	})
+}
+
+// isSearchFutile reports whether the silence of the stores so far suggests that further ones would be silent too.
+func (s *Store) isSearchFutile(p Placement) bool {
+	silentCount := 0
+	for _, refusal := range p.refusals {
+		if refusal == unavailable {
+			silentCount++
+		}
+	}
+	return silentCount >= maxSilentCount || silentCount > 0 && s.Overlay.IsOverloaded()
 }
 
 // SendCopy asks server to commit a burst.

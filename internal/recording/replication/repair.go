@@ -278,10 +278,12 @@ func (s *Store) startRound() {
 	})
 }
 
-// postponeReplacements keeps the copies on failed partners from being replaced during a mass failure.
+// postponeReplacements keeps the copies on failed partners from being replaced during a mass failure, and all
+// copies during an overload.
 func (s *Store) postponeReplacements() {
 	for partner := range s.repair.due {
-		if member, _ := s.Overlay.GetMember(partner); member.IsFailed && s.Overlay.IsMassFailure() {
+		member, _ := s.Overlay.GetMember(partner)
+		if member.IsFailed && s.Overlay.IsMassFailure() || s.Overlay.IsOverloaded() {
 			s.repair.due[partner] = s.getTime().Add(repairDelay)
 		}
 	}

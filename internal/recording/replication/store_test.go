@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/recording/replication"
 	"ringtalk/internal/testing/recordingtest"
+	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -52,6 +53,26 @@ func TestPlacementSelectsAgainAfterARefusal(t *testing.T) {
 		assert.Equal(t, expected, refusal, "%d of 3 servers are full", refusingCount)
 		assert.Equal(t, min(3-refusingCount, replication.CopyCount), storedCount)
 	}
+}
+
+func TestPlacementThatNoServerAnswersTriesOnlyAFew(t *testing.T) {
+	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 30})
+	require.NoError(t, err)
+	sentCount, refusal := 0, wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED
+	placement := replication.Placement{Group: wire.GroupID("north"), Policy: replication.PlaceNewReport}
+	placement.Send = func(_, _ wire.ID, done func(wire.RecordingRefusal)) {
+		sentCount++
+		done(wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE)
+	}
+	server := cluster.Servers[0]
+	server.Call(func() {
+		server.Node.Recordings.Store.PlaceCopies(placement, func(storedCount int, result wire.RecordingRefusal) {
+			assert.Zero(t, storedCount)
+			refusal = result
+		})
+	})
+	assert.Equal(t, wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE, refusal)
+	assert.Equal(t, 8, sentCount)
 }
 
 func TestPartnerRefillsAnEmptiedStoreBeforeThatIsReady(t *testing.T) {
