@@ -77,6 +77,8 @@ type evidence struct {
 	isUnenrolled map[string]bool
 	// isRecent says that a handset with coverage may not have reported yet.
 	isRecent bool
+	// findRevocation, unless nil, reads the revocation list.
+	findRevocation func(handset wire.ID) *wire.Revocation
 }
 
 // FetchDelivery says whether one handset heard a burst.
@@ -158,7 +160,8 @@ func (s *Service) collectReceipts(
 ) {
 	e := &evidence{
 		info: info, receipts: map[wire.ID][]*wire.Receipt{},
-		isRecent: s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds(),
+		findRevocation: s.Directory.FindEntry,
+		isRecent:       s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds(),
 	}
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: &wire.ArchiveCall_Receipts{
 		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token,

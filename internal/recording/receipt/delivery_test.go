@@ -22,6 +22,10 @@ func TestDeliveryIsTrueOrUnknown(t *testing.T) {
 	restarted := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_OFFLINE, Token: 1, IsLowerBound: true}
 	closed := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_CLOSED, ChangedAtMs: startMillis - 5000}
 	bound := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST, Token: 1, PlayedFrameCount: 20, IsLowerBound: true}
+	revokedAfter := func(offsetMillis int64) evidence {
+		entry := &wire.Revocation{RevokedAtMs: startMillis + offsetMillis}
+		return evidence{findRevocation: func(wire.ID) *wire.Revocation { return entry }}
+	}
 	for name, test := range map[string]struct {
 		evidence
 		own      receipts
@@ -46,6 +50,8 @@ func TestDeliveryIsTrueOrUnknown(t *testing.T) {
 		"left before, by another clock":    {own: receipts{left, joined(-5100)}, expected: OutcomeUnknown},
 		"left before, a join is in flight": {evidence{isRecent: true}, receipts{left}, OutcomeUnknown},
 		"left before, a store is silent":   {evidence{unreachable: []string{"east"}}, receipts{left}, OutcomeUnknown},
+		"left before, revoked soon after":  {revokedAfter(3000), receipts{left}, OutcomeUnknown},
+		"left before, revoked much later":  {revokedAfter(60_000), receipts{left}, OutcomeOtherGroup},
 		"no member":                        {evidence{members: []string{"ada"}}, nil, OutcomeNotMember},
 		"the members are unknown":          {expected: OutcomeUnknown},
 	} {

@@ -88,7 +88,7 @@ func (e *evidence) countPlayedFrames(receipts []*wire.Receipt) (frameCount int) 
 func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt) finding {
 	_, isMember := slices.BinarySearch(e.members, delivery.Handset)
 	isOutsider := len(e.members) > 0 && !isMember
-	joins, gap := newJoinHistory(e.info, receipts), e.explainGap()
+	joins, gap := newJoinHistory(e.info, receipts), e.explainGap(delivery.Handset)
 	// A handset that was no member at the grant had no join then.
 	joins.isComplete = (joins.isComplete || isOutsider) && gap == ""
 	absence, isAbsent := joins.explainAbsence()
@@ -110,8 +110,8 @@ func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt)
 	return finding{outcome: OutcomeUnknown, phrase: unknownPhrase + cmp.Or(gap, "it has reported nothing about it")}
 }
 
-// explainGap returns why a receipt of any handset may be missing, or the empty string.
-func (e *evidence) explainGap() string {
+// explainGap returns why a receipt of handset may be missing, or the empty string.
+func (e *evidence) explainGap(handset string) string {
 	switch {
 	case !e.info.IsRecorded():
 		return "recording is off for the group"
@@ -119,8 +119,22 @@ func (e *evidence) explainGap() string {
 		return "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
 	case e.isRecent:
 		return fmt.Sprintf("it has not reported yet, which takes up to %.0f s with coverage", reportDuration.Seconds())
+	case e.wasRevokedBeforeItsReport(handset):
+		return "it was revoked before its report was due"
 	}
 	return ""
+}
+
+// wasRevokedBeforeItsReport reports whether handset lost its access so near the burst that it may have played some of
+// it, and could then not say so.
+func (e *evidence) wasRevokedBeforeItsReport(handset string) bool {
+	if e.findRevocation == nil {
+		return false
+	}
+	entry, margin := e.findRevocation(wire.HandsetID(handset)), reportDuration.Milliseconds()
+	return slices.ContainsFunc(append(slices.Clone(entry.GetFormerAccess()), entry), func(access *wire.Revocation) bool {
+		return access.GetRevokedAtMs() > e.info.StartedAtMs-margin && access.GetRevokedAtMs() < e.info.GetEndMillis()+margin
+	})
 }
 
 // selectCounts returns the receipts about the live audio. A lower bound becomes exact if it covers every join that may
