@@ -74,4 +74,7 @@ or every join without coverage would have turned `offline` into `unknown`. A bur
 
 Another 22 failed only because the simulator recorded no restriction for a forced recovery, which now ends presses with `restored`.
 
+A handset that is revoked just after a burst cannot report its last join, so its silence proves nothing. That fixed three of four such seeds. In the fourth (7106073 at 02c61b46),
+a removed member played one buffered frame after its count. A run that starts during a burst now says `offline` of its start, not `other_group`.
+
 A `NOT_JOINED` and the next `JOINED` with the same millisecond tie in `explainAbsence`, and the leave wins. `>=` would get the opposite order wrong; it needs the receipts' order.

@@ -4,12 +4,10 @@ Session 1.
 
 ## Still open
 
-- **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated), which the earlier design survived, the 99th percentile of
-  `reconnect_ms` rose from 14.1 to 28.7 s, and 29 of 6,000 handsets needed up to 32.2 s, which violates P9. An entry server that serves gives audio after
-  one handshake; a redirected handset needs one more per group. Without redirects the percentile is 16.6 s, but the slowest handset needs 40.6 s.
-  Try this next: admit a handset's first replica per group before its other two.
-- **The lower handshake rate of a starved server has shown no gain.** Without it that workload has 24.2 s instead of 27.5 s (with `--parallel-sites`) and no
-  violation, and `TestRingOnSharedCoresRecoversFromAConnectionSurge` passes. It is meant to protect calls in progress. Measure that, or delete it.
+- **400,000 handsets that restart together need about 150 s**, not 120; see [the largest ring](#the-largest-ring). Servers then still send six times their idle pings.
+  Untraced, but seen in the profiles: `majority.Checker.Contact` calls every server, and provisioning gives each server a session with nearly all.
+- **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated) the 99th percentile of `reconnect_ms` is 24 s, and was 14 s at dcdc0b6.
+- **`collapse.py` has not run on a quiet machine since the handshake throttle was deleted.** On shared cores at a load average of 65, the run in which the handsets stay needed 98 s, without a verdict.
 - **Handsets that stay** are not connected within 30 s on a busy machine; see the results.
 - **Overload seeds:** 2 of the first 10 fail. In 2000000001 a frame plays 416 ms after its capture, probably through a clock estimate from a handshake
   that waited (handshake-1). 2000000006 loses 13 frames after the 30 s. Together they have 7 late reconnections. Neither was traced.
@@ -17,7 +15,6 @@ Session 1.
 - Handsets of dcdc0b6 are never redirected and ignore the reported lateness, so only the servers' changes protect against their surge. That was not measured.
 - Run-queue load does not lower the capacity; see the wrong turns. The checker does not test the second half of P9.
 - Two things still grow with the ring, by reading: an alarm hub has a subscriber for each server of its site, and range 0 announces a revocation to every server.
-- 1,000 servers on separate machines were not run again.
 
 ## Problem
 
@@ -107,8 +104,30 @@ twelve calls in progress lost 0.05% of their frames with it and 0.04% without it
 - Asking a parent for all frames while another parent's handshake waits made K55 worse on limited links: 14,800 lost frames instead of 11,800.
 - A handset sends about 100 initiations for its 7.5 handshakes. The kernel discards most of them, and the servers' time goes to the handshakes and to the refreshes of the connected.
 
-The question for separate machines: do 400,000 handsets connect to 1,000 servers within 120 s, with every range keeping its majority, and again after all have restarted at once?
+## The largest ring
+
+Session 2. The question for separate machines: do 400,000 handsets connect to 1,000 servers within 120 s, with every range keeping its majority, and again after all have restarted at once?
 One machine has neither the memory nor the cores. The workload is `largest_ring_connection.json`.
+
+25 virtual machines of six cores ran 40 servers each, and 15 ran the handsets. The tunnel, the machines' own agent and steal time left the servers about 3.5 of the six cores,
+and every machine was saturated during both connections. Each row is one run, at 35 to 43 core-hours. The histories were too large to fetch, so the checker did not run.
+
+| Code | First connection, over 20 s | Memberships not joined after the restart | Peers that a server held to be down | Replicas without a majority, of 12,000 |
+|---|---|---|---|---|
+| Without the changes below | 93 s | Half, and rising at 150 s (one generator's share) | 176, and rising | 7,300, and rising |
+| Bounded entry peers, shared retries | 115 s | 53% at 94 s, flattening (the same) | 34, and rising | 1,750, and rising |
+| Also no verdicts, and no search for stores | 107 s | 18% at 94 s, 7% at 118 s, 1.2% at 148 s | 2 at first, then none | At most 230 |
+
+During the first connection, 10 to 50 replicas reported no majority at times. So "every range keeps its majority" holds in neither connection.
+
+The first connection hid three amplifiers that the restart found:
+
+- **A large group was exempt from the entry budget**, and "large" meant that two handsets had asked. That happens by chance in hundreds of groups.
+- **A receipt whose stores did not answer went to the next two, until the ring was exhausted.** Each new peer cost a handshake, a probe and a false verdict, which became a rumor for all.
+- **The lateness estimate stops at 4 s**, so verdicts resumed beyond it. A server that is starved by 2 s now gives none. It notices a real crash only once it has recovered.
+
+Sharing the late retransmissions cut a handset's initiations from 104 to 61, and the 99th percentile from 12.3 to 8.8 s (simulated: 21 servers on three cores, 8,000 handsets,
+a handshake as 30 datagrams). A token bucket for all retransmissions gave 38 and 10.4 s, but could delay a failover by seconds. The throttle gained nothing there either.
 
 ## Wrong turns
 
