@@ -55,3 +55,10 @@ After the media redesign, 129 P3 violations remained in a half-size LTE run, nea
 each direction. Packet logs of three handsets showed that the first transmissions alone drain within 6 ms (downlink, one
 group) and 115 ms (uplink) of the stall's end. Repairs, further subscriptions and copies extended that to between 225 and
 750 ms. The loss is avoidable, so the oracle still ignores capacity.
+
+## Session 2: the bound of a late generator
+
+On a loaded host, the lost share fell below the oracle's bound. No product commit caused that. The generator recorded a stall as lasting until
+five further calls on its late event loop had returned, and a late talker skips capture time (174 of 250 frames), which the bound still counted as frames.
+The fault now records the hold's own period, and `floor_end` has `capture_lags`. With the test's process stopped for 150 ms at a time during the stall, it failed in 2 of 2 runs
+before and in 0 of 2 after. Open: the excuses still assume one frame per 20 ms.
