@@ -15,7 +15,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [raft-messages](raft-messages.md) | Omitting redundant messages cut a grant from 73 Raft messages to 43 | |
 | [control-plane-scale](control-plane-scale.md) | At 1,000 simulated servers, a large incident's controller and the sessions between servers grow worst | |
 | [stability](stability.md) | An overload must not feed itself: servers allow for their own lateness, and watch a bounded set of peers | |
-| [capacity-weights](capacity-weights.md) | Moving streams away from slow servers, and lateness taken for loss; measured, but not in the tree | |
+| [capacity-weights](capacity-weights.md) | Listeners leave a slow server by published weights | [replica-choice](replica-choice.md) and [lateness-and-loss](lateness-and-loss.md), in part |
+| [fallback-groups](fallback-groups.md) | A range can be pinned to a site, whose handsets use its group while it is cut off | |
 | [drain-requests](drain-requests.md) | A drain request has its own version, and revoked servers are removed again | |
 
 ## Floor, alarms and overload
@@ -23,9 +24,11 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | Entry | Outcome | Replaced by |
 |---|---|---|
 | [floor-control](floor-control.md) | A Raft leader grants leases, and one idempotent message requests, polls, renews and releases | |
+| [confirmed-end](confirmed-end.md) | The floor passes on once every listener has confirmed the end; the timer remains for a missing confirmation | |
 | [alarms](alarms.md) | An alarm has a random ID, is stored on every server and merges without consensus | |
 | [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | [admission-budget](admission-budget.md), in part |
 | [surge-onset](surge-onset.md) | The cost of starting a burst is counted for two samples | |
+| [replica-choice](replica-choice.md) | The grant names a replica that has room, and a ledger counts each burst | |
 | [admission-budget](admission-budget.md) | Listener streams spend one budget, which also reflects packet limits, CPU quotas and busy neighbors | |
 | [full-links](full-links.md) | A server says that its link is full, and handsets then repeat their requests less often | |
 | [overload](overload.md) | Repairs lengthened the queues that caused them, so they are limited under congestion | [media-paths](media-paths.md), in part |
@@ -41,7 +44,9 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [repair-policy](repair-policy.md) | One policy for links that drop and links that queue: many small probes, few copies | [noisy-hosts](noisy-hosts.md) and [stalling-links](stalling-links.md), in part |
 | [noisy-hosts](noisy-hosts.md) | Delay and load are kept per server, and talkers avoid a host that stalls | |
 | [stalling-links](stalling-links.md) | After a stall, repairs and downloads add fewer bytes to the link's queue | |
-| [playout](playout.md) | The target delay is at most 280 ms, and a frame whose successor is missing waits | |
+| [lateness-and-loss](lateness-and-loss.md) | Repair follows evidence of loss, and one component keeps the state of a link | |
+| [batch-sizes](batch-sizes.md) | A burst starts with single frames, and no frame waits at a large group's talker | |
+| [playout](playout.md) | The delay follows the link's need, and catching up keeps the pitch | |
 | [relay-nat](relay-nat.md) | The server tells relay and child each other's address, and each opens its own NAT | |
 | [stale-replicas](stale-replicas.md) | A replica that is behind stops vouching for memberships | [removal-stamps](removal-stamps.md), in part |
 | [removal-stamps](removal-stamps.md) | A frame states how recent a membership check must be; servers no longer infer it | |
@@ -74,6 +79,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [large-restore](large-restore.md) | A restore's repair waits for its other ranges, and large bodies travel in parts | |
 | [lost-ranges](lost-ranges.md) | No change precedes a restore, and a recovery keeps the state that it replaces | |
 | [presence](presence.md) | Who is listening is merged from subscriptions and registrations for each query | |
+| [dispatch](dispatch.md) | Profiles, broadcast groups and orders; designs of private calls and voice messages | |
 
 ## Transport and CPU cost
 
@@ -92,7 +98,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | Entry | Outcome | Replaced by |
 |---|---|---|
 | [browser-failover](browser-failover.md) | A page keeps two gateways, numbers its own presses and alone releases the floor | [browser-gateway](browser-gateway.md), in part |
-| [browser-gateway](browser-gateway.md) | A page no longer listens through both gateways at all times; its frame costs about four times a UDP handset's, and admission counts its host's packets and busy time | |
+| [page-link](page-link.md) | Of five transports, pages use an ordered stream over SRTP with fast repair | |
+| [browser-gateway](browser-gateway.md) | The gateway is the fan-out server of its own pages, and in a large ring pages move to their group's servers | |
 | [browser-state](browser-state.md) | One pure function derives what the page claims about a group | [page-visibility-and-notices](page-visibility-and-notices.md), in part |
 | [page-visibility-and-notices](page-visibility-and-notices.md) | An alarm counts as shown only when it is visible; notices store facts, not sentences | |
 | [sip-gateway](sip-gateway.md) | A separate process runs one handset per SIP account | |
