@@ -25,6 +25,9 @@ const (
 	maxHoldDelay = maxDelay - wire.FrameDuration
 	// holdExtension lets such a frame use part of the margin for late timers, since it risks only itself.
 	holdExtension = 3 * wire.FrameDuration
+	// earlyPause is how long the frame before a held one waits. An output bridges that much by stretching, and the
+	// pause is shorter by it.
+	earlyPause = 24 * time.Millisecond
 	// latenessFactor allows for a timer that is later than the recent ones.
 	latenessFactor = 3
 	// The delay changes by at most these steps per frame. Speech that is 15% shorter keeps its pitch and its spectrum.
@@ -172,16 +175,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 		p.nextSequence = frame.Sequence + 1
 		return now
 	}
-	dueAt := frame.Capture.Add(p.delay)
-	if frame.Arrival < p.pauseEnd {
-		// A corrected clock offset can make consecutive capture times jump.
-		dueAt = min(dueAt, p.pauseEnd)
-	}
-	if frame.Sequence != p.nextSequence {
-		dueAt = p.computeSkipTime(frame)
-	} else if p.mayPauseTooLong(now, frame) {
-		dueAt = max(dueAt, p.computeHoldEnd(frame))
-	}
+	dueAt := p.computeDueTime(now, frame)
 	dueAt = min(dueAt, frame.Expiry.Add(-wire.FrameDuration-p.outputDelay))
 	if now < dueAt {
 		return dueAt
@@ -190,6 +184,23 @@ func (p *Player) step(now clock.Time) clock.Time {
 	p.adaptDelay(frame, max(dueAt, frame.Arrival).Sub(frame.Capture))
 	p.output.PlayFrame(p.token, frame)
 	return now
+}
+
+// computeDueTime returns when frame, the first one that can play, should do so.
+func (p *Player) computeDueTime(now clock.Time, frame *subscription.Slot) clock.Time {
+	dueAt := frame.Capture.Add(p.delay)
+	switch {
+	case frame.Sequence != p.nextSequence:
+		return p.computeSkipTime(frame)
+	case p.mayPauseTooLong(now, frame):
+		dueAt = max(dueAt, p.computeHoldEnd(frame))
+	case p.expectsPause(now, frame):
+		dueAt = max(dueAt, frame.Capture.Add(min(p.delay+earlyPause, p.getDelayLimit())))
+	}
+	if frame.Arrival < p.pauseEnd {
+		return min(dueAt, p.pauseEnd) // A corrected clock offset can make consecutive capture times jump.
+	}
+	return dueAt
 }
 
 // computeSkipTime returns when frame plays although frames before it are missing.
@@ -204,21 +215,34 @@ func (p *Player) computeSkipTime(frame *subscription.Slot) clock.Time {
 }
 
 // mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can
-// exceed maxPause. Holding frame back then divides that pause in two.
+// exceed maxPause. Holding frame back then divides that pause in two, and lets the successor use its whole deadline.
 func (p *Player) mayPauseTooLong(now clock.Time, frame *subscription.Slot) bool {
 	isLastFrame := p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence()
-	if p.path == nil || 3*p.path.RepairTime() < maxPause || isLastFrame {
+	if p.path == nil || p.path.RepairTime() < wire.FrameDuration || isLastFrame {
 		return false
+	}
+	if p.pauseEnd == clock.Never && 3*p.path.RepairTime() < maxPause {
+		return false // The wait would delay the start of every burst.
 	}
 	successor := p.buffer.FindPlayable(now, frame.Sequence+1)
 	return successor == nil || successor.Sequence != frame.Sequence+1
 }
 
+// expectsPause reports whether the frame after the successor of frame is overdue. The successor will then be held.
+func (p *Player) expectsPause(now clock.Time, frame *subscription.Slot) bool {
+	missing := frame.Sequence + 2
+	if p.path == nil || p.path.RepairTime() < wire.FrameDuration || p.delay < p.path.ArrivalDelay()+minReserve ||
+		p.buffer.HasEnded() && missing >= p.buffer.NextSequence() {
+		return false
+	}
+	found := p.buffer.FindPlayable(now, missing)
+	return found == nil || found.Sequence != missing
+}
+
 // computeHoldEnd returns until when frame may wait for its successor.
 func (p *Player) computeHoldEnd(frame *subscription.Slot) clock.Time {
-	// A longer wait would delay the start of the burst, or lengthen the pause of each repair for an outage that is rare.
-	if p.pauseEnd == clock.Never || !p.target.isOftenLate() {
-		return frame.Capture.Add(safeDelay)
+	if p.pauseEnd == clock.Never {
+		return frame.Capture.Add(safeDelay) // A longer wait would delay the start of the burst.
 	}
 	holdDelay := min(maxHoldDelay, p.getDelayLimit()+holdExtension)
 	return min(frame.Capture.Add(holdDelay), max(p.pauseEnd, frame.Capture.Add(safeDelay)))

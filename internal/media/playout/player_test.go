@@ -77,22 +77,23 @@ func TestDelayStartsLowAndGrowsByASmallReserve(t *testing.T) {
 	f := newFixture()
 	f.playBurst(100, 1000)
 	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + growthStep}, f.delays[:2])
-	require.Equal(t, wholeReserveDelay-uncoveredRepairTime, f.delays[99])
+	require.Equal(t, arrivalDelay+minReserve, f.delays[90])
 	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
 	require.False(t, f.player.IsClosedThrough(1), "its talker may return")
 }
 
 func TestDelayFallsAgainAfterARepair(t *testing.T) {
 	f := newFixture()
-	f.playBurst(99, 50)
+	f.playBurst(95, 50)
 	require.Equal(t, []time.Duration{150 * time.Millisecond, 150*time.Millisecond - catchUpStep}, f.delays[49:51])
-	require.Equal(t, f.delays[48], f.delays[98])
+	require.Equal(t, f.delays[40], f.delays[90])
+	require.Equal(t, f.delays[40]+earlyPause, f.delays[47], "the frame before the held one takes a part of the pause")
 }
 
 func TestLinkWithFrequentRepairsGetsTheWholeReserve(t *testing.T) {
 	f := newFixture()
 	f.playBurst(999, 50)
-	require.Equal(t, wholeReserveDelay, f.delays[998])
+	require.Equal(t, wholeReserveDelay, f.delays[990])
 }
 
 // The output may hold each frame for its lifetime, which the confirmation of the end must cover.
@@ -136,6 +137,19 @@ func TestRepairAtTheDeadlineEarlyInABurstPausesAtMostMaxPause(t *testing.T) {
 	f.scheduleFrame(1, subscription.PlayoutDeadline-1, time.Second)
 	f.runTimers()
 	require.LessOrEqual(t, f.delays[1]+wire.FrameDuration-f.delays[0], maxPause)
+}
+
+func TestSmallReserveSkipsNoFrameThatMeetsItsDeadline(t *testing.T) {
+	f := newFixture()
+	for sequence := range uint32(40) {
+		age := 10 * time.Millisecond
+		if sequence == 20 {
+			age = maxDelay
+		}
+		f.scheduleFrame(sequence, age, time.Second)
+	}
+	f.runTimers()
+	require.Len(t, f.sequences, 40)
 }
 
 func TestJumpOfCaptureTimesPausesAtMostMaxPause(t *testing.T) {

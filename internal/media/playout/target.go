@@ -18,6 +18,8 @@ const (
 	// uncoveredRepairTime is how much of a repair the reserve omits on a link that rarely needs one. The pause then
 	// stays below 100 ms.
 	uncoveredRepairTime = 65 * time.Millisecond
+	// minReserve lets a frame arrive before its predecessor plays, which would otherwise wait for it.
+	minReserve = 25 * time.Millisecond
 	// lateWindowFrames is the time constant of lateCount, in played frames.
 	lateWindowFrames = 1500
 	// maxLateCount is the number of late arrivals within that window above which repairs get the whole reserve.
@@ -31,17 +33,15 @@ type delayTarget struct {
 	wasLate   bool
 }
 
-func (d *delayTarget) isOftenLate() bool { return d.lateCount > maxLateCount }
-
 // observeFrame records a played frame, and returns the delay that its successors should approach.
 func (d *delayTarget) observeFrame(path Path, frame *subscription.Slot) time.Duration {
 	wholeReserve := path.RepairTime() + repairAllowance
-	reserve := max(wholeReserve-uncoveredRepairTime, 0)
+	reserve := max(wholeReserve-uncoveredRepairTime, minReserve)
 	isLate := frame.Arrival.Sub(frame.Capture) > path.ArrivalDelay()+reserve+wire.FrameDuration
 	if d.lateCount -= d.lateCount / lateWindowFrames; isLate && !d.wasLate {
 		d.lateCount++
 	}
-	if d.wasLate = isLate; d.isOftenLate() {
+	if d.wasLate = isLate; d.lateCount > maxLateCount {
 		reserve = wholeReserve
 	}
 	return min(path.ArrivalDelay()+reserve, maxTargetDelay)
