@@ -3,6 +3,8 @@
 Problem: two people must never hold the floor, through partitions, handoffs and restarts, and an acknowledged
 request must survive a crash.
 
+The wait between two holds has [its own entry](confirmed-end.md).
+
 ## Who decides
 
 | Option | Messages per decision | Why not, or why |

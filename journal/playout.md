@@ -1,5 +1,15 @@
 # Playout
 
+## Open
+
+- The page's reserve on a remote link cannot fall below a delay of 215 ms, because its mixer schedules frames on arrival and so cannot
+  hold one for its successor. Its first late frame in a minute now causes a pause, which the former 285 ms hid.
+- Short pauses have tripled on `conversation.json`, to 3.4 per minute above 45 ms. Nobody has listened to the result.
+- A Go application that does not scale its audio has short gaps while the delay grows. The SIP gateway leaves that to the phone.
+- The link's history is kept per group, so each group learns by itself that repairs are frequent.
+
+## The first design
+
 Problem: a short delay gives a good press-to-ear time, but a repair then pauses playback, and P4 forbids pauses above
 200 ms during planned changes, whatever their cause.
 
@@ -39,6 +49,62 @@ first second of a burst.
 Two fixes came from gaps above 200 ms on separate machines. A repair that needs two datagrams could arrive in reverse
 order, and the player skipped the first; it now waits 15 ms. And a lost last round had no successor until the next regular
 batch; a follow-up round now comes after 70 ms.
+
+## Session 2: the delay that the link needs
+
+Problem: every listener kept a reserve for one whole repair, 110 of 246 ms, although a typical link needs about three repairs per minute.
+A repair that does not fit costs a pause, and no frame.
+
+Simulated `conversation.json`, seed 5. *Uncovered* is how much of a repair the reserve omits. Pauses are per minute.
+
+| Version | Playout p50 / p95, ms | Pauses above 45 ms | Above 100 ms |
+|---|---|---|---|
+| Whole reserve | 246 / 279 | 1.29 | 0.44 |
+| 60 ms uncovered | 196 / 222 | 3.14 | 0.79 |
+| 75 ms uncovered | 188 / 208 | 3.18 | 1.10 |
+| 60 ms, and no frame is held for its successor | 196 / 222 | 2.45 | 0.33 |
+| 60 ms, with the talker's ramp of batches; so are all further rows | 187 / 222 | 4.32 | 1.52 |
+| The delay grows by 6 ms per frame instead of 3 | 197 / 222 | 3.47 | 1.06 |
+| The same with 50 ms uncovered | 204 / 232 | 3.11 | 0.80 |
+| 60 ms; the delay grows by 10 ms per frame while a frame is overdue | 197 / 222 | 3.52 | 1.05 |
+| 65 ms; a held frame waits only until it is 215 ms old (`02c61b46`) | 193 / 217 | 3.42 | 0.56 |
+| **65 ms; the long hold, and the frame before the held one waits 24 ms** | 193 / 218 | 3.44 | 0.66 |
+
+- The ramp adds 3 ms per frame to the arrival delay, which was the whole growth rate, so a burst had no reserve for its first 35 frames.
+- Growing faster while a frame is overdue gained nothing: by then only the held frame is left to slow down.
+- **The short hold was a mistake, and landed.** It looked better in every figure of this workload. On a fifth of `storm_cellular`, whose
+  outages are in time, the pauses that the checker excuses rose from 32 to 443 and 672, and one gap of 211 ms broke P4. With the long hold they are 25.
+- A link with a round trip below 63 ms had no hold, and a smaller reserve then skips a missing frame before its deadline. All links
+  from 20 ms now hold. I expected that to explain a difference on the LTE trace. It did not: that was the variation between seeds.
+
+Other link models, reduced as in the latency experiments; before → after. The first two rows are of `02c61b46`, and the third precedes the 24 ms.
+
+| Workload | Playout p50, ms | Pauses above 100 ms | Missed pairs | Violations |
+|---|---|---|---|---|
+| `delay_spikes`, 1 seed | 271 → 251 | 1.38 → 0.44 | 0 → 0 | 0 → 0 |
+| `busy_stalls`, 1 seed | 268 → 219 | 0.38 → 1.23 | 47 → 47 | 0 → 0 |
+| LTE trace, seeds 34 to 39 | 214 → 164 | 3.6 → 4.1 | 2,393 → 2,406 | 53 → 38 |
+| A fifth of `storm_cellular`, 1 seed | 266 → 231 | 1.41 → 1.25 | 33 → 24 | 0 → 0 |
+
+### Time scaling on real speech
+
+The radio and the page remove or repeat one pitch period, with a crossfade, where two periods differ by at most 30% of their energy.
+The input is 40 s of recorded men and women from Debian's `codec2-examples` (`speech_orig_16k`, `hts`, `kristoff`), scaled throughout.
+The pitch is the median of an autocorrelation estimate, and the band error the greatest change in 12 bands of the long-term spectrum.
+These are signal measures, not a listening test.
+
+| Method | Duration | Median pitch | Band error, dB |
+|---|---|---|---|
+| Resampling, as a control | -15% | +17 to +18% | 2.7 to 6.8 |
+| Radio, 3 ms per frame shorter | -15% | 0 to +3.1% | 0.2 to 0.7 |
+| Radio, 3 ms longer | +15% | -2.0 to 0% | 0.1 to 0.4 |
+| Radio, 8 ms shorter, as in a burst's last 100 ms | -31 to -40% | +1.1 to +12.5% | 0.4 to 1.0 |
+| Page, every other frame shorter | -11 to -14% | +0.5 to +3.1% | 0.3 to 0.5 |
+| Page, every other frame longer, as before | +16 to +18% | -1.3 to **+10.2%** | 0.3 to 0.4 |
+| Page, longer only where the periods match | +11 to +14% | -1.3 to +2.2% | 0.3 to 0.5 |
+
+The page's window is one frame, so it cannot find the period of a voice below 100 Hz, and its stretching had raised one of 87 Hz.
+The medians also move because a low voice loses more of its duration per removed period.
 
 ## Session 2: short lifetimes are opt-in
 

@@ -1,6 +1,9 @@
 # seeds-13: `lease_expired` that the checker does not permit, under two overlapping faults
 
-Open. **Found by** the simulator, with seeds 1616469 and 1620288 at `4fcb03f7` (P3 `call_ended`). The causes differ.
+Session 2: a renewal is now repeated every 80 ms in the last 1.5 s of its lease, except toward a full link, and 4 of 300 seeds still expire. That part
+stays open. The checker now permits an expiry within a pause of the talker of at least 4 s; this relaxes a rule, and awaits an independent review.
+
+**Found by** the simulator, with seeds 1616469 and 1620288 at `4fcb03f7` (P3 `call_ended`). The causes differ.
 Neither is a regression: both seeds pass before `700e4f0c`, but both scripted tests fail there as they do now.
 
 ## Seed 1620288: the controller's link and the talker's link are both degraded
