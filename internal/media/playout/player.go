@@ -40,7 +40,9 @@ const (
 	reorderAllowance = 15 * time.Millisecond
 	// MaxOutputLifetime is how long an output may hold a frame. The end of a burst arrives about that long before its
 	// last frame plays, so this does not delay the confirmation of the end.
-	MaxOutputLifetime = 100 * time.Millisecond
+	MaxOutputLifetime = 80 * time.Millisecond
+	// lastOutputLifetime applies to that last frame. A pre-emption waits for it.
+	lastOutputLifetime = 10 * time.Millisecond
 )
 
 // Path describes the network path of a burst.
@@ -303,7 +305,7 @@ func (p *Player) GetOutputLifetime() time.Duration {
 		return MaxOutputLifetime
 	}
 	remainingCount := p.buffer.NextSequence() - min(p.nextSequence, p.buffer.NextSequence())
-	return min(wire.FrameDuration+time.Duration(remainingCount)*(wire.FrameDuration-tailStep), MaxOutputLifetime)
+	return min(lastOutputLifetime+time.Duration(remainingCount)*(wire.FrameDuration-tailStep), MaxOutputLifetime)
 }
 
 // IsClosedThrough reports whether neither this player nor one with its History plays a further frame up to token.

@@ -109,7 +109,7 @@ func TestTailPlaysFasterAndNoFrameOutlastsIt(t *testing.T) {
 	f.runTimers()
 	require.Equal(t, arrivalDelay-3*tailStep, f.delays[3])
 	lastPlayedAt := startTime.Add(3 * (wire.FrameDuration - tailStep))
-	require.Equal(t, slices.Repeat([]clock.Time{lastPlayedAt.Add(wire.FrameDuration)}, 4), f.outputExpiries)
+	require.Equal(t, slices.Repeat([]clock.Time{lastPlayedAt.Add(lastOutputLifetime)}, 4), f.outputExpiries)
 	require.True(t, f.player.IsClosedThrough(1))
 }
 
