@@ -45,8 +45,9 @@ no end within its first second. And the controller may hold the *predecessor's* 
 the new process, which has no fence. A supplier therefore does not trust a peer process that it has known for less than a second.
 
 **`Frame.Lifetime` was a promise to applications.** One that buffers frames may play them until then, which was up to 250 ms after a
-confirmation. The lifetime is now at most 100 ms, and in the tail it ends 20 ms after the last frame. The confirmation states that
-remainder, which the grant's commit hides. `client.Handset` confirms from its callback queue, so a slow application delays the next
+confirmation. The lifetime is now at most 80 ms, and in the tail it ends 10 ms after the last frame. The confirmation states that
+remainder. With 100 and 20 ms, a pre-emption took 9 ms longer (simulated, with a quarter of the presses as emergencies).
+`client.Handset` confirms from its callback queue, so a slow application delays the next
 talker and loses nothing.
 
 A gateway of `dcdc0b6` disconnects a page for an unknown message, so the page confirms only if `burst_ended` asks for it.
@@ -64,4 +65,23 @@ Simulated `conversation.json`, seed 5; p50 / p95 in ms. An emergency has about 1
 
 Confirmation was not measured without the smaller reserve. The prototype gave 382 ms for that.
 
-@MEASURED@
+Real processes on a quiet 32-core machine, `conversation.json` with seed 71, three alternating runs each; p50 / p95 in ms. The candidate
+still had output lifetimes of 100 and 20 ms. No run missed a burst or had a violation. `dcdc0b6` reports no p95 and no delay per frame.
+
+| Run | vCPU wait, s | Playout | Press to ear | Release to grant | Emergency (about 20) | Pauses above 100 ms per minute |
+|---|---|---|---|---|---|---|
+| `dcdc0b6` | 0.14, 0.15, 0.17 | | 255, 255, 255 | 456, 455, 455 | 593, 603, 602 | |
+| 1 | 0.17 | 198 / 225 | 217 / 242 | 298 / 434 | 428 / 463 | 0.66 |
+| 2 | 0.07 | 198 / 224 | 216 / 239 | 297 / 427 | 441 / 519 | 0.67 |
+| 3 | 4.54 | 198 / 225 | 217 / 242 | 298 / 426 | 426 / 550 | 0.64 |
+| Target | | 200 | 210, missed | 300 | 420, missed | 1 |
+
+Server datagrams per listener-frame rose from 0.50 to 0.60, mostly from the ramp. The servers' CPU time per listener-frame was 11.9 to 13.4 µs, against 12.2 to 12.6.
+
+Press to ear cannot reach 210 ms while frame 0 waits for frame 1: the grant takes 114 ms, frame 1 follows after 20, and its path takes 78.
+Without that wait, a loss of frame 1 costs a frame or a gap above 200 ms. Starting 12 ms earlier gained 2 ms, and raised the long pauses by a fifth (simulated; not kept).
+
+Simulated `storm_small.json`, seed 2, before the ramp → `02c61b46`: release to grant 467 / 545 → 339 / 489 ms, emergency 622 → 483 ms, missed
+pairs 16 → 1 of 82,000, server datagrams +6.7% with the ramp, and no violation.
+
+The random scenarios find a superseded frame with their first seed if a server does not wait for its listeners.

@@ -74,6 +74,7 @@ Simulated `conversation.json`, seed 5. *Uncovered* is how much of a repair the r
 - Growing faster while a frame is overdue gained nothing: by then only the held frame is left to slow down.
 - **The short hold was a mistake, and landed.** It looked better in every figure of this workload. On a fifth of `storm_cellular`, whose
   outages are in time, the pauses that the checker excuses rose from 32 to 443 and 672, and one gap of 211 ms broke P4. With the long hold they are 25.
+  With 2% loss in outages of 70 ms, three seeds had 5 violations before, 19 with the short hold, and 6 with the long one.
 - A link with a round trip below 63 ms had no hold, and a smaller reserve then skips a missing frame before its deadline. All links
   from 20 ms now hold. I expected that to explain a difference on the LTE trace. It did not: that was the variation between seeds.
 
