@@ -5,7 +5,7 @@ Session 2.
 ## Open
 
 - **A silent subscriber keeps the timer for its group** until its subscription expires after 48 s. So does one listener of
-  `dcdc0b6`, one with `ImmediatePlayout`, and one that has lost the burst's last frame. These turnovers are the 95th percentile.
+  `dcdc0b6`, one without `PlaysAtOnce` (the radio is such), and one that has lost the burst's last frame. These turnovers are the 95th percentile.
 - **The commit of an ordinary grant follows the last report**, which costs one round trip between sites (24 ms). Only an
   emergency's grant commits earlier. For the others, a request of higher priority would have to return the withheld grant to the queue.
 - **A server that has reported serves no listener**, also not one whose own fan-out server crashes within the burst's last 200 ms.
@@ -45,7 +45,7 @@ no end within its first second. And the controller may hold the *predecessor's* 
 the new process, which has no fence. A supplier therefore does not trust a peer process that it has known for less than a second.
 
 **`Frame.Lifetime` was a promise to applications.** One that buffers frames may play them until then, which was up to 250 ms after a
-confirmation. The lifetime is now at most 80 ms, and in the tail it ends 10 ms after the last frame. The confirmation states that
+confirmation. With [`PlaysAtOnce`](playout.md#session-2-short-lifetimes-are-opt-in) it is at most 80 ms, and in the tail it ends 10 ms after the last frame. The confirmation states that
 remainder. With 100 and 20 ms, a pre-emption took 9 ms longer (simulated, with a quarter of the presses as emergencies).
 `client.Handset` confirms from its callback queue, so a slow application delays the next
 talker and loses nothing.

@@ -87,6 +87,8 @@ Other link models, reduced as in the latency experiments; before → after. The 
 | LTE trace, seeds 34 to 39 | 214 → 164 | 3.6 → 4.1 | 2,393 → 2,406 | 53 → 38 |
 | A fifth of `storm_cellular`, 1 seed | 266 → 231 | 1.41 → 1.25 | 33 → 24 | 0 → 0 |
 
+Another seed of the last, run only on `02c61b46`, missed 50 → 98 pairs. One burst at a controller's crash accounts for 24 → 69 of them.
+
 ### Time scaling on real speech
 
 The radio and the page remove or repeat one pitch period, with a crossfade, where two periods differ by at most 30% of their energy.

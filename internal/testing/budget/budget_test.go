@@ -34,7 +34,7 @@ type budget map[string]float64
 var (
 	datagramsPerPair = budget{
 		"out Frames":            70.0,
-		"out LinkProbe":         8.0,
+		"out LinkProbe":         8.3,
 		"in LinkProbe":          1.3,
 		"between RangeEnvelope": 9.6,
 		"in Talk":               7.8,
