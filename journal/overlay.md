@@ -77,3 +77,22 @@ If each leader kept its own hold-down timer, a new leader would move a replica b
 the previous one had given up. So failure is a gossiped fact that the subject can refute. When a
 partition heals, each side spreads its reports about the other, and applying them at once would start to
 move nearly every range. They wait 5 s; after a 5-minute partition of 12 simulated servers, all were refuted within 1 s.
+
+## Moved from docs/overlay.md
+
+**Figures**
+
+Simulated as of commit `d76ac8b`, with 15 ms between sites. The first three rows are for 1,000 servers and 4,096 ranges.
+
+```sh
+go test ./internal/cluster/overlay -v -servers 1000
+```
+
+| | |
+|---|---|
+| A join is known everywhere | 160 ms |
+| New descriptors of all ranges are known everywhere | 1.4 s; the busiest server sends 1.1 MB |
+| Idle gossip and neighbor heartbeats of the busiest server | 1.2 kB/s |
+| Suspicion to verdict | 230 ms |
+| Silent failure to verdict, by heartbeat alone | under 1.7 s; under 2.6 s for a one-way partition |
+| Replicas on the busiest server over the mean, 4,096 ranges | 1.07 (30 servers), 1.49 (300), 2.20 (1,000) |
