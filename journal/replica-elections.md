@@ -40,3 +40,22 @@ A proposal needs 8 messages: the entry and the commit index, to two followers, e
 version sent 14.0 (`BenchmarkPropose`), because the retransmission timer fired while answers were
 in flight. Skipping the heartbeat while every awaited answer is younger than a round trip plus 30 ms gives 11.8.
 A confirmed read takes 4.
+
+## Moved from docs/replication.md
+
+**Figures**
+
+Simulated time as of commit `1084750`, with a 30 ms round trip between sites and a 2 ms fsync, from
+`go test -v ./internal/cluster/replica`:
+
+| Event | Time |
+|---|---|
+| `SuspectLeader` to the failure verdict | 250 ms |
+| Verdict to a new leader with a committed entry | 90 ms |
+| Kill to new leaders for all idle ranges (9 servers, 128 ranges, one term each) | 1.24 s |
+| Start on an empty disk to full voter | 0.49 s |
+| Addition of a server | 5.1 s |
+
+`TestRandomFaults` runs 40 seeds of 36 faults each; `-seed-count N` runs more.
+`go test -bench . ./internal/cluster/replica` reports CPU time, messages and memory. An idle replica takes 5.5 KB
+of heap, its simulated disk included.
