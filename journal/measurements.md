@@ -251,3 +251,25 @@ Real processes on 32 vCPUs, alternating, with new seeds. Each cell is dcdc0b6, t
 | | 4203 | 0.5; 0.7 | Yes | 0; 0 | 0; 0% | 9.7; 9.8 | 0.47; 0.47 |
 
 No run violated P1. The first four had starved generators and unequal waits, so they compare nothing. The CPU times of the last six overlap.
+
+## Moved from docs/performance.md
+
+These figures need a host that gives the servers their cores. Nine runs of a slightly earlier commit on a contended host missed
+0.05 to 3.3% of the bursts where they were valid, and up to 93% where they were not, with violations in both cases.
+[journal/measurements.md](../journal/measurements.md#one-repair-policy-and-admission-by-streams) lists them.
+
+**Cost of the fixes since `f440436`**
+
+`storm_small` with seeds 93 to 95, alternating between the commits on a virtual machine with 32 AMD EPYC vCPUs.
+
+| | `f440436` | `636e527` |
+|---|---|---|
+| Wait of the vCPUs for the host, s | 1.2, 1.1, 0.6 | 0.5, 1.5, 2.6 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| Admitted bursts missed | 0.019, 0.038, 0.011% | 0.018, 0.024, 0.008% |
+| Press to grant p99, ms | 186, 178, 162 | 176, 184, 176 |
+| Press to ear p99, ms | 413, 363, 363 | 379, 366, 365 |
+| Emergency to grant p50, ms | 615, 600, 621 | 652, 659, 649 |
+| Server CPU per listener-frame, µs | 9.9, 9.4, 8.9 | 10.2, 10.4, 10.3 |
+
+A contended host breaks the limits of audio. With seeds 81 to 83, that happened to `f440436` twice, while its vCPUs waited 15 and 151 s in all, and to `eda8ba3` once, with 116 s.
