@@ -285,3 +285,21 @@ generators lagged less than in the fifth series (p99 8 against 21 to 90 ms), so 
 
 In 1281359 and 1350772 the servers that a handset knew were drained while it was paused or cut off. In 1440780 a cut-off replica
 answered `no_such_group`, and the handset was still in its 5 s backoff when the partition ended. The others were not analysed.
+
+## Moved from docs/full-scale.md
+
+One simulation at `ebc35d6` (`--parallel-sites --stub-cryptography --seed 51`) had one violation: a listener lost 13 frames without a failure.
+It refused 6 of 97,530 presses as `overloaded`.
+
+**A quarter**
+
+`workloads/storm_quarter.json` has 75 servers and 10,000 handsets. Each column is seed 21 on its own 60 machines, once at that commit and once
+at the first release, which does not record and has its own checker. All four runs are valid, and none had a violation.
+
+| | `e90f692` | `103ad2d` |
+|---|---|---|
+| Admitted bursts missed (target 0.01%) | 0.0008% | 0.0012% |
+| Missed bursts; first release | 0.0044%; 0.019% | 0.0049%; 0.018% |
+| Press to grant p99; first release | 197; 198 | 197; 190 |
+| Press to ear p99; first release | 392; 390 | 390; 384 |
+| Server CPU per listener-frame in µs; first release | 14.7; 12.0 | 14.9; 11.7 |
