@@ -138,3 +138,26 @@ AES-GCM 7%, Raft messages 3%. With the default packetization, 0.5 needs another 
 the peers gain as much, and floor control and refreshes stay the same.
 
 Not tried: slower heartbeats, which would detect a silent failure later.
+
+## Moved from docs/cost.md
+
+Each run lasts 60 s with 18,000 handsets, at commit `3f80ad7`. The first release, `69fb68a`, ran at the same time on the other half of the
+machine. It does not record, admits every press, and has its own checker, which found no violation.
+
+```sh
+benchmarks/capacity.sh 1 '.servers=3|.sites=3|.handsets=18000|.groups.count=1800|.talk.requests_per_s=260' 13
+```
+
+| | Target | 260 presses/s, run 1 | Run 2 | Run 3 | 330 presses/s |
+|---|---|---|---|---|---|
+| Listener-frames/s | | 360,000 | 361,000 | 362,000 | 422,000 |
+| Cores used; first release | | 1.74; 1.78 | 1.58; 1.60 | 1.63; 1.68 | 1.83; 1.86 |
+| Datagrams per listener-frame; first release | | 0.53; 0.55 | 0.53; 0.55 | 0.53; 0.55 | 0.52; 0.55 |
+| Presses refused as `overloaded` | 0 at 260 | **79** of 15,680 | 0 | 0 | 10 of 19,846 |
+| Admitted bursts missed; first release | 0.01% at 260 | **0.034%**; 0.036% | **0.023%**; 0.006% | **0.012%**; 0.005% | 0.021%; 0.019% |
+| Violations | 0 | **9 P3** | **1 P3** | **3 P3** | **2 P3** |
+| Press to grant p99, ms; first release | | 175; 215 | 172; 201 | 171; 197 | 174; 229 |
+
+A one-core server begins to refuse presses between 120,000 and 140,000 listener-frames/s. A listener-frame costs 4.3 to 4.8 µs here, less than in a
+large ring, whose lightly loaded servers spend most of their time on wake-ups. **The target of twice the first release's load per core is missed**:
+both cost the same. Half of the time is in the kernel.
