@@ -192,3 +192,13 @@ hash compaction (`spin -DMAX_TERM=3`, `cc -DHC4`): 153 million states, no violat
 
 Two later test changes had a second reader, who accepted both: the simulator's model of name resolution for bootstrap servers, and
 deriving the limit of `TestNewReplicaWarmsUpBeforeItVotesOrLeads` from the handoff's constants (806aa92).
+
+## Moved from docs/testing.md
+
+| Model | Bounds | States | Rules shown to be necessary |
+|---|---|---|---|
+| `lease.pml` | 2 controllers, 2 talkers, 3 epochs, 3 tokens | 11.0 million | Epoch fence, nonce, drift margin, frame expiry, refusal of renewals once expiry is proposed; after an election: lease wait, turnover wait, discarding a proposed expiry |
+| `turnover.pml` | 1 talker, 2 servers, 1 listener, 1 release | 0.6 million | Six rules of the sole forwarder, and eleven of the confirmed end |
+| `recovery.pml` | 3 voters, 2 terms, 2 entries, 2 restarts, 1 copied disk | 12.8 million | Fsync, both witnesses, term adoption, vote floor, lineage record |
+| The same, while any voter is suspended; reinstated | 2 terms, 3 new entries, 1 restart, 1 copied disk | 9.8 million; 9.2 million | Joint configuration, waiting for the commit, the newest configuration, the reinstated witness |
+| `marker.pml` | 4 writes, 1 copy | 14,576 | Boot ID, fsync of the marker, its own volume, the order of the two writes, removal of a former marker |
