@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"reflect"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -143,10 +144,15 @@ func (d *driver) recordStalls(ctx context.Context) {
 func (d *driver) getTime() time.Duration { return client.Now().Sub(d.Origin) }
 
 func (d *driver) buildClientConfig(memberIndex int) client.Config {
-	return client.Config{
+	config := client.Config{
 		Credentials: d.credentials[memberIndex], Servers: d.Servers, Site: d.Sites[memberIndex%len(d.Sites)],
-		AlarmStore: &client.MemoryAlarmStore{}, PlaysAtOnce: true,
+		AlarmStore: &client.MemoryAlarmStore{},
 	}
+	// The upgrade test also builds the audit with the previous release's client, which lacks this field.
+	if field := reflect.ValueOf(&config).Elem().FieldByName("PlaysAtOnce"); field.IsValid() {
+		field.SetBool(true)
+	}
+	return config
 }
 
 // sleepFor reports whether duration passed before ctx ended.
