@@ -91,3 +91,26 @@ The test of 1,000 alarms timed out once on two cores: a sender never learned of 
 reported it, which precedes the sync, so a crash of those servers reopened the alarm everywhere except on that console. The console now sends its
 acknowledgement again, once, to each server that reports the alarm without it. The simulator reproduces that fault. The timeout itself did not recur
 in 96 runs without the fix, so this being its cause is an inference.
+
+## Session 2: figures of earlier commits
+
+These figures were in `docs/alarms.md`. They were not measured again.
+
+Handset links have 30 to 45 ms of delay and 1% loss each way, and sites are 15 ms apart. Each site has one console.
+
+```sh
+ringtalk bench --workload workloads/alarms.json
+ringtalk sim --stub-cryptography --workload workloads/alarms_1000_servers.json
+go test ./internal/testing/scenario -v -run SideWithoutHubs -alarm-servers 1000
+```
+
+The table is as of commit `4a14782`, and the figure below it as of `743382f`.
+
+| Run | Faults | Alarms lost | Press to console outside faults, p50 and p99 |
+|---|---|---|---|
+| 9 server processes on one loaded 32-core host, three runs | A site isolated for 10 s, a majority killed for 10 s, every server killed | 0 of 1,403 in each | 88 ms, 113 to 116 ms |
+| 1,000 simulated servers in 5 sites | A site isolated for 10 s | 0 of 326 | 92 ms, 121 ms |
+
+On a side of a partition without hubs, the longest time from a server to a console is 0.6 s with 45, 300 and 1,000 simulated servers.
+An alarm that is raised while every server that its sender knows is down waits for their restart; the longest took 3.8 s. An idle server
+that is no hub sends two keepalives per 15 s.
