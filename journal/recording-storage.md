@@ -60,3 +60,20 @@ power loss; the check stopped counting there. `TestPowerLossAtEveryOperation` do
 
 - No scrub reads old audio in the background.
 - A restart makes the partners check every shared burst, at about 700 per second each. A proof that the archive is not an old copy would skip that.
+
+## Session 2: figures of an earlier commit
+
+These figures were in `docs/recording.md`. They were not measured again.
+
+The figures are as of commit `ee6bfd6`. Real runs are on one AMD EPYC host with 32 cores. Only the CPU figure had that host to itself.
+
+| Figure | Result | Method |
+|---|---|---|
+| Catch-up on the LTE trace | 0 pairs unrecovered; **p99 2,039 ms against a target of 2 s**, the mean of four seeds | `ringtalk sim --stub-cryptography` with the [LTE workload](../docs/performance.md). Failed sites lengthen it |
+| Catch-up in the cellular storm | 0 pairs unrecovered; p50 634 ms, p99 1,138 ms | The same command with `storm_cellular.json`, which has server faults |
+| 2,000 simulated handsets fetch 15 s of audio at once from three servers | A call in progress loses no frame | `go test ./internal/testing/scenario -run MassCatchUp -catch-up-handsets 2000` |
+| Server CPU that recording adds | 5.2, 5.7 and 6.3% on 6 servers; 6.1, 6.3 and 7.4% on 30. **The target of 5% is missed** | `benchmarks/recording_cost.sh` with `storm_small.json` for 45 s without faults |
+| Allocation | 47 MB for 25 MB of audio written, both copies counted. It includes reports and the index | The allocation profiles of three servers with 1,500 handsets, over 40 s of that workload |
+| Datagrams of recording between servers, per listener and burst | 4.5 on 30 servers and 4.8 on 300 | `go test ./internal/testing/budget -v -run Traffic -workload FILE` with 600 handsets, six killed talkers and presses cancelled after 400 ms |
+| Restart of a server with 10 GB in 715,000 bursts, with nothing to repair | 1.4 to 1.7 s in four runs | Until `ringtalk_recording_repairs_pending` is zero on it and its partner, with a warm page cache |
+| Search of one group among 10 million bursts on one server | 2 ms for 100 results; at most 23 ms for 1,000; 41 MiB of heap | `go test ./internal/recording/archive -run '^$' -bench Search -timeout 1h` |
