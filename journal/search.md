@@ -28,3 +28,11 @@ tygo was not tried: it converts whole packages, and does not know that the page 
 
 Comparing each flag with its readers found three more that were ignored: `may_lack_reports` (console and CLI),
 `latest_expiry` (both), and the partial-view header of `/v1/status`, which the gateway does not pass on.
+
+## Session 2: export times of an earlier commit
+
+These figures were in `docs/investigation.md`. They were not measured again.
+
+As of commit `6ad7e9d`, with three servers and the CLI on one busy 32-core AMD EPYC machine, exporting 150 bursts of 1 s took 0.4 s. 18,000 took
+51 s, and a repetition that had to ask again who heard each took 35 s (one run of
+`go test ./cmd/ringtalk -run - -bench Export -benchtime 1x`).
