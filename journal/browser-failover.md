@@ -51,3 +51,32 @@ waits for the election, which a native talker does not.
   been raised minutes later. An unanswered release now ends after 1.9 s. Found by reading.
 - With Chromium and five servers on two contended cores, the drain test had 200 ms of silence, exactly
   its limit. Six unconfined runs had none, which points to CPU starvation; that run's gaps were not traced.
+
+## Session 2: console and failover times of an earlier commit
+
+These figures were in `docs/browser.md`. They were not measured again.
+
+`npm run time:console` times each action five times, from the click to the visible result, with 40,000
+handsets, 6,000 groups and 100 tiles. These ranges cover two such runs with three server processes,
+256 ranges and 15 ms between sites, on a 32-core AMD EPYC machine with a load average of about 30, as of commit `40bf280`.
+
+| Action | Time |
+|---|---|
+| Load the page and join 100 groups | 255 to 630 ms |
+| Select a group of up to 2,000 and list its members | 101 to 201 ms |
+| List or search groups, handsets or tags | 174 to 703 ms |
+| Add or remove a tile | 154 to 265 ms |
+| Open an incident for a group of 2,000 | 336 to 512 ms |
+| Open an incident for a tag of 400 | 548 to 985 ms |
+| Close an incident | 259 to 530 ms |
+
+In this measurement one server is the group's controller and both pages' primary gateway, and it fails
+during a burst. The ranges cover three runs of `npm run test:browser` with Chromium 156 and five server
+processes, 15 ms apart between sites, on the same machine with a load average of about 30, as of commit `40bf280`.
+
+| Fault | Audio lost | Silence within the burst |
+|---|---|---|
+| SIGKILL, SIGTERM and restart, or `ringtalk drain` | 0 | 0 |
+| SIGSTOP for 4 s | 0 | 0 to 70 ms |
+
+From the talker's capture to the listener's audio output took 121 to 176 ms, including an 80 ms jitter buffer.
