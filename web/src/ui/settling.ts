@@ -1,6 +1,7 @@
 import type { RefObject } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 
+/** Exceeds the interval of a double click, whose second click must not activate a control that has just moved. */
 const SETTLE_TIME_MS = 700;
 /** Less than the gap between two controls. */
 const MAX_SHIFT_PX = 4;
