@@ -84,4 +84,12 @@ Without that wait, a loss of frame 1 costs a frame or a gap above 200 ms. Starti
 Simulated `storm_small.json`, seed 2, before the ramp → `02c61b46`: release to grant 467 / 545 → 339 / 489 ms, emergency 622 → 483 ms, missed
 pairs 16 → 1 of 82,000, server datagrams +6.7% with the ramp, and no violation.
 
-The random scenarios find a superseded frame with their first seed if a server does not wait for its listeners.
+At `a208fb41`, with `--parallel-sites` and all other changes until then: 336 / 486 ms, 13 missed pairs, and +8.0% datagrams, which is the target's limit.
+
+With half of 90 handsets as emulated pages, on real processes on three cores of a loaded machine (one run each), release to grant fell from
+588 to 385 ms, and playout from 267 to 202 ms.
+
+21,800 new seeds, from 7,100,000 and from 7,300,000, had no violation of P1. They ran on five successive builds, 1,200 of them on `a208fb41`.
+Without a server's wait for its listeners, the first seed finds a superseded frame. 18 seeds failed otherwise: 12 on `lost_acknowledgement`,
+four on a receipt (7106073, 7108090, 7108857, 7303179), and two on `audio_loss` (7105027, which also fails without this change, and 7116780).
+In the first two receipts, a removed member played further frames after its count was taken as exact. The others were not traced.
