@@ -40,10 +40,8 @@ type relayLink struct {
 	relay wire.ID
 	// session is to the relay, and server is the session on which the relay was offered.
 	session, server *transport.Session
-	// repairMargin is relayRepairMargin, or zero if the server needs the relay.
-	repairMargin time.Duration
-	probeCount   int
-	probedAt     clock.Time
+	probeCount      int
+	probedAt        clock.Time
 	// wasProbeSlow says that the latest answer of an attached relay took too long.
 	wasProbeSlow bool
 	// isReachable is set once the relay has answered; the next Subscribe then names it.
@@ -62,9 +60,6 @@ func (l *relayLink) handleOffer(server *transport.Session, offer *wire.RelayOffe
 	}
 	l.disconnect()
 	l.relay, l.server, l.rejected = wire.ParseID(offer.Relay), server, wire.ID{}
-	if !offer.IsNeeded {
-		l.repairMargin = relayRepairMargin
-	}
 	l.session = l.call.handset.endpoint.Dial(address, l.relay)
 	l.timer.ResetAfter(probeInterval)
 }
@@ -144,7 +139,7 @@ func (l *relayLink) attach() {
 	relayDelay := l.session.RoundTripTime() / 2
 	roundTrip := max(l.server.RoundTripTime(), relayDelay)
 	relayedAge := estimateRelayedAge(roundTrip, relayDelay)
-	if relayedAge > maxRelayedAge || relayedAge+roundTrip+l.repairMargin > subscription.PlayoutDeadline {
+	if relayedAge > maxRelayedAge || relayedAge+roundTrip+relayRepairMargin > subscription.PlayoutDeadline {
 		l.disconnect()
 		return
 	}

@@ -944,12 +944,10 @@ func (x *GroupAnnouncement) GetMemberCount() uint32 {
 
 // RelayOffer invites a listener to receive a group through a relay.
 type RelayOffer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Group   []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Relay   []byte                 `protobuf:"bytes,2,opt,name=relay,proto3" json:"relay,omitempty"`
-	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Since protocol version 4: the server lacks room, so the listener should accept less time for a repair.
-	IsNeeded      bool `protobuf:"varint,4,opt,name=is_needed,json=isNeeded,proto3" json:"is_needed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Relay         []byte                 `protobuf:"bytes,2,opt,name=relay,proto3" json:"relay,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,13 +1001,6 @@ func (x *RelayOffer) GetAddress() string {
 		return x.Address
 	}
 	return ""
-}
-
-func (x *RelayOffer) GetIsNeeded() bool {
-	if x != nil {
-		return x.IsNeeded
-	}
-	return false
 }
 
 // RelayIntroduction tells a relay that a listener is about to dial it from an address.
@@ -1207,13 +1198,12 @@ const file_subscription_proto_rawDesc = "" +
 	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\"L\n" +
 	"\x11GroupAnnouncement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12!\n" +
-	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"u\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"X\n" +
 	"\n" +
 	"RelayOffer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05relay\x18\x02 \x01(\fR\x05relay\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tis_needed\x18\x04 \x01(\bR\bisNeededJ\x04\b#\x10$\"C\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddressJ\x04\b#\x10$\"C\n" +
 	"\x11RelayIntroduction\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"=\n" +

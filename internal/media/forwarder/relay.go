@@ -58,8 +58,6 @@ type traversalHistory struct {
 	address netip.AddrPort
 	// offerCount counts the offers to a listener since it last took one, or all offers of a relay.
 	offerCount int
-	// wasNeeded is RelayOffer.IsNeeded of the latest offer.
-	wasNeeded bool
 	// isReached means that a child has connected to the relay.
 	isReached bool
 }
@@ -129,13 +127,10 @@ func (t *stream) offerRelays() {
 	if !t.layout.usesRelays {
 		return
 	}
-	now, isNeeded := t.getTime(), t.service.load.LacksRoom()
+	now := t.getTime()
 	var relays, listeners []*subscriber
 	loads := map[*subscriber]int{}
 	for _, child := range t.subscribers {
-		if isNeeded && !child.traversal.wasNeeded { // The earlier offers may have failed only for their delay.
-			child.traversal.offerCount, child.traversal.wasNeeded = 0, true
-		}
 		switch {
 		case !child.canUseRelays || child.mode != subscription.ModeAll || child.relay != nil:
 		case child.relayCapacity > 0:
@@ -163,7 +158,7 @@ func (t *stream) offerRelays() {
 		}
 		relay := slices.MinFunc(relays, func(a, b *subscriber) int { return loads[a] - loads[b] })
 		loads[relay]++
-		t.sendOffer(listener, relay, isNeeded)
+		t.sendOffer(listener, relay)
 	}
 }
 
@@ -175,8 +170,7 @@ func (t *stream) isAboutToMove(child *subscriber) bool {
 
 // sendOffer starts a simultaneous open: each side learns the address at which this server sees the
 // other, and its first datagram to that address opens its own NAT.
-func (t *stream) sendOffer(listener, relay *subscriber, isNeeded bool) {
-	listener.traversal.wasNeeded, relay.traversal.wasNeeded = isNeeded, isNeeded
+func (t *stream) sendOffer(listener, relay *subscriber) {
 	listener.offeredRelay, listener.offeredAt = relay, t.getTime()
 	listener.traversal.offerCount++
 	relay.traversal.offerCount++
@@ -184,7 +178,7 @@ func (t *stream) sendOffer(listener, relay *subscriber, isNeeded bool) {
 		Group: t.group.Bytes(), Address: listener.session.RemoteAddress().String(),
 	})
 	listener.session.SendProto(wire.KindRelayOffer, &wire.RelayOffer{
-		Group: t.group.Bytes(), Relay: relay.id.Bytes(), Address: relay.session.RemoteAddress().String(), IsNeeded: isNeeded,
+		Group: t.group.Bytes(), Relay: relay.id.Bytes(), Address: relay.session.RemoteAddress().String(),
 	})
 }
 

@@ -81,11 +81,9 @@ func (r *Receiver) findGap(now clock.Time) (gap, bool) {
 	}
 	deadline := buffer.lastDeadline.Add(wire.FrameDuration)
 	overdueAt := buffer.lastCapture.Add(wire.FrameDuration + r.ArrivalDelay())
-	// The allowance for jitter yields to the time that a repair needs, unless a needless NACK would end the relay's use.
-	if r.relayDelay == 0 {
-		overdueAt = max(min(overdueAt, deadline.Add(-r.repairTime-minInitialSlack)),
-			overdueAt.Add(-2*r.arrival.Deviation()))
-	}
+	// The allowance for jitter yields to the time that a repair needs.
+	overdueAt = max(min(overdueAt, deadline.Add(-r.repairTime-minInitialSlack)),
+		overdueAt.Add(-2*r.arrival.Deviation()))
 	return gap{SpanFrom(*cursor), overdueAt, deadline, false}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
 

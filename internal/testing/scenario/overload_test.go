@@ -46,7 +46,6 @@ func (fullLoad) IsBusy() bool                     { return true }
 func (fullLoad) IsSaturated() bool                { return true }
 func (fullLoad) IsCongested() bool                { return true }
 func (fullLoad) IsLinkFull() bool                 { return false }
-func (fullLoad) LacksRoom() bool                  { return true }
 func (fullLoad) IsWarmingUp(wire.ID) bool         { return false }
 func (fullLoad) GetNoticeInterval() time.Duration { return 0 }
 func (fullLoad) HasLinkBacklog() bool             { return false }

@@ -155,22 +155,3 @@ func TestStatedLinkLimitAppliesAtOnceAndLasts(t *testing.T) {
 		assert.InDelta(t, 3000, admission.Stats().Capacity, 1)
 	}
 }
-
-// At this delay, a relay leaves a repair less than its usual margin.
-func TestRelaysCarryASlowLinksIncidentOnlyIfTheServersLackRoom(t *testing.T) {
-	for packetRate, lacksRoom := range map[int]bool{fullPacketRate: false, 4000: true} {
-		t.Run(fmt.Sprint(packetRate), func(t *testing.T) {
-			report := runWorkload(t, parseWorkload(t, `{"name": "relays", "seed": %d, "duration_s": 20, "finish_s": 3,
-				"servers": 3, "sites": 3, "handsets": 300, "relay_fraction": 0.1, "server_packets_per_s": %d,
-				"groups": {"count": 30, "min_size": 5, "max_size": 10},
-				"talk": {"requests_per_s": 1, "burst_ms_median": 2000, "burst_ms_p99": 6000},
-				"network": {"handset_delay_ms": 40, "handset_jitter_ms": 18, "site_delay_ms": 17},
-				"incidents": [{"at_s": 1, "members": 280, "join_window_s": 3, "requests_per_s": 0.4}]}`,
-				*defaultSeed, packetRate), nil)
-			require.Positive(t, report.Incident.Grants)
-			assert.Zero(t, report.Refusals["overloaded"])
-			assert.Equal(t, lacksRoom, report.RelayShare >= 0.3, "relay share %.2f", report.RelayShare)
-			assert.Zero(t, report.CountViolations(), report.FormatSummary())
-		})
-	}
-}
