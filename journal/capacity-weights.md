@@ -1,28 +1,66 @@
 # Capacity weights, link retests, and lateness that is taken for loss
 
-Session 1.
+Session 2 continues session 1, whose work starts at "Problem".
 
 ## Still open
 
-- **None of this is in the tree, so slow servers still refuse presses, and a congestion still limits a server for 30 s.** The weights, the
-  retests, their tests and their docs are the commit "Move streams away from slow servers by published weights", which the next one reverts.
-  Revert that revert to continue. The commit turns two tests red:
-  - `TestRollingRestartOnBusyLimitedLinksCausesNoLongGap`, with 330 ms in seed 3. One of 16 seeds exceeds 200 ms with the commit, and one
-    without it (seed 14, 328 ms). But the median of the longest gaps rises from 92 to 129 ms, which is unexplained.
-  - `TestRingOnSharedCoresRecoversFromAConnectionSurge`, with 0.504 against a limit of 0.5. It was not traced; the added gossip is a suspect.
-- **Real processes have not confirmed any figure here.** All are simulated, most with one seed.
-- **A link whose limit falls without notice misses 0.4 to 8.7% of the pairs** in runs of 16 s; the target is 0.1%. Trains run only
-  while the proven rate is below the need, so a burst must reveal the limit. Presses at a leader behind that link get `no_quorum`,
-  because leadership ignores the weights. The worst run had one refused incident press. `isShedding` has since been made to read the
-  load report, which can precede the member record; that cause is a guess, and the run was not repeated.
-- **Weights follow capacity, not load.** A server with over half of the median capacity that other groups have filled still refuses
-  an incident. Idea: the controller knows which fan-out servers have room, and its waiting reservation could make the full one shed.
-- **Healthy servers inferred false limits of 2,000 to 4,400 datagrams/s** beside three congested ones, in the first 15 s after their
-  start. The suspect is `mayOverflow`, which during a warm-up takes datagrams that a slow peer's link lost for its own losses.
-  A warm-up also outranks the weight in `listReplicas`, which kept talkers on a slow replica.
-- **Lateness is still taken for loss.** The prototype below is not in the tree, and no component owns a link's congestion yet.
-- **Relays carry nothing at 40 ms of handset delay.** Nothing was tried. `relayLink.attach` demands time for a repair; an offer from a
-  server that lacks room could waive part of it, and admission would have to ask for relays before it refuses.
+- **On real limited links, 0.06 to 2.3% of the pairs are missed**; the target is 0.1%, and the control missed none. The cause was not traced. Trains
+  run only up to the rate that a server's sessions need, so listeners may join before the limit is known. One of the three servers had not found it after 30 s.
+- **Relays still carry nothing at 40 ms of handset delay.** The attempt below is the commit "Offer relays without the repair margin when a server
+  lacks room", which the next one reverts. Its scenario test fails. Untried: earlier batches in each bundle instead of NACKs.
+- **A congestion of 3 s on a quarter of the servers still costs** 3.2% of the pairs, two `no_quorum` and 3.5% of the standing presses (one seed, before
+  small groups avoided shedding replicas). Leadership ignores the weights.
+- **Moving listeners disturbs a burst on nearly full servers.** While their server is late they also activate their standbys. With two incidents of
+  half a server each, one of four seeds had a refusal and one missed 2.8%. Pages do not follow a weight at all, although `canRedistribute` assumes it.
+- **K52, K93, fix-130 and seeds-7 are open.** fix-130 fell from about 100 violations per seed to about 25 with the ledger. seeds-7 comes from
+  `takeSample`, which takes `mayOverflow` for a full link during a warm-up.
+
+## Session 2
+
+The two red tests had separate causes. Every server announced its capacity when it first measured one, which took half of a shared core in an idle
+ring; now only fan-out servers and slow ones announce. Weights also moved talkers between replicas; now they leave the routes alone, and
+[the grant names a replica](replica-choice.md). That test's gaps remain close to its limit: up to 187 ms in 16 seeds, and 202 ms in one execution.
+
+| Three slow servers of 30, simulated | Incident presses refused | Standing presses refused | Pairs missed |
+|---|---|---|---|
+| Processors (seed 21) | 0 of 25 | 0 | 0 |
+| Links, from 3 s before the load (seeds 22, 23) | 0 of 68 | 0.6, 0.8% | 0.78, 0.42% |
+| The same, once small groups avoid a replica that sheds | 0 of 68 | 0 | 0.05, 0.07% |
+
+Real processes had 30 servers, 420 handsets, an incident of 400, and three links of 1,500 packets/s, on four cores of a loaded machine. Two further runs, one
+of them larger, were invalid because the generator fell behind; they refused nothing.
+
+| Real | Incident presses refused, of 24 | Pairs missed |
+|---|---|---|
+| Links, before (one run) | 21 | 72% |
+| Links, after (five runs) | 0 | 0.06, 1.9, 0.42, 2.3, 1.3% |
+| Three servers on one core with eight CPU hogs (one run) | 0 | 0 |
+| Control | 0 | 0 |
+
+**A filled server.** Ordinary presses now leave room for a silent incident. If other incidents fill a fan-out server, the controller admits the burst
+as long as the others have room, and that server halves its weight. Publishing the spare capacity of every server was rejected without a run,
+since each surge would move listeners. Two versions failed:
+
+- The server published what the others left. Its weight fell to 0, and both incidents moved to one successor and filled that. So successors are now added until the weights add up.
+- The server restored its weight once it had room. Its listeners returned 4 s later, during a burst.
+
+**Relays.** An offer from a server above half of its capacity waived the 75 ms of `relayRepairMargin`. 30 servers, 40 ms, 1% loss, one seed per row.
+
+| Servers' datagrams/s, seed | Relay share, without and with | Datagrams per listener-frame | Pairs missed |
+|---|---|---|---|
+| 8,000, 25 | 0, 0.44 | 0.94, 0.94 | 0.21, 0.68% |
+| 8,000, 26 | 0, 0.31 | 0.99, 1.06 | 0.18, 6.4% |
+| 6,500, 27 | 0, 0.28 | 0.98, 1.06 | 8.4, 19.4% |
+
+The share is reached, but children's NACKs, their probes and direct copies replace every datagram that is saved. The waiver alone gave a share of 0.24 in the
+first row; keeping the jitter allowance for children gave 0.36, and no direct delivery after a NACK 0.44. One NACK per proven hole and none for a silence
+gave 0.89 datagrams, but missed 2.6% with 235 violations.
+
+| Seed 31; other changes landed in between | Missed, before and after | Violations |
+|---|---|---|
+| `delay_spikes` | 0.00, 0.01% | 0, 0 |
+| `lte_trace` | 12.9, 11.2% | 30, 18 |
+| `storm_cellular`, reduced | 0.12, 0.20% | 0, 0 |
 
 ## Problem
 

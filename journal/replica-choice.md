@@ -5,6 +5,7 @@ Session 2.
 ## Still open
 
 - **A talker that fails over ignores load.** It takes the next replica of its route. A renewal could name another one.
+- **A planned stop on links of 1,200 packets/s still causes a gap above 200 ms** with 1 of 16 seeds. The takeover and the notices meet in one link.
 - **On `busy_stalls`, more admitted bursts lose frames**, since all three servers now run near their limit when they stall.
 
 ## Problem
@@ -23,8 +24,11 @@ Simulated. "Restart" is `TestEveryServerKeepsItsLinkLimitDuringARollingRestart` 
 | The press lists the replicas that the talker can use | 2; 1.4% | 4 of 8 |
 | A replica is named only if one is near its capacity | 2; 2.4% | 8 of 16 |
 | The ledger: one entry per burst | 0; 0.8% | 0 of 16 |
+| Other changes of the execution | 1; 1.7% | |
+| The offer names the replica's process, not the server | 0; 0.7% | |
 
 - The controller's own view was wrong for a replica that had just restarted: it had no report, so it looked idle, and no talker had a session to it.
+  The talker's view can be stale too, so an offer counts only if both know the same boot ID.
 - Naming a replica in every grant, with a refresh of cold replicas at the press, changed unloaded executions, and turned three tests of cut links red.
 - The lead from the bug list, a burst that is admitted just before a takeover, was not the main cause. Traces showed that the gauge dropped a
   reservation after two samples, before a slow talker's frames had filled one. The burst then counted as unexplained for 750 ms, and a second one was admitted.
@@ -44,6 +48,9 @@ These and the steps above were not measured apart.
 | Missed pairs | 14.0, 15.4, 13.8, 19.6% | 7.5, 4.6, 8.0, 13.5% |
 | Missed pairs of admitted bursts | 0.9, 0.5, 1.2, 6.5% | 3.2, 1.8, 3.9, 7.9% |
 
+At the end of the session, with the changes to repair, those seeds had 25, 23, 10 and 24 refusals, and missed 6.0, 5.1, 5.0 and 10.4%.
+Whether those refusals are needed was not examined.
+
 `TestStallingServersRefuseNoPress` failed with 8 of 24 seeds before. A press that arrived while the head of the queue was being granted asked
 for a second reservation. It now counts as queued.
 
@@ -57,6 +64,6 @@ Pooling the replicas raised the links' mean load from about 0.74 to 0.78, and th
 | Choice of replicas, ledger | 3 of 24 (12 of 72) | 3,658 |
 | No burst is admitted for a busy replica whose reports have stopped | The same three; removed | |
 | Streams without a reservation count at once during a link's backlog | 2 of 24 | 3,193 |
-| The usable share of a link falls from 0.8 to 0.75, so that 1.5 times the ordinary limit is 90% of it | 0 of 100 | 1,480 |
+| The usable share of a link falls from 0.8 to 0.75, so that 1.5 times the ordinary limit is 90% of it | 0 of 180 | 1,540 |
 
 Processors keep no such reserve. Their queues protect holds and leadership, and it would cost a quarter of the capacity.

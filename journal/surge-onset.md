@@ -4,12 +4,7 @@ Session 1.
 
 ## Still open
 
-- **The new shares cost presses on busy, stalling servers.** In four seeds of `busy_stalls`, refusals rose from 58, 67, 84 and 73 to 78, 89, 104 and 85, and missed pairs
-  from 12.1 to 14.7% on average, without a violation. Charging the extra only while the load is rising may avoid that. `delay_spikes` and the LTE trace are unchanged; simulated `storm_cellular` reached a timeout of 420 s with and without the change, twice. On an idle machine both had done 45 of its 60 s of load; whether it is slow or hangs there was not checked.
-- **A rolling restart on limited links** loses over 1% of the frames with 5 of 30 seeds (fix-131). In seed 1, a burst's stream moves from the server that reserved
-  it to a loaded one. The first then looks idle, and admits another burst just as the loaded one stops. Admission should leave room for the streams of one failed server.
-  `TestEveryServerKeepsItsLinkLimitDuringARollingRestart` passed at dcdc0b6 only because its six seeds missed that; 5 of 30 seeds failed early in this session too.
-  Its limit of 1% for each seed is now an expected failure, and it still requires the stored limit for each seed and 1% for their mean. That is weaker: restore it with the fix.
+Nothing. In session 2, [a ledger of bursts](replica-choice.md) replaced the shares below, and fixed the loss of audio in a rolling restart.
 
 ## Problem
 
