@@ -59,6 +59,7 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
       "00020",
     );
     await timeAction("Search its members", fill("Search members", "39980"), "[aria-label=Members]", "39980");
+    await fill("Search members", "")(); // A search outlasts the reload, and would hide the next group's members.
     await timeAction("List groups", click("button:has-text('Add groups')"), ".choice", formatGroupName(0));
     await timeAction("Search groups", fill("Search groups", group.slice(-4)), ".choice", group);
     await click(`[aria-label="${group}"]`)();
