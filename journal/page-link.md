@@ -4,12 +4,11 @@ Session 2.
 
 ## Open
 
-- **The target is not shown.** The last quiet runs of this link alone missed 0.31% at 1% loss and 0.59% at 2%, against 0.05%. They precede the longer
-  frame lifetime of pages and the copies of a cold link. The copies' gain was not measured by itself.
+- **The target is not shown at 2% loss.** The only quiet runs at that loss, below, precede the longer frame lifetime of pages and the copies of a cold link,
+  whose gain was not measured by itself. [browser-gateway.md](browser-gateway.md) has later runs at 1%, and the cost, which is far above twice a UDP handset's.
 - **Acknowledgements are 17% of the servers' CPU time.** A page acknowledges every datagram. Every second one would do on a link that has proved clean.
 - **Long runs of losses.** A repair has 13 packets whatever the link. With runs of 8, 0.2% of the frames are late in the model. The probes could grow per link.
 - **Overload.** The repairs' budget lets a late server double its datagrams. In the overloaded runs below, pages had up to 3.2 packets per listener-frame, and UDP handsets 2.7.
-- **Batches of three** for a talker behind a slow link gain a factor of ten in the model where little slack is left. They were not measured on servers.
 - **A talker sends about 230 kbit/s** (computed), on clean links too. The gateway could say that it sees no loss, and a frame could omit its header of 29 bytes.
 - **Without UDP, K85 remains**: behind a proxy, or in a browser without `RTCRtpScriptTransform`. The benchmark has no key that blocks a page's UDP.
 - **Phones and Safari are untested**, and so is the battery's cost of two silent tracks. A page whose sound is off cannot send datagrams, and uses the WebSocket.
@@ -84,8 +83,8 @@ Slack decides: 30 ms are a factor of 20. The page's window became 90 ms by calcu
 
 ## In browsers
 
-- `npm run compare:emulation`, one run at 2% loss on a busy host: four Chromium pages had 1.18 packets per listener-frame and missed 0 of 64 bursts.
-  120 emulated ones had 1.15, and missed 4 of 1,920. So few bursts cannot confirm a rate of 0.05%.
+- `npm run compare:emulation`, two runs at 2% loss on a busy host: four Chromium pages had 1.18 and 1.34 packets per listener-frame, and missed 0 of 64 bursts
+  each time. 120 emulated ones had 1.15 and 1.27, and missed 4 and 2 of 1,920. So few bursts cannot confirm a rate of 0.05%.
 - Firefox 153 uses the datagrams if the server's address is not loopback. That was checked once by hand; its test uses loopback, and so the WebSocket.
   The bundle of dcdc0b6 talked and listened beside a new page, also checked once.
 - **Slots of 20 ms**, which a browser may have despite the answer's packet time, are all filled by a talker. In the model its frames were 447 ms late at p90, and are
@@ -105,6 +104,8 @@ Slack decides: 30 ms are a factor of 20. The page's window became 90 ms by calcu
 | 2%, 33 | 24 s, with a stall of 240 ms | 12.3% | 92 of P3 | 36.9 µs | 1.22 |
 
 The first two match the model's column of 295 ms. The frames' lifetime was the limit, and was raised afterwards.
+
+On the final code, one run on the busy host (600 pages on three servers, 2% loss, no faults) missed 0 of 4,897 pairs, with 1.5 packets per listener-frame.
 
 Two mistakes cost the comparison of batch sizes. One series ran three benchmarks at once, and all 18 were invalid, those of UDP handsets too
 (vCPU waits of 245, 114, 63, 176, 0.8 and 6.8 s; 9 to 97% missed). In the other, the untested candidate crashed its servers, probably on a nil sender (waits of 1.6, 2.5 and 9.5 s).
