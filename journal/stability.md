@@ -7,8 +7,8 @@ Session 1.
 - **400,000 handsets that restart together need about 150 s**, not 120; see [the largest ring](#the-largest-ring). Servers then still send six times their idle pings.
   Untraced, but seen in the profiles: `majority.Checker.Contact` calls every server, and provisioning gives each server a session with nearly all.
 - **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated) the 99th percentile of `reconnect_ms` is 24 s, and was 14 s at dcdc0b6.
-- **`collapse.py` has not run on a quiet machine since the handshake throttle was deleted.** On shared cores at a load average of 65, the run in which the handsets stay needed 98 s, without a verdict.
-- **Handsets that stay** are not connected within 30 s on a busy machine; see the results.
+- **`collapse.py` needs its three runs of each kind on a quiet machine.** With the final code on a shared one, handsets that stay needed 20 and 10 s, and stopped ones with hogs 9 s.
+  Before the changes for the largest ring, on cores that other work shared, they needed 98 s.
 - **Overload seeds:** 2 of the first 10 fail. In 2000000001 a frame plays 416 ms after its capture, probably through a clock estimate from a handshake
   that waited (handshake-1). 2000000006 loses 13 frames after the 30 s. Together they have 7 late reconnections. Neither was traced.
 - **K14, K55 and audio during a mass connection** are unchanged; nothing was tried. **K24** fell from 20 refusals in six seeds to 2.

@@ -68,7 +68,9 @@ func CountDeliveries(deliveries []Delivery) (totals Totals) {
 }
 
 func (d Delivery) isListener() bool {
-	return d.Outcome != OutcomeTalker && d.Outcome != OutcomeNotMember
+	// A member that was added during the order can answer it before it has reported its playout.
+	hasAnswered := !d.AcknowledgedAt.IsZero() || d.ReadBackToken != 0
+	return d.Outcome != OutcomeTalker && (d.Outcome != OutcomeNotMember || hasAnswered)
 }
 
 type burstKey struct {
@@ -164,7 +166,8 @@ func (e *evidence) describeOrder() *wire.OrderStatusReply {
 	status := &wire.OrderStatusReply{
 		MemberCount: uint32(totals.MemberCount), HeardCount: uint32(totals.HeardCount),
 		AcknowledgedCount: uint32(totals.AcknowledgedCount), ReadBackCount: uint32(totals.ReadBackCount),
-		IsPartial: len(e.members) == 0 || e.mayLackReports,
+		// One silent store suffices, because a server that has been cut off may not know the other one yet.
+		IsPartial: len(e.members) == 0 || e.mayLackReports || len(e.unreachable) > 0,
 	}
 	rankDelivery := func(delivery Delivery) int {
 		return slices.Index([]bool{!delivery.IsHeard(), delivery.AcknowledgedAt.IsZero(), true}, true)

@@ -97,6 +97,7 @@ func TestFormerlyFailingSeedsPass(t *testing.T) {
 		1416747,                            // seeds-10
 		1605354, 1607791, 1502785, 1620869, // seeds-12
 		4106132, 4106968, // heard-4
+		7116935, 7303922, // An order's status lacked acknowledgements.
 	} {
 		assert.NoError(t, RunSeed(seed, SeedOptions{}).Err, "reproduce with: ringtalk sim --seed %d --log", seed)
 	}
