@@ -20,8 +20,8 @@ const minPagesPerLoop = 1000
 // coreCount is GOMAXPROCS before any loop has raised it.
 var coreCount = runtime.GOMAXPROCS(0)
 
-// loopPool spreads the pages' handsets over up to one event loop per core, of which the first is the server's own.
-// It is safe for concurrent use.
+// loopPool spreads the pages' handsets over up to one event loop per core. With a single core that is the server's
+// own loop, which otherwise needs its time for the pages' links. It is safe for concurrent use.
 type loopPool struct {
 	config    *Config
 	mutex     sync.Mutex
@@ -49,23 +49,18 @@ func (p *loopPool) acquireLoop() (*pageLoop, error) {
 		}
 		p.loops = append(p.loops, started)
 	}
-	// The server's own loop has other work, so it takes no more than its minimum while there are others.
-	candidates := p.loops
-	if len(candidates) > 1 && !hasCapacity(candidates[0]) {
-		candidates = candidates[1:]
-	}
-	loop := slices.MinFunc(candidates, func(a, b *pageLoop) int { return a.pageCount - b.pageCount })
+	loop := slices.MinFunc(p.loops, func(a, b *pageLoop) int { return a.pageCount - b.pageCount })
 	loop.pageCount++
 	return loop, nil
 }
 
 func (p *loopPool) openLoop() (*client.Loop, error) {
-	if len(p.loops) == 0 {
+	if coreCount == 1 {
 		return client.ShareServerLoop(p.config.Port), nil
 	}
 	// A loop keeps its processor while it waits, and the runtime lets a goroutine wait 10 ms for a busy one. With a
 	// processor for each loop, the kernel shares the cores, and prefers what has slept.
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), coreCount+len(p.loops)))
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), coreCount+len(p.loops)+1))
 	return client.StartLoop(client.LoopConfig{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true})
 }
 
@@ -105,8 +100,10 @@ func (p *loopPool) listLoops() []*pageLoop {
 // Only one goroutine may use it.
 func (p *loopPool) sampleUtilization() float64 {
 	var maxBusyTime time.Duration
-	loops := p.listLoops()
-	for _, loop := range loops[min(len(loops), 1):] { // The server measures its own.
+	if coreCount == 1 {
+		return 0 // The server measures its own loop.
+	}
+	for _, loop := range p.listLoops() {
 		busyTime := loop.BusyTime()
 		maxBusyTime, loop.sampledBusyTime = max(maxBusyTime, busyTime-loop.sampledBusyTime), busyTime
 	}
