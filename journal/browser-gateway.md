@@ -4,9 +4,11 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 
 ## Open
 
-- **A page costs 3.5 times a UDP handset, not 2.** The profile is below. The largest parts are the pages' acknowledgements and SRTP.
-- **One server's load can refuse a whole group.** See "Refusals after two failures". A page's link runs on the server's own loop, so a server
-  with many cores does not help. Shedding is too slow for a failover, and pages on that loop have no reserve for their standbys.
+- **A page costs 3.1 to 3.6 times a UDP handset, not 2.** The profile is below. The largest parts are the pages' acknowledgements and SRTP.
+- **`pages.json` met its target in one valid run of the final code, and there is no second.** See "Refusals after a fault" (gateway-1). Shedding is too slow for a failover.
+- **One-core servers refuse presses at a third of their CPU time.** One run, with a generator that was not pinned. Suspect `nominalSocketRate`, which dates from the old design, and the host's busy share.
+- **`target_small.json` missed 0.95% against 0.5%**, with one violation: 2.4 s of one handset's audio, 70 s into the run. It was not traced.
+- **Chromium's failover tests exceeded their 200 ms in 2 of the last 12 runs of the crash and the drain** (220 and 280 ms), on a loaded host. In the first, every frame had arrived. The cause is unknown.
 - **K51 is open**; its [entry](bugs/bug-K51-pages-on-a-full-link.md) has a new upper bound.
 - **40,000 pages were scaled, not run**, and a large ring was tried with only 18 servers.
 - **Each connection still has a `client.Handset`**, for its subscriptions, press, receipts and profile. It has no buffer, player or repair, but a socket
@@ -48,12 +50,12 @@ Shares are of the servers' time in profiles of 1,000 pages on three servers. Tha
 | 2. One call per batch; the handset advances only if a timer was armed | 31.8 to 27.9 µs, one local run each |
 | 3. Frames, pings and receipts go from the link to the loop, without a goroutine | Readers fell from 11% to 1%, and the scheduler from 13% to 8% |
 | 4. Datagrams to the own server stay in memory | About 3%. They also hid a congested link from admission, as timely samples |
-| 5. The first 1,000 connections run on the server's own loop | The further loops' wake-ups, 5%, and four waits of up to 4 ms per frame |
+| 5. The first 1,000 connections run on the server's own loop | The further loops' wake-ups, 5%, and four waits of up to 4 ms per frame. Kept only for one core; others have a loop per 1,000 |
 | 6. A page's frames live 485 ms instead of 470 | About 7 ms on a detour between sites. I first computed 35 ms, by subtracting the listener's link twice |
 | 7. A page returns to a faster gateway after a failover | Not isolated |
 | 8. Batches of three behind a link above 25 ms | Missed bursts 0.15 to 0.03%, for 2 to 10% more CPU time |
 
-`pages.json` on a quiet machine with 32 cores. From step 3 on, pages use the [datagram link](page-link.md). No run had a violation but the first, which had 30.
+`pages.json` on a quiet machine with 32 cores. From step 3 on, pages use the [datagram link](page-link.md). No valid run of it had a violation but the first, which had 30.
 
 | Steps | Links, seed | vCPU wait, s | Missed, % | µs per listener-frame |
 |---|---|---|---|---|
@@ -64,13 +66,21 @@ Shares are of the servers' time in profiles of 1,000 pages on three servers. Tha
 | UDP handsets, on both commits | 1% loss, 11 | 0.1, 0.1 | 0, 0.003 | 7.0, 7.7 |
 | 1 to 7 | 1% loss; 20, 21, 22 | 0.8, 5.4, 1.6 | 0.15, **10.3**, 0.15 | 24.9, 26.3, 25.4 |
 | 1 to 8 | The same | 2.5, 1.3, 2.2 | 0.017, **10.8**, 0.041 | 27.2, 29.0, 26.0 |
+| 1 to 8, dialing any free site | 1% loss; 21, 23, 24 | 14, 0.9, 6.5 | **0.33**, 0.061, **2.0** (admitted: 0.11, 0.061, 0.062) | 28.3, 26.3, 28.5 |
+| The same | Clean, 23; then UDP handsets | 6.5 in all | 0.018; 0.003 | 25.4; 7.1 |
+| The same | 1% loss, 23: UDP handsets; then pages on one core per server, without faults | 4.1 in all | 0.006; **25** (admitted: 0.017) | 8.4; 22.1 |
+| The same, `target_small.json` | 23 | 1.7 | **0.95**, and a violation. 99% had returned after 2.1 s | 30.8 |
+| Without step 5 (final) | 1% loss, 21 | 1.1 | 0.040 | 26.6 |
 
-The last two rows had a lifetime of 505 ms, and dialed the origin's site first.
+Seeds 23 and 24 of the final code were invalid: the vCPUs waited 920 and 785 s, and 89 and 91% were missed.
+The two rows of seeds 20 to 22 had a lifetime of 505 ms, and dialed the origin's site first.
 
-### Refusals after two failures
+### Refusals after a fault
 
 Seed 21 refused 72 and 90 presses after the crash, and one server had 100 MB more than in the other runs. A page then replaced a lost gateway in its origin's site if it could, and
 step 7 made that its primary. I infer that one server got most of a site's pages. That preference was removed.
+Two of three runs then still refused 5 and 19 presses, 4 s after the drain, when the pages' handshakes peak. No run before step 5 had refused any, so servers with several cores
+have their separate loop again. Seed 21 then refused none, which is one run. No server's load was traced.
 
 ### Where the time is
 
