@@ -252,6 +252,30 @@ Real processes on 32 vCPUs, alternating, with new seeds. Each cell is dcdc0b6, t
 
 No run violated P1. The first four had starved generators and unequal waits, so they compare nothing. The CPU times of the last six overlap.
 
+## Session 2: pages and the storm against dcdc0b6
+
+Seeds 4301 to 4303, alternating, on a quiet machine with 32 AMD EPYC vCPUs. Each run had both workloads. No run of `c8ad1f69` had a violation or refused a press for load.
+
+| | `dcdc0b6` | `c8ad1f69` |
+|---|---|---|
+| vCPU wait, s | 79, 43, 9.7 | 8.2, 2.8, 8.2 |
+| pages: missed, % | 22.1, 22.3, 21.2 | 0.33, 0.10, 0.027 |
+| pages: violations | 119, 67, 57 | 0, 0, 0 |
+| pages: µs per listener-frame | 52.9, 53.5, 51.5 | 31.9, 27.6, 27.9 |
+| pages: press to ear p50, ms | 356, 352, 348 | **373, 374, 376** |
+| pages: release to grant p50, ms | 592, 585, 588 | 572, 544, 542 |
+| storm_small: missed, % | 0.001, 0.003, 0.027 | 0.006, 0.002, 0.021 |
+| storm_small: µs per listener-frame | 10.9, 10.4, 10.3 | 9.9, 11.6, 9.6 |
+| storm_small: datagrams per listener-frame | 0.609, 0.592, 0.589 | 0.627, 0.628, 0.627 |
+| storm_small: press to ear p50, ms | 296, 289, 291 | 261, 266, 261 |
+| storm_small: release to grant p50, ms | 477, 477, 474 | 356, 357, 355 |
+
+`test/upgrade/run.sh` from dcdc0b6 passed at `1542f496`, without a lost frame. Of 10,400 new seeds, five failed: two on an order's status (fixed), one on `heard`
+(8213427, a join that was never reported), 8200680 on `audio_loss` and 8215525 on `planned_gap`. The last two were not traced.
+
+`TestSlowLinkOfOneServerCausesNoRefusal` failed in the final CI: its seed was the only one of 200 in which the leader keeps its ranges until it calls its own link slow (K14).
+That verdict now waits one heartbeat instead of two, which ends the three refusals. This is the evidence of one seed; a longer transfer timeout gave 1 refusal alone, and 4 with it.
+
 ## Moved from docs/performance.md
 
 These figures need a host that gives the servers their cores. Nine runs of a slightly earlier commit on a contended host missed

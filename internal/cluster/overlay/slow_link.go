@@ -18,8 +18,9 @@ const minSlowAnswerCount = 3
 // maxSlowAnswerCountOfFastLink allows for two pings that overlap, whose common answer counts as slow.
 const maxSlowAnswerCountOfFastLink = 1
 
-// slowLinkDelay lets the peers notice a queue that is on their links too.
-const slowLinkDelay = 2 * time.Second
+// slowLinkDelay lets the peers notice a queue that is on their links too. It is one heartbeat, because a press that
+// waits for the change of leader has only 2 s.
+const slowLinkDelay = heartbeatInterval
 
 // maxAnswerAge ends the record of a link on which only the peer sends heartbeats.
 const maxAnswerAge = 5 * time.Second
