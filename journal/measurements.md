@@ -275,6 +275,7 @@ Seeds 4301 to 4303, alternating, on a quiet machine with 32 AMD EPYC vCPUs. Each
 
 `TestSlowLinkOfOneServerCausesNoRefusal` failed in the final CI: its seed was the only one of 200 in which the leader keeps its ranges until it calls its own link slow (K14).
 That verdict now waits one heartbeat instead of two, which ends the three refusals. This is the evidence of one seed; a longer transfer timeout gave 1 refusal alone, and 4 with it.
+The shorter wait for every server raised the elections of `TestRingOnSharedCoresRecoversFromAConnectionSurge` above its limit, to 41, so a server whose own timers are late keeps two.
 
 ## Moved from docs/performance.md
 

@@ -87,9 +87,13 @@ func (o *Overlay) assessOwnLink() {
 	if remote.peerCount == 0 {
 		remote = local
 	}
+	delay := slowLinkDelay
+	if o.tickLateness.estimate > minLateness { // A wait for the processor makes answers slow too.
+		delay *= 2
+	}
 	if o.hasFastPeer = remote.fastCount > 0; remote.peerCount < 2 || remote.slowCount < remote.peerCount {
 		o.linkFastAt = o.env.Scheduler.Now()
-	} else if o.env.Scheduler.Since(o.linkFastAt) >= slowLinkDelay {
+	} else if o.env.Scheduler.Since(o.linkFastAt) >= delay {
 		o.linkSlowAt = o.env.Scheduler.Now()
 	}
 	if isSlow := o.linkSlowAt != 0 && o.env.Scheduler.Since(o.linkSlowAt) < stabilityPeriod; isSlow != o.isLinkSlow {
