@@ -22,6 +22,7 @@ import (
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/speechfile"
+	"ringtalk/internal/handset"
 )
 
 const (
@@ -54,6 +55,8 @@ type radio struct {
 	failure          error
 	// speechLoss is the first loss of speech. It is the failure of a pipe that ends with its input.
 	speechLoss error
+	// refusal says why the servers refuse the handset's certificate. It is nil while they do not.
+	refusal error
 
 	// The remaining fields are shared with the goroutines of the devices.
 	devices                     sync.WaitGroup
@@ -100,7 +103,7 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	r.devices.Wait()
 	r.saveSpeech(unsent, r.speechFile.CountBacklogs())
 	if r.shutdownDeadline.IsZero() { // Only the end of a pipe's input sets no deadline.
-		return r.speechLoss
+		return cmp.Or(r.refusal, r.speechLoss)
 	}
 	return r.failure
 }
@@ -166,29 +169,68 @@ func (r *radio) canExit() bool {
 	for _, proxy := range r.proxies {
 		isBusy = isBusy || proxy.PrepareEnd()
 	}
-	return !isBusy || !r.shutdownDeadline.IsZero() && time.Now().After(r.shutdownDeadline)
+	return !isBusy || r.refusal != nil || !r.shutdownDeadline.IsZero() && time.Now().After(r.shutdownDeadline)
 }
 
 // getProxy creates the proxy of group at its first use. Speech thus stays in the group for which it was spoken.
 func (r *radio) getProxy(group string) *floorproxy.Proxy {
 	if r.proxies[group] == nil {
 		proxy := &floorproxy.Proxy{
-			Handset: r.handset, Group: group, AlarmGroup: group, BuffersUntilGrant: true, PlayTone: r.output.queueTone,
+			Handset: proxyHandset{r.handset, &r.refusal}, Group: group, AlarmGroup: group,
+			BuffersUntilGrant: true, PlayTone: r.output.queueTone,
 			OnBacklogReturned: func(rest floorproxy.Burst) { r.speechFile.AddBacklog(group, rest) },
 			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
 				r.logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
 				r.recordSpeechLoss(group, reason)
 			},
 		}
-		proxy.SetEndpoint(floorproxy.Endpoint{CanSend: true, CanHear: true, Notifier: floorNotifier{r, proxy}})
+		r.updateEndpoint(proxy)
 		r.proxies[group] = proxy
 	}
 	return r.proxies[group]
 }
 
+func (r *radio) updateEndpoint(proxy *floorproxy.Proxy) {
+	proxy.SetEndpoint(floorproxy.Endpoint{CanSend: r.refusal == nil, CanHear: true, Notifier: floorNotifier{r, proxy}})
+}
+
+// setRefusal makes every key fail at once, unless refusal is nil. Queued speech is kept for a new certificate.
+func (r *radio) setRefusal(refusal error) {
+	r.refusal = refusal
+	for _, proxy := range r.proxies {
+		r.updateEndpoint(proxy)
+	}
+}
+
+// proxyHandset starts no press while the certificate is refused, because each would end with no_quorum.
+type proxyHandset struct {
+	*client.Handset
+	refusal *error
+}
+
+func (h proxyHandset) Press(group string, priority client.Priority) (id client.RequestID, err error) {
+	if *h.refusal != nil {
+		return id, *h.refusal
+	}
+	return h.Handset.Press(group, priority)
+}
+
+func (h proxyHandset) PressForAlarm(group string) (id client.RequestID, err error) {
+	if *h.refusal != nil {
+		return id, *h.refusal
+	}
+	return h.Handset.PressForAlarm(group)
+}
+
 func (r *radio) handleEvent(event client.Event) {
 	r.logEvent(event)
 	switch event.Type {
+	case client.EventConnected:
+		r.setRefusal(nil)
+	case client.EventDisconnected:
+		if handset.IsCertificateRefusal(event.Err) {
+			r.setRefusal(event.Err)
+		}
 	case client.EventSelectionChanged:
 		r.updateSelectedGroup()
 		r.updateScannedGroups()

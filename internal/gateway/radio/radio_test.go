@@ -47,6 +47,25 @@ func TestPipeFailsIfItsSpeechIsRefused(t *testing.T) {
 	require.Contains(t, f.log.String(), `speech for group "west" was lost: not_member`)
 }
 
+func TestRevokedRadioStopsPressingAndItsPipeFails(t *testing.T) {
+	f := startFixture(t)
+	f.startRadio(voiceConfig)
+	clustertest.AcquireFloor(t, f.crew, "north", f.events)
+	f.speakIntoRadio(f.speech)
+	change := directory.HandsetChange{Mode: directory.ModeRevoke, Name: "truck"}
+	_, err := f.cluster.Servers()[0].Admin.ChangeHandset(t.Context(), change)
+	require.NoError(t, err)
+	f.waitForText(f.log, "rejected the handshake")
+	f.writeLine("commands", "talk")
+	f.speakIntoRadio(slices.Concat(f.speech, f.speech, f.speech))
+	_, laterLog, _ := strings.Cut(f.log.String(), "rejected the handshake")
+	require.LessOrEqual(t, strings.Count(laterLog, "no_quorum"), 1, "only a press from before the refusal may time out")
+	f.microphone.Close()
+	require.EqualError(t, f.process.Wait(), "exit status 2")
+	lines := strings.Split(strings.TrimSpace(f.log.String()), "\n")
+	require.Contains(t, lines[len(lines)-1], "revoked")
+}
+
 func TestPipeFailsIfItsSpeechExceedsTalkTimeout(t *testing.T) {
 	f := startFixture(t)
 	f.startRadio(pipeConfig + "talk_timeout: 1s\n")
