@@ -88,7 +88,7 @@ func TestEmergencyRevokesConsoleAndByeCancelsItsRequest(t *testing.T) {
 }
 
 func TestCallSurvivesServerCrashAndReportsLostMajority(t *testing.T) {
-	network := startNetwork(t)
+	network := startNetworkWithoutFallback(t)
 	console := connectCaller(t, network.gateway, testGroup)
 	console.acquireFloor()
 	adminClient, err := network.cluster.NewAdminClient()

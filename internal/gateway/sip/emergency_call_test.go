@@ -54,7 +54,7 @@ func TestEmergencyCallNeedsNoGroup(t *testing.T) {
 }
 
 func TestEmergencyCallNeedsNoMajorityAndJoinsItsGroupLater(t *testing.T) {
-	network := startNetwork(t)
+	network := startNetworkWithoutFallback(t)
 	servers := network.cluster.Servers()
 	for _, server := range servers {
 		server.Kill()

@@ -42,8 +42,10 @@ type nativeHandset struct {
 	frames chan []byte
 }
 
-// startNetwork omits the fallback groups, so that a call stays in its group when that loses its majority.
-func startNetwork(t *testing.T) *network {
+func startNetwork(t *testing.T) *network { return startConfiguredNetwork(t, localcluster.Config{}) }
+
+// startNetworkWithoutFallback keeps a call in its group when only one site is left.
+func startNetworkWithoutFallback(t *testing.T) *network {
 	return startConfiguredNetwork(t, localcluster.Config{OmitsFallbackGroups: true})
 }
 
