@@ -112,18 +112,30 @@ func (a *analysis) checkOrderStatus(group *groupHistory, token uint64, status or
 			token, group.name, status.HeardCount, status.AcknowledgedCount, maxHeardCount, acknowledgedCount)
 	}
 	maxAge := history.ConvertDuration(time.Duration(status.MemberCount)*statusAgePerMember + statusQueryDuration)
-	storedCount := countTimesUntil(order.storedAt, status.start-maxAge-a.clockError)
-	// P7 covers the loss of one site. Two disks that are erased together can have had both copies.
-	erasesTwoDisks := func(f *fault) bool {
-		return f.Action == string(workload.ActionWipe) && len(f.Targets) > 1 &&
-			f.Time > group.holdsByToken[token].grantTime && f.Time < status.end
+	erasedAt, storedCount := a.findErasureOfBothCopies(group, status.end), 0
+	for name, storedAt := range order.storedAt {
+		if storedAt <= status.start-maxAge-a.clockError && order.acknowledgedAt[name] >= erasedAt {
+			storedCount++
+		}
 	}
-	mayLackAnswers := status.IsPartial || slices.ContainsFunc(a.faults.scheduled, erasesTwoDisks)
-	if !mayLackAnswers && status.AcknowledgedCount < storedCount {
+	if !status.IsPartial && status.AcknowledgedCount < storedCount {
 		a.addViolation(ruleLostAcknowledgement, status.end,
 			"the status of token %d of %s has %d acknowledgements, but %d were confirmed as stored",
 			token, group.name, status.AcknowledgedCount, storedCount)
 	}
+}
+
+// findErasureOfBothCopies returns the last time before end at which a majority of a range was erased, or zero. P7 covers
+// the loss of one site, which needs no recovery however many disks it has.
+func (a *analysis) findErasureOfBothCopies(group *groupHistory, end history.Time) (erasedAt history.Time) {
+	recoveries := a.listRestrictions(&handsetHistory{}, group, history.ActionRestore)
+	for _, f := range a.faults.scheduled {
+		if f.Action == string(workload.ActionWipe) && len(f.Targets) > 1 && f.Time < end &&
+			slices.ContainsFunc(recoveries, f.window.overlaps) {
+			erasedAt = max(erasedAt, f.Time+a.clockError)
+		}
+	}
+	return erasedAt
 }
 
 // countListeners returns how many members played at least frameCount frames of a burst, and how many played any.

@@ -24,5 +24,16 @@ var orderCases = []ruleCase{
 	{"one erased disk loses an acknowledgement", ruleLostAcknowledgement, func(b *historyBuilder, violates bool) {
 		b.addOrder(0, history.OrderStatus{})
 		b.addFault(6000, 7000, "wipe").Targets = selectValue(violates, []string{"s1"}, []string{"s1", "s2"})
+		b.addRestriction(6000, 6500, history.ActionRestore, "")
+	}},
+	{"an erased site loses an acknowledgement", ruleLostAcknowledgement, func(b *historyBuilder, violates bool) {
+		b.addOrder(0, history.OrderStatus{AcknowledgedCount: selectValue(violates, 0, 1)})
+		b.addFault(6000, 7000, "wipe").Targets = []string{"s1", "s2"}
+	}},
+	{"an acknowledgement after an erased majority is lost", ruleLostAcknowledgement, func(b *historyBuilder, violates bool) {
+		b.addOrder(0, history.OrderStatus{})
+		erasedAt := selectValue[history.Time](violates, 4000, 4600)
+		b.addFault(erasedAt, 7000, "wipe").Targets = []string{"s1", "s2"}
+		b.addRestriction(erasedAt, 6500, history.ActionRestore, "")
 	}},
 }
