@@ -73,6 +73,8 @@ type scenario struct {
 	groups  []*Group
 	kind    scenarioKind
 	endTime time.Duration
+	// pressCount makes half of the presses of high priority orders, without a draw that would change every seed's faults.
+	pressCount int
 	// exclusiveUntil postpones other server faults while a sequence of faults runs.
 	exclusiveUntil time.Duration
 	// pendingOperationCount counts the operator's unfinished steps. isChanging marks the groups that they concern.
@@ -164,9 +166,10 @@ func (s *scenario) repeatRandomly(meanInterval time.Duration, step func()) {
 func (s *scenario) sampleUser() *Handset { return sampleElement(s.random, s.Handsets...) }
 
 func (s *scenario) pressRandomly() {
+	s.pressCount++
 	config := PressConfig{
 		Priority: sampleElement[handset.Priority](s.random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3),
-		IsOrder:  true,
+		IsOrder:  s.pressCount%2 == 0,
 		Duration: sampleDuration(s.random, wire.FrameDuration,
 			sampleElement(s.random, 300*time.Millisecond, 2*time.Second, 10*time.Second)),
 		CancelAfter: sampleElement(s.random, 50*time.Millisecond, 2*time.Second, 10*time.Second, 0, 0),
