@@ -11,7 +11,8 @@ Session 2.
 - Only one call of a SIP account enters the group, because a handset has one press per group.
 - The trigger is a cut of the site. A single group without a majority, or sites that run but cannot vote, start no fallback.
 - Every enrolled handset is a member, and the settings are fixed. `heard` knows only the handsets that reported. A group cannot be deleted.
-- A sole voter's disk from before its site grew, started beyond a partition, takes itself for the only voter. A ring range of one voter has the same limit.
+- A disk from when the whole overlay had one server, started beyond a partition, takes itself for the only voter of the ring's ranges, as at dcdc0b6.
+- A site that grows from one server keeps that server's group until an operator runs `fallback add`.
 - One floor serves the whole site. It was measured with 300 handsets, not with thousands, and it uses no relays.
 - The browser tests create no fallback groups unless they ask for them, so the older tests of outages run without.
 - The load generator's handsets do not follow a fallback, so no workload measures it.
@@ -54,3 +55,24 @@ A scripted test found that a paused founder created the range after the operator
 
 Wrong guess: every simulated dispatcher seemed to miss bursts, and I blamed an entry server beyond the cut. The simulator had not flushed
 the dispatchers' last play records. The preference for an offering server (`pickEntry`) stays, but its gain by itself is unmeasured.
+
+## Session 3: the old disk of a server that was alone
+
+Server A was alone in its site, B and C joined, and A's earlier disk is restored and started cut off from them. A then granted as the only
+voter, and so did B and C as the majority. A cannot tell this from a reboot during a cut, in which it must serve. So either it
+does not serve then, or B and C must not grant in the same group.
+
+| Option | Verdict |
+|---|---|
+| Restart alone only on a disk that the marker proves, or after contact with the ring | A site that loses its power and its link together would have no fallback. Gossip is no proof either: the peer may be stale too |
+| A promise on the disk that expires, and growth only after its expiry | A long outage ends the fallback, or a drain waits as long |
+| Never give the range a second voter | Leaves the same case after A's drain |
+| **The group belongs to the server, and only the process that began a generation grants in it** | Chosen. The grown site has another group, whose range never has fewer than two voters after its founding |
+| Found that group automatically | A's old disk and a new server could found it a second time, so an operator does |
+| Give every site that range from the start, on servers of other sites until it has two | Built and removed: `recover` of two lost sites would leave it without a majority, which blocks drains |
+
+`spec/sole_voter.pml` now has the peers. It fails if they grant (`WITHOUT_SOLE_GRANTOR`), or if A grants in a generation that they hand back
+(`WITHOUT_GENERATION_CHECK`). A replaced server now gets its group without `fallback recover`.
+
+An overlay of one server cannot use this design, because its groups must keep their names when it grows. dcdc0b6 has that limit too
+(`hasEnoughReports` waits 3 s for gossip).

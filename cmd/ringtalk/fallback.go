@@ -16,11 +16,12 @@ import (
 func init() {
 	command := newParentCommand("fallback", "Manage the groups in which a site talks while it is cut off")
 	command.AddCommand(
-		newAdminCommand(cobra.Command{Use: "list", Short: "List the fallback group of each site", Args: cobra.NoArgs},
+		newAdminCommand(cobra.Command{Use: "list", Short: "List the fallback groups of each site", Args: cobra.NoArgs},
 			listFallbackGroups),
 		newAdminCommand(cobra.Command{
 			Use: "add [SITE]...", Short: "Create the fallback group of each named site, or of all",
 			Long: "Create the fallback group of each named site, or of all.\n" +
+				"Repeat it when a site of one server has grown, to get a group that its servers share.\n" +
 				"Every enrolled handset may talk and listen in it.",
 		}, addFallbackGroups),
 		newAdminCommand(cobra.Command{
@@ -40,16 +41,18 @@ func listFallbackGroups(s *adminSession, _ []string) error {
 		fmt.Fprintln(w, "SITE\tGROUP\tVOTERS\tSTATE")
 		for _, site := range cluster.Sites {
 			isOfSite := func(group status.FallbackGroup) bool { return group.Site == site }
-			index := slices.IndexFunc(cluster.FallbackGroups, isOfSite)
-			if index < 0 {
+			if !slices.ContainsFunc(cluster.FallbackGroups, isOfSite) {
 				fmt.Fprintf(w, "%s\t-\t-\tnone\n", site)
-				continue
 			}
-			group, state := cluster.FallbackGroups[index], "ready"
-			if !group.HasMajority {
-				state = "no majority answers"
+			for _, group := range cluster.FallbackGroups {
+				state := "ready"
+				if !group.HasMajority {
+					state = "no majority answers"
+				}
+				if isOfSite(group) {
+					fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", site, group.Name, strings.Join(group.Range.Voters, ","), state)
+				}
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", site, group.Name, strings.Join(group.Range.Voters, ","), state)
 		}
 	})
 }

@@ -15,7 +15,7 @@ func TestFallbackCommands(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Start(t, localcluster.Config{OmitsFallbackGroups: true}))
 	lost := s.cluster.Servers()[2]
-	group := "_fallback-" + lost.Site
+	group := "_fallback@" + lost.Name
 	assert.Equal(t, 3, strings.Count(s.runCommand(0, "fallback list"), "none"))
 	assert.Contains(t, s.runCommand(2, "fallback add nowhere"), "has no active server")
 	assert.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), "no fallback group")
@@ -24,7 +24,6 @@ func TestFallbackCommands(t *testing.T) {
 		assert.Contains(t, s.runCommand(0, "fallback add"), group)
 	}
 	s.waitUntil("all are ready", func() bool { return strings.Count(s.runCommand(0, "fallback list"), "ready") == 3 })
-	assert.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), "needs no recovery")
 	for _, command := range []string{"group delete ", "incident close "} {
 		assert.Regexp(t, "reserved|not an incident", s.runCommand(2, command+group))
 	}
@@ -37,5 +36,5 @@ func TestFallbackCommands(t *testing.T) {
 	assert.Contains(t, s.runCommand(0, "handset delete bob --json"), "unconfirmed_fallback_groups")
 	assert.Contains(t, s.runCommand(0, "backup overlay.backup"), group)
 	assert.Contains(t, s.runCommand(0, "status"), group)
-	require.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), lost.Name+" did not answer")
+	require.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), "no fallback group that its servers share")
 }

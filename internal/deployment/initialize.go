@@ -159,7 +159,8 @@ func (d *Deployment) enrollFounders(initialModules []*wire.RangeModuleState) err
 func (d *Deployment) planPinnedRanges(members []overlay.Member) (_ func(storage.Disk, ServerSpec) error, err error) {
 	createdAt, states := time.Now(), map[string][]*wire.RangeModuleState{}
 	for _, member := range members {
-		if states[member.Site], err = node.EncodePinnedState(member.Site, rand.Reader); err != nil {
+		group, _ := overlay.PlaceFallbackGroup(members, member.Site, d.RangeCount)
+		if states[member.Site], err = node.EncodePinnedState(group, rand.Reader); err != nil {
 			return nil, err
 		}
 	}
@@ -167,8 +168,8 @@ func (d *Deployment) planPinnedRanges(members []overlay.Member) (_ func(storage.
 		if d.OmitsFallbackGroups || len(states) == 1 {
 			return nil
 		}
-		voters := overlay.PlacePinnedRange(members, founder.Site, d.RangeCount)
-		return replica.InitializePinnedRange(disk, wire.ServerID(founder.Name), d.RangeCount, founder.Site,
+		group, voters := overlay.PlaceFallbackGroup(members, founder.Site, d.RangeCount)
+		return replica.InitializePinnedRange(disk, wire.ServerID(founder.Name), d.RangeCount, group,
 			voters, createdAt, states[founder.Site]...)
 	}, nil
 }

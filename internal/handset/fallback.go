@@ -123,10 +123,11 @@ func (m *fallbackMonitor) selectOffer() string {
 	if len(offers) == 0 {
 		return ""
 	}
-	preferred := []string{m.state.Group, wire.FormatFallbackGroup(m.handset.config.Site)}
+	rankOffer := func(offer fallbackAnswer) int {
+		return slices.Index([]bool{offer.Site == m.handset.config.Site, offer.FallbackGroup == m.state.Group, true}, true)
+	}
 	return slices.MinFunc(offers, func(a, b fallbackAnswer) int {
-		return cmp.Or(slices.Index(preferred, b.FallbackGroup)-slices.Index(preferred, a.FallbackGroup),
-			cmp.Compare(a.roundTrip, b.roundTrip))
+		return cmp.Or(cmp.Compare(rankOffer(a), rankOffer(b)), cmp.Compare(a.roundTrip, b.roundTrip))
 	}).FallbackGroup
 }
 

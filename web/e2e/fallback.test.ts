@@ -3,7 +3,7 @@ import { checkControls, checkLayout, Fixture } from "./fixture";
 
 const fixture = new Fixture(3, { hasFallbackGroups: true });
 const { cluster } = fixture;
-const GROUP = "_fallback-north";
+const GROUP = "_fallback@north-1";
 
 test("a crew and the dispatcher of a site that is alone talk in its fallback group, and return", async () => {
   await cluster.runCommand("group", "create", "Line", "Truck");
@@ -15,7 +15,7 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
   const otherServers = ["south-1", "west-1"];
   for (const server of otherServers) cluster.signalServer(server, "SIGSTOP");
   for (const user of [truck, dana]) {
-    await user.waitForText(".notice", "Your site is cut off. Talk goes to Fallback north.");
+    await user.waitForText(".notice", "Your site is cut off. Talk goes to Fallback north-1.");
     await user.waitForText(".display", "Floor is free");
   }
   await checkLayout(dana.page, "fallback-console");
@@ -25,7 +25,7 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
   await truck.releaseTalkKey();
 
   await truck.page.reload();
-  await truck.waitForText(".display h1", "Fallback north");
+  await truck.waitForText(".display h1", "Fallback north-1");
   await truck.page.locator(".display").click(); // It lifts the autoplay restriction.
   await truck.waitForText(".display", "Floor is free");
   await dana.pressTalkKey();
@@ -39,5 +39,5 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
   const listTalkers = async () =>
     JSON.stringify(await cluster.runCommand("recording", "list", "--group", GROUP));
   await expect.poll(listTalkers).toMatch(/Truck.*Dana|Dana.*Truck/);
-  await expect.poll(() => truck.page.locator(`[aria-label=${GROUP}]`).count(), { timeout: 30_000 }).toBe(0);
+  await expect.poll(() => truck.page.locator(`[aria-label="${GROUP}"]`).count(), { timeout: 30_000 }).toBe(0);
 });

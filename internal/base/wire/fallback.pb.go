@@ -77,8 +77,10 @@ type FallbackAnswer struct {
 	FallbackGroup string `protobuf:"bytes,2,opt,name=fallback_group,json=fallbackGroup,proto3" json:"fallback_group,omitempty"`
 	// Set with fallback_group: those of the query's groups whose majority the server still reaches.
 	AvailableGroups [][]byte `protobuf:"bytes,3,rep,name=available_groups,json=availableGroups,proto3" json:"available_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with fallback_group: the server's site.
+	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FallbackAnswer) Reset() {
@@ -132,18 +134,26 @@ func (x *FallbackAnswer) GetAvailableGroups() [][]byte {
 	return nil
 }
 
+func (x *FallbackAnswer) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 var File_fallback_proto protoreflect.FileDescriptor
 
 const file_fallback_proto_rawDesc = "" +
 	"\n" +
 	"\x0efallback.proto\x12\bringtalk\"'\n" +
 	"\rFallbackQuery\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\fR\x06groups\"\x80\x01\n" +
+	"\x06groups\x18\x01 \x03(\fR\x06groups\"\x94\x01\n" +
 	"\x0eFallbackAnswer\x12\x1c\n" +
 	"\n" +
 	"is_cut_off\x18\x01 \x01(\bR\bisCutOff\x12%\n" +
 	"\x0efallback_group\x18\x02 \x01(\tR\rfallbackGroup\x12)\n" +
-	"\x10available_groups\x18\x03 \x03(\fR\x0favailableGroupsB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\x10available_groups\x18\x03 \x03(\fR\x0favailableGroups\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04siteB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_fallback_proto_rawDescOnce sync.Once

@@ -31,8 +31,8 @@ func HandsetID(name string) ID { return HashID("handset", name) }
 
 // GroupID returns the Resource-ID of the group with the given name.
 func GroupID(name string) ID {
-	if site, isFallback := ParseFallbackGroup(name); isFallback {
-		return getFallbackGroupID(site)
+	if _, isFallback := ParseFallbackGroup(name); isFallback {
+		return getFallbackGroupID(name)
 	}
 	return HashID("group", name)
 }

@@ -35,6 +35,8 @@ type announcer struct {
 	// cutOffSince is zero unless unreachableSites are at least as many as reachableSites and the own site.
 	cutOffSince                      clock.Time
 	reachableSites, unreachableSites []string
+	// groups are the fallback groups of this site during a cut.
+	groups []string
 	// hasQueried has the sessions that need no further notice in this round.
 	hasQueried map[*transport.Session]bool
 }
@@ -44,7 +46,7 @@ func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring 
 	a := &announcer{env: env, endpoint: endpoint, ring: ring, hasQueried: map[*transport.Session]bool{}}
 	a.timer = env.Scheduler.NewTimer(a.sendNotices)
 	ring.OnMemberChange(func(server wire.ID) {
-		if !ring.IsAlive(server) && ring.HasPinnedRange(ring.Self().Site) {
+		if !ring.IsAlive(server) && len(ring.ListPinnedRanges()) > 0 {
 			a.failedAt = env.Scheduler.Now()
 			a.timer.ResetIfEarlier(a.failedAt.Add(promptNoticeInterval))
 		}
@@ -56,7 +58,7 @@ func (a *announcer) updateVerdict() {
 	a.assessedAt = a.env.Scheduler.Now()
 	if a.reachableSites, a.unreachableSites = a.ring.AssessSites(); len(a.unreachableSites) <= len(a.reachableSites) {
 		a.cutOffSince = 0
-	} else if a.cutOffSince == 0 {
+	} else if a.groups = a.ring.ListFallbackGroups(a.ring.Self().Site); a.cutOffSince == 0 {
 		a.cutOffSince = a.env.Scheduler.Now()
 		a.timer.ResetIfEarlier(a.cutOffSince.Add(promptNoticeInterval))
 	}
@@ -64,12 +66,15 @@ func (a *announcer) updateVerdict() {
 
 // findOfferedGroup returns the fallback group that this server offers to its handsets, or the empty string.
 func (a *announcer) findOfferedGroup() string {
-	site := a.ring.Self().Site
-	if a.cutOffSince == 0 || a.env.Scheduler.Since(a.cutOffSince) < announcementDelay ||
-		!a.ring.HasPinnedRange(site) || !a.reachesMajority(wire.GetPinnedRange(site)) {
+	if a.cutOffSince == 0 || a.env.Scheduler.Since(a.cutOffSince) < announcementDelay {
 		return ""
 	}
-	return wire.FormatFallbackGroup(site)
+	for _, group := range a.groups {
+		if a.reachesMajority(wire.GetPinnedRange(group)) {
+			return group
+		}
+	}
+	return ""
 }
 
 // reachesMajority also counts the voters of an unreachable site that this server does not watch as down.
@@ -113,7 +118,7 @@ func (a *announcer) handleQuery(session *transport.Session, query *wire.Fallback
 	}
 	answer := &wire.FallbackAnswer{IsCutOff: a.cutOffSince != 0, FallbackGroup: a.findOfferedGroup()}
 	if answer.FallbackGroup != "" {
-		a.hasQueried[session] = true
+		a.hasQueried[session], answer.Site = true, a.ring.Self().Site
 		answer.AvailableGroups = slices.DeleteFunc(query.Groups, func(group []byte) bool {
 			return !a.reachesMajority(wire.ParseID(group).Range(a.ring.RangeCount()))
 		})

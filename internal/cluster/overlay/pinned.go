@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxPinnedRangeCount bounds the descriptors of pinned ranges, of which each site has at most one.
+	// maxPinnedRangeCount bounds the descriptors of pinned ranges, of which each site and server has at most one.
 	maxPinnedRangeCount = 1024
+	// minSiteVoterCount keeps the range of a site off a sole voter, whose old disk no peer would detect.
+	minSiteVoterCount = 2
 	// maxSiteSilence is a heartbeat interval, a tick and a round trip.
 	maxSiteSilence = heartbeatInterval * 3 / 2
 )
@@ -19,9 +21,42 @@ func (o *Overlay) ListPinnedRanges() []wire.RangeID {
 	return slices.Sorted(maps.Keys(o.pinnedDescriptors))
 }
 
-// HasPinnedRange reports whether a descriptor of the range of site has arrived.
-func (o *Overlay) HasPinnedRange(site string) bool {
-	return o.pinnedDescriptors[wire.GetPinnedRange(site)] != nil
+// HasPinnedRange reports whether a descriptor of the range of a fallback group has arrived.
+func (o *Overlay) HasPinnedRange(group string) bool {
+	return o.pinnedDescriptors[wire.GetPinnedRange(group)] != nil
+}
+
+// ListFallbackGroups returns the fallback groups of site and of its remaining servers, in order of preference.
+func (o *Overlay) ListFallbackGroups(site string) []string {
+	groups := []string{wire.FormatFallbackGroup(site)}
+	for _, entry := range o.ring {
+		if entry.Site == site && !entry.State.IsLeaving() {
+			groups = append(groups, wire.FormatServerFallbackGroup(entry.Name))
+		}
+	}
+	return slices.DeleteFunc(groups, func(group string) bool { return !o.HasPinnedRange(group) })
+}
+
+// SelectFallbackGroup returns the fallback group that suits the number of servers of site. It need not exist.
+func (o *Overlay) SelectFallbackGroup(site string) string {
+	servers := slices.DeleteFunc(slices.Clone(o.ring), func(entry *memberEntry) bool {
+		return entry.Site != site || entry.State.IsLeaving()
+	})
+	if len(servers) == 1 {
+		return wire.FormatServerFallbackGroup(servers[0].Name)
+	}
+	return wire.FormatFallbackGroup(site)
+}
+
+// NeedsOwnFallbackGroup reports whether this server's site has had a fallback group, and has no other server for one.
+func (o *Overlay) NeedsOwnFallbackGroup() bool {
+	if len(o.pinnedDescriptors) == 0 {
+		return false
+	}
+	local := o.ring.selectSite(wire.GetSiteRange(o.self.Site))
+	hasGroup := func(entry *memberEntry) bool { return o.HasPinnedRange(wire.FormatServerFallbackGroup(entry.Name)) }
+	return slices.Equal(local.placeReplicas(0), []wire.ID{o.self.ID}) &&
+		(o.HasPinnedRange(wire.FormatFallbackGroup(o.self.Site)) || slices.ContainsFunc(local, hasGroup))
 }
 
 // getDescriptor returns the newest known descriptor of any range. It has no replicas if none has arrived.
@@ -63,24 +98,26 @@ func (o *Overlay) iterateDescriptors(yield func(RangeDescriptor) bool) {
 	}
 }
 
-// selectCandidates returns the members among which a range is placed. A pinned range whose servers all leave
-// moves to the other sites, so that the last one can drain. It returns when the site has a server again.
-func (r ring) selectCandidates(rangeID wire.RangeID) ring {
-	if !rangeID.IsPinned() {
-		return r
+// placePinnedRange returns nil if the range has too few servers of its own. It then moves to the whole ring, so that
+// they can drain, and returns when there are enough again.
+func (r ring) placePinnedRange(rangeID wire.RangeID, position uint64) []wire.ID {
+	if rangeID.IsPinnedToServer() {
+		for _, entry := range r {
+			if !entry.State.IsLeaving() && wire.GetPinnedRange(wire.FormatServerFallbackGroup(entry.Name)) == rangeID {
+				return []wire.ID{entry.ID}
+			}
+		}
+	} else if servers := r.selectSite(rangeID).placeReplicas(position); len(servers) >= minSiteVoterCount {
+		return servers
 	}
-	isStaying := func(entry *memberEntry) bool { return entry.State != StateDraining && entry.State != StateLeft }
-	if local := r.selectSite(rangeID); slices.ContainsFunc(local, isStaying) {
-		return local
-	}
-	return r
+	return nil
 }
 
 func (r ring) selectSite(pinnedRange wire.RangeID) ring {
 	isPinnedSite := map[string]bool{}
 	return slices.DeleteFunc(slices.Clone(r), func(entry *memberEntry) bool {
 		if _, isKnown := isPinnedSite[entry.Site]; !isKnown {
-			isPinnedSite[entry.Site] = wire.GetPinnedRange(entry.Site) == pinnedRange
+			isPinnedSite[entry.Site] = wire.GetSiteRange(entry.Site) == pinnedRange
 		}
 		return !isPinnedSite[entry.Site]
 	})
@@ -96,9 +133,13 @@ func (o *Overlay) ListPinnedServers(pinnedRange wire.RangeID) (servers []wire.ID
 	return servers
 }
 
-// PlacePinnedRange is PlaceRanges for the range that is pinned to site.
-func PlacePinnedRange(members []Member, site string, rangeCount int) []wire.ID {
-	return buildFounderRing(members).placeRange(wire.GetPinnedRange(site), rangeCount)
+// PlaceFallbackGroup is PlaceRanges for the first fallback group of site, which must have a member.
+func PlaceFallbackGroup(members []Member, site string, rangeCount int) (group string, voters []wire.ID) {
+	local := buildFounderRing(members).selectSite(wire.GetSiteRange(site))
+	if voters = local.placeRange(wire.GetSiteRange(site), rangeCount); len(voters) < minSiteVoterCount {
+		return wire.FormatServerFallbackGroup(local[local.findIndex(voters[0])].Name), voters
+	}
+	return wire.FormatFallbackGroup(site), voters
 }
 
 // AssessSites returns the other sites from which a peer has just answered, and those of the rest in which a peer is

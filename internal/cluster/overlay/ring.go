@@ -76,11 +76,19 @@ func (r ring) findSuccessors(position uint64, count int, isEligible func(*member
 	return successors
 }
 
-// placeRange returns the responsible peer of the range and its successors: in distinct sites for as long as
-// an unused site remains, then on distinct hosts, and never two with one host name.
 func (r ring) placeRange(rangeID wire.RangeID, rangeCount int) []wire.ID {
-	r = r.selectCandidates(rangeID)
 	position := uint64(rangeID) * (^uint64(0) / uint64(rangeCount))
+	if rangeID.IsPinned() {
+		if servers := r.placePinnedRange(rangeID, position); servers != nil {
+			return servers
+		}
+	}
+	return r.placeReplicas(position)
+}
+
+// placeReplicas returns the responsible peer of position and its successors: in distinct sites for as long as
+// an unused site remains, then on distinct hosts, and never two with one host name.
+func (r ring) placeReplicas(position uint64) []wire.ID {
 	servers, placed := make([]wire.ID, 0, ReplicaCount), make([]*Member, 0, ReplicaCount)
 	for _, sharesDomain := range []func(a, b *Member) bool{
 		func(a, b *Member) bool { return a.Site == b.Site },

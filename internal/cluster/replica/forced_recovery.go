@@ -205,11 +205,12 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 		state.last = position{max(order.Term, old.Term()+1), old.applied.index + 1}
 		h.deleteReplica(old)
 	} else if rangeID.IsPinned() {
-		if rangeID != h.getOwnPinnedRange() || h.encodePinnedState == nil {
+		group := h.findOwnFallbackGroup(rangeID)
+		if group == "" || h.encodePinnedState == nil {
 			done(ErrInvalidRequest)
 			return
 		}
-		if state.modules, err = h.encodePinnedState(h.overlay.Self().Site, h.env.Entropy); err != nil {
+		if state.modules, err = h.encodePinnedState(group, h.env.Entropy); err != nil {
 			done(err)
 			return
 		}

@@ -48,6 +48,8 @@ type Host struct {
 	pinnedRanges []*Range
 	// isFounding is set while foundRange asks the other servers.
 	isFounding bool
+	// ownGeneration is the latest generation of this server's range that this process began, or zero.
+	ownGeneration uint64
 	// removedReplicaIDs holds the highest replica ID of each range that this process has deleted.
 	removedReplicaIDs map[wire.RangeID]uint64
 	// firstReplicaIDs holds the lowest replica ID of each range that this process has opened.
@@ -65,7 +67,7 @@ type Host struct {
 	replacedStates        []*ReplacedState
 	// snapshotSenders includes every replica whose paced snapshot is in flight.
 	snapshotSenders   []*Range
-	encodePinnedState func(site string, entropy io.Reader) ([]*wire.RangeModuleState, error)
+	encodePinnedState func(group string, entropy io.Reader) ([]*wire.RangeModuleState, error)
 	// encodeLostState and notifyReplacedState may be nil.
 	notifyReplacedState func()
 	encodeLostState     func(generation uint64) *wire.RangeModuleState
@@ -225,7 +227,7 @@ func (h *Host) notifyObservers(rangeID wire.RangeID) {
 // failed before it could, and resumes handoffs that waited for the overlay.
 func (h *Host) sweepReplicas() {
 	h.sweepTimer.ResetAfter(sweepInterval)
-	h.replaceLostSoleVoter()
+	h.maintainServerRange()
 	for r := range h.iterateReplicas {
 		r.checkApplyLag()
 		published := h.overlay.LocateRange(r.id)

@@ -15,8 +15,8 @@ import (
 	"ringtalk/internal/cluster/storage"
 )
 
-// A pinned range is an ordinary Raft group whose placement is limited to one site. It differs in two ways: it can be
-// founded in a running overlay (spec/founding.pml), and its site may have only one server (spec/sole_voter.pml).
+// A pinned range is an ordinary Raft group whose placement is limited to one site or to one server. That of a site can
+// be founded in a running overlay (spec/founding.pml). server_range.go has the rules for that of a server.
 
 // pinnedReadinessTimeout bounds how long after the start a pinned replica delays readiness. A fallback group that
 // has lost its majority must not take a server out of normal service.
@@ -29,19 +29,19 @@ var ErrPinningRefused = errors.New("nothing was changed")
 // InitializePinnedRange adds the replica of the founder self to a disk that InitializeDisk has just written. All other
 // arguments must be the same for each of voters. Tokens start above createdAt, and so above a replaced overlay's.
 func InitializePinnedRange(
-	disk storage.Disk, self wire.ID, rangeCount int, site string, voters []wire.ID, createdAt time.Time,
+	disk storage.Disk, self wire.ID, rangeCount int, group string, voters []wire.ID, createdAt time.Time,
 	initialModules ...*wire.RangeModuleState,
 ) error {
 	generation := uint64(max(createdAt.Unix(), 1))
 	first := position{term: generation, index: 1}
 	initial := snapshot{last: first, configuration: newConfiguration(generation, first, voters), modules: initialModules}
 	batch := &storage.Batch{Sync: true}
-	putFirstReplica(batch, disk, self, wire.GetPinnedRange(site), rangeCount, initial)
+	putFirstReplica(batch, disk, self, wire.GetPinnedRange(group), rangeCount, initial)
 	return disk.Commit(batch)
 }
 
-// SetPinnedState sets the source of the state with which the range of a site starts, also after its loss.
-func (h *Host) SetPinnedState(encode func(site string, entropy io.Reader) ([]*wire.RangeModuleState, error)) {
+// SetPinnedState sets the source of the state with which the range of a fallback group starts, also after its loss.
+func (h *Host) SetPinnedState(encode func(group string, entropy io.Reader) ([]*wire.RangeModuleState, error)) {
 	h.encodePinnedState = encode
 }
 
@@ -66,15 +66,15 @@ func (h *Host) findPinnedRange(rangeID wire.RangeID) *Range {
 	return nil
 }
 
-func (h *Host) getOwnPinnedRange() wire.RangeID { return wire.GetPinnedRange(h.overlay.Self().Site) }
+func (h *Host) getSiteRange() wire.RangeID { return wire.GetSiteRange(h.overlay.Self().Site) }
 
-// PinRange founds the range of site, from any server, unless it exists. Every server of the site must answer.
+// PinRange founds the range of the overlay's SelectFallbackGroup(site), from any server, unless it exists. Every server
+// of the site must answer.
 func (h *Host) PinRange(site string, done func(error)) {
-	rangeID := wire.GetPinnedRange(site)
-	servers := h.overlay.ListPinnedServers(rangeID)
+	group, servers := h.overlay.SelectFallbackGroup(site), h.overlay.ListPinnedServers(wire.GetSiteRange(site))
 	founderIndex := slices.IndexFunc(servers, h.canLead)
 	switch {
-	case h.overlay.HasPinnedRange(site):
+	case h.overlay.HasPinnedRange(group):
 		done(nil)
 	case h.overlay.ClusterVersion() < wire.ProtocolVersion4:
 		done(fmt.Errorf("a fallback group needs protocol version %d on every server, but one has version %d; "+
@@ -82,7 +82,7 @@ func (h *Host) PinRange(site string, done func(error)) {
 	case founderIndex < 0:
 		done(fmt.Errorf("site %q has no active server that answers: %w", site, ErrPinningRefused))
 	default:
-		request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_FOUND, 0, nil)
+		request := newRequest(wire.GetPinnedRange(group), wire.RangeOperation_RANGE_OPERATION_FOUND, 0, nil)
 		h.callServer(servers[founderIndex], request, RequestTimeout, func(result []byte, err error) {
 			switch {
 			case err != nil:
@@ -111,7 +111,11 @@ func (h *Host) newSilenceError(servers []wire.ID) error {
 // foundRange creates the first replica of this site's range if no server of the site has one, or is founding it too.
 // The result lists those that did not say so.
 func (h *Host) foundRange(rangeID wire.RangeID, respond func(silentServers []byte, err error)) {
-	if rangeID != h.getOwnPinnedRange() || h.isFounding || !h.overlay.IsJoined() {
+	if rangeID == h.getServerRange() {
+		h.foundServerRange(func(err error) { respond(nil, err) })
+		return
+	}
+	if rangeID != h.getSiteRange() || h.isFounding || !h.overlay.IsJoined() {
 		respond(nil, ErrNotLeader)
 		return
 	}
@@ -129,7 +133,7 @@ func (h *Host) foundRange(rangeID wire.RangeID, respond func(silentServers []byt
 		})
 	}, func() {
 		switch h.isFounding = false; {
-		case hasReplica || h.overlay.HasPinnedRange(h.overlay.Self().Site) || h.GetRange(rangeID) != nil:
+		case hasReplica || len(h.overlay.LocateRange(rangeID).Replicas) > 0 || h.GetRange(rangeID) != nil:
 			respond(nil, nil)
 		case len(silentServers) > 0:
 			respond(silentServers, nil)
@@ -141,7 +145,7 @@ func (h *Host) foundRange(rangeID wire.RangeID, respond func(silentServers []byt
 
 // beginGeneration makes this server the only voter of a new generation. The controller of that waits for the leases
 // of earlier ones, and continues above their tokens.
-func (h *Host) beginGeneration(rangeID wire.RangeID, done func(error)) {
+func (h *Host) beginGeneration(rangeID wire.RangeID, done func(error)) uint64 {
 	published := h.overlay.LocateRange(rangeID)
 	if old := h.GetRange(rangeID); old != nil {
 		published.Generation = max(published.Generation, old.Generation())
@@ -150,55 +154,36 @@ func (h *Host) beginGeneration(rangeID wire.RangeID, done func(error)) {
 	h.rebuildRange(rangeID, mustMarshal(&wire.RangeRebuild{
 		Generation: generation, Term: max(published.Term+1, generation),
 	}), done)
+	return generation
 }
 
-// isPinnedSoleVoter reports whether no peer can tell this replica what its disk has lost.
-func (r *Range) isPinnedSoleVoter() bool {
-	voters := r.recovery.newest.listVoters()
-	return r.id.IsPinned() && len(voters) == 1 && voters[0].id == r.replicaID
+// isSoleVoter reports whether no peer can tell this replica what its disk has lost.
+func (c configuration) isSoleVoter(replicaID uint64) bool {
+	voters := c.listVoters()
+	return len(voters) == 1 && voters[0].id == replicaID
 }
 
-// mayRestartAlone reports whether the Unix time has passed the generation of the previous process, and gossip could
-// have shown that other servers of the site have become voters. A site of one server cannot wait for gossip.
-func (h *Host) mayRestartAlone(rangeID wire.RangeID) bool {
-	isAlone := slices.Equal(h.overlay.ListPinnedServers(rangeID), []wire.ID{h.selfID})
-	return h.env.Scheduler.Since(h.startedAt) >= soleVoterDelay && (isAlone || h.overlay.IsJoined())
-}
-
-func (h *Host) isPublishedSoleVoter(rangeID wire.RangeID) bool {
-	return slices.Equal(h.overlay.LocateRange(rangeID).ListVoters(), []wire.ID{h.selfID})
-}
-
-func (h *Host) restartSoleVoter(rangeID wire.RangeID) {
-	h.beginGeneration(rangeID, func(err error) {
-		if err != nil {
-			h.env.Logger.Error("cannot restart the only voter of a pinned range", "range", rangeID, "error", err)
+// findOwnFallbackGroup returns the group of rangeID if that is pinned to this server or its site, or the empty string.
+func (h *Host) findOwnFallbackGroup(rangeID wire.RangeID) string {
+	self := h.overlay.Self()
+	for _, group := range []string{wire.FormatFallbackGroup(self.Site), wire.FormatServerFallbackGroup(self.Name)} {
+		if wire.GetPinnedRange(group) == rangeID {
+			return group
 		}
-	})
+	}
+	return ""
 }
 
-// replaceLostSoleVoter treats an empty disk like an old one.
-func (h *Host) replaceLostSoleVoter() {
-	if !h.overlay.HasPinnedRange(h.overlay.Self().Site) {
-		return
-	}
-	rangeID := h.getOwnPinnedRange()
-	hasNeverRun := h.firstReplicaIDs[rangeID] == 0
-	if hasNeverRun && h.isPublishedSoleVoter(rangeID) && h.overlay.IsJoined() && h.mayRestartAlone(rangeID) {
-		h.restartSoleVoter(rangeID)
-	}
-}
-
-// isOutsidePinnedSite reports whether m is a voter from the time when the site of a pinned range had no server.
+// isOutsidePinnedSite reports whether m is a voter from the time when a pinned range had too few servers of its own.
 func (r *Range) isOutsidePinnedSite(m member) bool {
 	record, _ := r.host.overlay.GetMember(m.server)
-	return r.id.IsPinned() && wire.GetPinnedRange(record.Site) != r.id
+	return r.id.IsPinned() && wire.GetSiteRange(record.Site) != r.id
 }
 
 // isAwaitingPinnedReplica reports whether a rolling restart must wait, because the other voters of this site's range
 // count on this server.
 func (h *Host) isAwaitingPinnedReplica() bool {
-	r := h.GetRange(h.getOwnPinnedRange())
+	r := h.GetRange(h.getSiteRange())
 	if r == nil || h.env.Scheduler.Since(h.startedAt) >= pinnedReadinessTimeout {
 		return false
 	}
@@ -227,7 +212,8 @@ func (s *survey) selectPinnedSurvivor(survivor wire.ID) (wire.ID, error) {
 	}
 	servers := slices.DeleteFunc(ring.ListPinnedServers(s.rangeID), func(id wire.ID) bool { return !s.hasAnswered[id] })
 	if len(servers) == 0 || !slices.Contains(ring.ListPinnedRanges(), s.rangeID) {
-		return wire.ID{}, fmt.Errorf("the site has no server or no fallback group: %w", ErrPinningRefused)
+		return wire.ID{}, fmt.Errorf("the site has no server, or no fallback group that its servers share: %w",
+			ErrPinningRefused)
 	}
 	return cmp.Or(survivor, servers[0]), nil
 }

@@ -205,10 +205,10 @@ func (r *Range) hasEnoughReports() bool {
 	isAwaitingPeer := slices.ContainsFunc(newest.listVoters(), func(m member) bool {
 		return m.id != r.replicaID && r.recovery.isSilent(m)
 	})
-	if r.isPinnedSoleVoter() {
-		// An old disk lacks the generations of this server's own later starts.
-		isCurrent := !newest.isOlderThan(published.Generation, published.ConfigIndex)
-		return (isCurrent || r.host.isPublishedSoleVoter(r.id)) && r.host.mayRestartAlone(r.id)
+	if r.id.IsPinned() && newest.isSoleVoter(r.replicaID) && (r.id.IsPinnedToServer() || !r.isContinuous()) {
+		// A pinned range is meant to serve beyond a partition, so silent gossip proves nothing. That of a server begins a
+		// new generation. That of a site has one voter only for a moment after its founding or its recovery.
+		return false
 	}
 	if (incoming || outgoing) && !isAwaitingPeer {
 		// This replica is the sole voter, at least of one half of a joint configuration.
@@ -229,10 +229,6 @@ func (r *Range) canSkipVoteFloor() bool {
 }
 
 func (r *Range) finishRecovery() {
-	if r.isPinnedSoleVoter() && !mutation.IsRemoved(mutation.RecoveryRule) {
-		r.host.restartSoleVoter(r.id)
-		return
-	}
 	isRestricted := !r.canSkipVoteFloor() && !mutation.IsRemoved(mutation.RecoveryRule)
 	hasLeader := false
 	r.voteFloor = position{}

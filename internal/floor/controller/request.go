@@ -52,7 +52,7 @@ type permission struct {
 // checkPermission returns a reason if the handset of entry may not talk in the group.
 func (f *rangeFloors) checkPermission(groupID wire.ID, entry *wire.FloorEntry) (permission, wire.Reason) {
 	group := f.service.directory.GetGroup(groupID)
-	if group == nil {
+	if group == nil || !f.replica.MayGrant() {
 		return permission{}, wire.Reason_REASON_NO_SUCH_GROUP
 	}
 	member, isMember := group.GetMember(wire.HandsetID(entry.Handset))

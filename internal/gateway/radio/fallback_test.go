@@ -15,7 +15,7 @@ func TestTalksInTheFallbackGroupAndReturns(t *testing.T) {
 	for _, server := range servers[1:] {
 		require.NoError(t, server.Pause())
 	}
-	group := wire.FormatFallbackGroup(servers[0].Site)
+	group := wire.FormatServerFallbackGroup(servers[0].Name)
 	f.waitForText(f.log, `"talk group changed","group":"`+group)
 	f.speakIntoRadio(f.speech)
 	f.waitForVoicedFrames(1, 0, func() [][]int16 { return splitFrames([]byte(f.heard.String())) })

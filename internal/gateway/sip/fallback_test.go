@@ -18,7 +18,7 @@ func (n *network) pauseOtherSites(t *testing.T) string {
 	for _, server := range servers[1:] {
 		require.NoError(t, server.Pause())
 	}
-	group := wire.FormatFallbackGroup(servers[0].Site)
+	group := wire.FormatServerFallbackGroup(servers[0].Name)
 	receiveMatch(t, n.native.events, func(event client.Event) bool {
 		return event.Type == client.EventJoined && event.Group == group
 	})

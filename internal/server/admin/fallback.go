@@ -23,20 +23,22 @@ type FallbackChange struct {
 func (h *Handler) addFallbackRoutes() {
 	const sitePath = fallbackGroupsPath + "/{site}"
 	h.routeWrite("POST "+sitePath, identity.RoleOperator, func(r *request) (any, error) {
-		return changeFallbackGroup(r, "fallback.add", h.config.Node.Host.PinRange)
+		return changeFallbackGroup(r, "fallback.add", h.config.Node.Overlay.SelectFallbackGroup, h.config.Node.Host.PinRange)
 	})
 	// Like that of any range, the recovery must work while others have no majority.
 	h.route("POST "+sitePath+"/recovery", identity.RoleOperator, func(r *request) (any, error) {
-		return changeFallbackGroup(r, "fallback.recover", func(site string, done func(error)) {
-			h.config.Node.Host.ForceRecoveryUnlessAbandoned(wire.GetPinnedRange(site), false, r.isAbandoned,
+		return changeFallbackGroup(r, "fallback.recover", wire.FormatFallbackGroup, func(site string, done func(error)) {
+			h.config.Node.Host.ForceRecoveryUnlessAbandoned(wire.GetSiteRange(site), false, r.isAbandoned,
 				func(_ replica.RecoveryReport, err error) { done(err) })
 		})
 	})
 }
 
-func changeFallbackGroup(r *request, action string, apply func(site string, done func(error))) (any, error) {
-	change := FallbackChange{Site: r.PathValue("site"), Name: wire.FormatFallbackGroup(r.PathValue("site"))}
+func changeFallbackGroup(
+	r *request, action string, getName func(site string) string, apply func(site string, done func(error)),
+) (any, error) {
 	return awaitOperation(r, func(done func(FallbackChange, error)) {
+		change := FallbackChange{Site: r.PathValue("site"), Name: getName(r.PathValue("site"))}
 		apply(change.Site, func(err error) {
 			if errors.Is(err, replica.ErrRangeAvailable) {
 				err = httpapi.NewError(http.StatusConflict, "%s has a majority and needs no recovery", change.Name)
@@ -45,7 +47,7 @@ func changeFallbackGroup(r *request, action string, apply func(site string, done
 			}
 			done(change, err)
 		})
-	}, func(FallbackChange) directory.AuditEntry {
+	}, func(change FallbackChange) directory.AuditEntry {
 		return directory.AuditEntry{Action: action, Target: change.Name}
 	})
 }

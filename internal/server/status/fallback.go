@@ -6,7 +6,7 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// FallbackGroup describes the fallback group of one site.
+// FallbackGroup describes a fallback group of one site, or of a server in it.
 type FallbackGroup struct {
 	Site string `json:"site"`
 	Name string `json:"name"`
@@ -28,20 +28,19 @@ func (s *Service) listAvailablePinnedRanges() []wire.RangeID {
 	})
 }
 
-// describeFallbackGroups omits those of sites that have none.
+// describeFallbackGroups lists those of each site in order of preference.
 func (s *Service) describeFallbackGroups(sites []string, reports map[wire.ID]report) []FallbackGroup {
 	groups := []FallbackGroup{}
 	for _, site := range sites {
-		if !s.Overlay.HasPinnedRange(site) {
-			continue
+		for _, name := range s.Overlay.ListFallbackGroups(site) {
+			rangeID := wire.GetPinnedRange(name)
+			isUnhealthy := func(id wire.ID) bool { return !slices.Contains(reports[id].Available, rangeID) }
+			description := s.describeRange(rangeID, isUnhealthy)
+			groups = append(groups, FallbackGroup{
+				Site: site, Name: name, Range: description,
+				HasMajority: 2*len(description.Unhealthy) < len(description.Voters),
+			})
 		}
-		rangeID := wire.GetPinnedRange(site)
-		isUnhealthy := func(id wire.ID) bool { return !slices.Contains(reports[id].Available, rangeID) }
-		description := s.describeRange(rangeID, isUnhealthy)
-		groups = append(groups, FallbackGroup{
-			Site: site, Name: wire.FormatFallbackGroup(site), Range: description,
-			HasMajority: 2*len(description.Unhealthy) < len(description.Voters),
-		})
 	}
 	return groups
 }

@@ -33,7 +33,7 @@ type fallbackFixture struct {
 func startFallbackFixture(t *testing.T, config sim.Config) *fallbackFixture {
 	f := startConfiguredCluster(t, config)
 	f.createGroup(false, f.AddHandsets(15, handset.RelayConfig{}))
-	return &fallbackFixture{fixture: f, fallback: sim.GetFallbackGroup(0), crews: f.ListSiteHandsets(0)}
+	return &fallbackFixture{fixture: f, fallback: f.GetFallbackGroup(0), crews: f.ListSiteHandsets(0)}
 }
 
 func isInFallback(user *sim.Handset) bool { return user.Core.Fallback().IsActive }
@@ -300,10 +300,57 @@ func TestFallbackGroupFollowsTheServersOfItsSite(t *testing.T) {
 	}
 	_, addition := f.AddServer(0)
 	f.requireWithin(time.Minute, addition.IsEnded)
+	f.requireServiceInACut()
+	_, addition = f.AddServer(0)
+	f.requireWithin(time.Minute, addition.IsEnded)
+	f.requireServiceInACut()
+}
+
+// requireServiceInACut requires that the crews talk in the group that suits the present servers of their site.
+func (f *fallbackFixture) requireServiceInACut() {
+	f.t.Helper()
+	f.fallback = f.GetFallbackGroup(0)
 	f.waitForPlacement()
 	f.RunFor(30 * time.Second)
-	f.cutOffSite()
+	cut := f.cutOffSite()
+	require.Equal(f.t, f.fallback.Name, f.crews[0].Core.Fallback().Group)
 	f.requireBurst(time.Second)
+	cut.End()
+	f.RunFor(20 * time.Second)
+}
+
+func TestDiskOfAFormerSoleServerGrantsNoFloorThatTheLaterServersGrant(t *testing.T) {
+	for name, isDrained := range map[string]bool{"the site has grown": false, "the server was replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: 3, HasFallbackGroups: true})
+			first, groups := f.Servers[0], []*sim.Group{f.fallback}
+			f.requireServiceInACut()
+			first.SaveDiskCopy()
+			for range 2 {
+				_, addition := f.AddServer(0)
+				f.requireWithin(time.Minute, addition.IsEnded)
+			}
+			require.NoError(t, f.pinRange(f.Servers[1]))
+			f.requireServiceInACut()
+			if groups = append(groups, f.fallback); isDrained {
+				first.Call(func() { first.Node.Overlay.RequestDrain(true) })
+				f.requireWithin(time.Minute, first.Node.Host.IsDrained)
+			}
+
+			near, far := f.crews[0], f.crews[1]
+			f.InjectPartition([]*sim.Server{first}, []*sim.Handset{near})
+			f.InjectServerFault(workload.ActionRollback, first).End()
+			f.RunFor(20 * time.Second)
+			for index, group := range groups {
+				near.JoinGroup(group)
+				far.JoinGroup(group)
+				nearPress, farPress := near.PressButton(group, sim.PressConfig{}), far.PressButton(group, sim.PressConfig{})
+				f.RunFor(5 * time.Second)
+				require.Equal(t, index == 0, nearPress.IsGranted(), group.Name)
+				require.Equal(t, index == 1, farPress.IsGranted(), group.Name)
+			}
+		})
+	}
 }
 
 func TestRecoveryOfAFallbackGroupNeedsEveryServerOfItsSite(t *testing.T) {

@@ -14,8 +14,11 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
-// GetFallbackGroup returns the fallback group of the site with the given index.
-func GetFallbackGroup(site int) *Group {
+// GetFallbackGroup returns the fallback group that suits the present servers of the site with the given index.
+func (c *Cluster) GetFallbackGroup(site int) *Group {
+	if servers := c.ListSiteServers(site); len(servers) == 1 {
+		return &Group{Name: wire.FormatServerFallbackGroup(servers[0].Name())}
+	}
 	return &Group{Name: wire.FormatFallbackGroup(workload.FormatSiteName(site))}
 }
 
@@ -26,11 +29,11 @@ func (c *Cluster) initializePinnedRange(
 		return nil
 	}
 	site, rangeCount := server.Site(), c.config.RangeCount
+	group, voters := overlay.PlaceFallbackGroup(founders, site, rangeCount)
 	if states[site] == nil {
-		states[site] = requireValue(node.EncodePinnedState(site, c.entropy))
+		states[site] = requireValue(node.EncodePinnedState(group, c.entropy))
 	}
-	err := replica.InitializePinnedRange(server.Disk, server.ID, rangeCount, site,
-		overlay.PlacePinnedRange(founders, site, rangeCount), c.WallClock(), states[site]...)
+	err := replica.InitializePinnedRange(server.Disk, server.ID, rangeCount, group, voters, c.WallClock(), states[site]...)
 	if err != nil {
 		return fmt.Errorf("initialize the pinned range of %s: %w", server.Name(), err)
 	}
@@ -59,7 +62,7 @@ func (c *Cluster) CutOffSite(site int) *Fault {
 		loss := history.Record{Type: history.TypeQuorumLoss, Time: startTime, EndTime: c.getHistoryTime()}
 		for _, insider := range insiders {
 			for _, joined := range insider.memberships {
-				if joined.group != GetFallbackGroup(site).Name && !slices.Contains(loss.Groups, joined.group) {
+				if joined.group != c.GetFallbackGroup(site).Name && !slices.Contains(loss.Groups, joined.group) {
 					loss.Groups = append(loss.Groups, joined.group)
 				}
 			}

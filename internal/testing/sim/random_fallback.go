@@ -49,7 +49,7 @@ func (s *scenario) cutOffRandomSite() {
 }
 
 func (s *scenario) failFallbackVoter(site int) {
-	group := GetFallbackGroup(site)
+	group := s.GetFallbackGroup(site)
 	voters, duration := s.ListReplicas(group), sampleDuration(s.random, 0, 2*time.Second)
 	action := sampleElement(s.random,
 		workload.ActionKill, ActionPowerLoss, workload.ActionRollback, workload.ActionPause)

@@ -4,7 +4,7 @@ import type { Session } from "../core/session";
 
 /** Returns the name by which users know group. */
 export function formatGroupName(group: string): string {
-  return group.startsWith(FALLBACK_PREFIX) ? `Fallback ${group.slice(FALLBACK_PREFIX.length)}` : group;
+  return group.replace(FALLBACK_PREFIX, "Fallback ");
 }
 
 export function describeFallback({ membership }: Session): { text: string; detail: string } | undefined {

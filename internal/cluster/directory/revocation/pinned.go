@@ -22,10 +22,11 @@ func (l *List) pollFallbackGroups(revision *wire.DirectoryRevision) (unconfirmed
 	}
 	slices.Sort(sites)
 	for _, site := range sites {
-		rangeID := wire.GetPinnedRange(site)
-		if l.Overlay.HasPinnedRange(site) && l.pollRanges([]wire.RangeID{rangeID}, revision) > 0 {
-			unconfirmed = append(unconfirmed, wire.FormatFallbackGroup(site))
-			isAwaited = isAwaited || l.IsMajorityAlive(l.Overlay.LocateRange(rangeID).ListVoters())
+		for _, group := range l.Overlay.ListFallbackGroups(site) {
+			if rangeID := wire.GetPinnedRange(group); l.pollRanges([]wire.RangeID{rangeID}, revision) > 0 {
+				unconfirmed = append(unconfirmed, group)
+				isAwaited = isAwaited || l.IsMajorityAlive(l.Overlay.LocateRange(rangeID).ListVoters())
+			}
 		}
 	}
 	return unconfirmed, isAwaited

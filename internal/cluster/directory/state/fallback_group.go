@@ -12,9 +12,9 @@ import (
 // fallbackGroupVersion is the only version of a fallback group.
 const fallbackGroupVersion = 1
 
-// EncodeFallbackState returns the state with which the range that is pinned to site starts.
-func EncodeFallbackState(site string) *wire.RangeModuleState {
-	initial, name := New(1), wire.FormatFallbackGroup(site)
+// EncodeFallbackState returns the state with which the range of the fallback group name starts.
+func EncodeFallbackState(name string) *wire.RangeModuleState {
+	initial := New(1)
 	initial.Groups[wire.GroupID(name)] = DecodeGroup(&wire.GroupRecord{
 		Name: name, Version: fallbackGroupVersion,
 		MaxBurstMs: uint32(directory.DefaultMaxBurst.Milliseconds()), QueueLimit: directory.DefaultQueueLimit,
@@ -22,7 +22,7 @@ func EncodeFallbackState(site string) *wire.RangeModuleState {
 	return &wire.RangeModuleState{Module: uint32(wire.ModuleDirectory), State: initial.EncodeSnapshot()}
 }
 
-// IsFallback reports whether g is the fallback group of a site.
+// IsFallback reports whether g is a fallback group.
 func (g *Group) IsFallback() bool {
 	_, isFallback := wire.ParseFallbackGroup(g.Name)
 	return isFallback

@@ -1,7 +1,7 @@
 import type { FallbackState } from "../protocol/protocol";
 
-/** Equals wire.fallbackPrefix. */
-export const FALLBACK_PREFIX = "_fallback-";
+/** Matches wire.siteFallbackPrefix and wire.serverFallbackPrefix. */
+export const FALLBACK_PREFIX = /^_fallback[-@]/;
 
 /** The fallback group of a site that is cut off. It is never stored, and never changes the selection. */
 export class Fallback {
