@@ -31,6 +31,8 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
   await dana.pressTalkKey();
   expect(await truck.listAudibleGroups()).toEqual([GROUP]);
   await dana.releaseTalkKey();
+  await truck.raiseAlarm();
+  await truck.waitForText(".notice", "Raised in Fallback north-1");
 
   for (const server of otherServers) cluster.signalServer(server, "SIGCONT");
   await truck.waitForText(".display h1", "Line");
@@ -40,4 +42,8 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
     JSON.stringify(await cluster.runCommand("recording", "list", "--group", GROUP));
   await expect.poll(listTalkers).toMatch(/Truck.*Dana|Dana.*Truck/);
   await expect.poll(() => truck.page.locator(`[aria-label="${GROUP}"]`).count(), { timeout: 30_000 }).toBe(0);
+
+  await dana.page.locator(`[aria-label="${GROUP}"]`).waitFor({ state: "detached" });
+  await dana.clickButton("Listen");
+  await dana.waitForText(".display h1", "Line");
 });

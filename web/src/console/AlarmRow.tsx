@@ -3,6 +3,7 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Alarm, AlarmLocation } from "../core/protocol/protocol";
 import { ErrorBoundary } from "../ui/ErrorBoundary";
 import { useSettled } from "../ui/settling";
+import { formatGroupName } from "../view/fallback_view";
 import { getRejection } from "../view/page_view";
 import { formatTime } from "../view/text";
 import type { ConsoleContext } from "./context";
@@ -69,7 +70,7 @@ export function AlarmRow({ alarm, ...context }: ConsoleContext & { alarm: Alarm 
 export function AlarmOrigin({ alarm }: { alarm: Alarm }) {
   return (
     <small>
-      {describeTime(alarm)} · {alarm.group || "No group"}
+      {describeTime(alarm)} · {formatGroupName(alarm.group) || "No group"}
       {alarm.pressCount > 1 && ` · pressed ${alarm.pressCount} times`} ·{" "}
       <ErrorBoundary name="The location">
         {alarm.location ? <LocationLink location={alarm.location} /> : "no location"}

@@ -4,6 +4,7 @@ import { formatBothNames } from "../core/group/display_names";
 import type { RecordingInfo } from "../core/protocol/protocol";
 import { Dialog } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
+import { formatGroupName } from "../view/fallback_view";
 import { describeError, formatCount, formatTime } from "../view/text";
 import type { AdminApi } from "./admin_api";
 import type { Delivery } from "./api_types";
@@ -37,7 +38,7 @@ export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo;
   const talker = recording.talkerLabel ?? recording.talker;
   return (
     <Dialog
-      title={`Who heard ${talker} in ${recording.group} at ${formatTime(recording.startedAt)}?`}
+      title={`Who heard ${talker} in ${formatGroupName(recording.group)} at ${formatTime(recording.startedAt)}?`}
       onClose={onClose}
     >
       <div class="section-heading" aria-busy={answer?.checkCount !== checkCount}>

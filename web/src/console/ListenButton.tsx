@@ -1,8 +1,10 @@
 import { CallError } from "../core/connection/connection";
+import { FALLBACK_PREFIX } from "../core/group/fallback";
 import type { Alarm } from "../core/protocol/protocol";
 import { Dialog } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
+import { formatGroupName } from "../view/fallback_view";
 import type { ConsoleContext } from "./context";
 
 type AlarmProps = ConsoleContext & { alarm: Alarm };
@@ -15,7 +17,7 @@ export function ListenButton({ alarm, isEnabled, ...context }: AlarmProps & { is
   return (
     <button
       class="button"
-      title={`${isMember ? "Select" : "Join and select"} ${alarm.group}, to hear it and talk in it`}
+      title={`${isMember ? "Select" : "Join and select"} ${formatGroupName(alarm.group)}, to hear it and talk in it`}
       disabled={!isEnabled}
       onClick={() => reportOutcome(listenToAlarm(context, alarm))}
     >
@@ -29,15 +31,23 @@ async function listenToGroup({ session, api }: ConsoleContext, group: string): P
   session.membership.selectGroup(group);
 }
 
+/** Returns false if group is closed or deleted, or is a fallback group that the console does not hear. */
+async function tryListeningToGroup(context: ConsoleContext, group: string): Promise<boolean> {
+  if (FALLBACK_PREFIX.test(group) && !context.session.membership.isFallback(group)) return false;
+  try {
+    await listenToGroup(context, group);
+    return true;
+  } catch (error) {
+    if (error instanceof Error && error.cause instanceof CallError && error.cause.status === 404)
+      return false;
+    throw error;
+  }
+}
+
 async function listenToAlarm(context: ConsoleContext, alarm: Alarm): Promise<string | undefined> {
   const { session, api, showDialog } = context;
-  try {
-    await listenToGroup(context, alarm.group);
-    return undefined;
-  } catch (error) {
-    if (!(error instanceof Error && error.cause instanceof CallError && error.cause.status === 404))
-      throw error;
-  }
+  if (await tryListeningToGroup(context, alarm.group)) return undefined;
+  const groupName = formatGroupName(alarm.group);
   const sender = session.names.lookUpBoth(alarm.handset);
   // A handset's record follows its groups' records with a delay.
   const groups = ((await api.fetchHandset(alarm.handset)).groups ?? []).filter(
@@ -45,7 +55,7 @@ async function listenToAlarm(context: ConsoleContext, alarm: Alarm): Promise<str
   );
   const [firstGroup] = groups;
   if (!firstGroup)
-    return `${alarm.group} is closed, and ${sender} is in no group. Open an incident to reach them.`;
+    return `${groupName} is closed, and ${sender} is in no group. Open an incident to reach them.`;
   if (groups.length > 1) {
     showDialog((onClose) => (
       <SenderGroupsDialog {...context} alarm={alarm} groups={groups} onClose={onClose} />
@@ -53,14 +63,14 @@ async function listenToAlarm(context: ConsoleContext, alarm: Alarm): Promise<str
     return undefined;
   }
   await listenToGroup(context, firstGroup);
-  return `${alarm.group} is closed. Selected ${firstGroup}, the group of ${sender}.`;
+  return `${groupName} is closed. Selected ${firstGroup}, the group of ${sender}.`;
 }
 
 function SenderGroupsDialog(props: AlarmProps & { groups: string[]; onClose: () => void }) {
   const { session, alarm, groups, onClose } = props;
   const reportOutcome = useReportOutcome();
   return (
-    <Dialog title={`${alarm.group} is closed`} onClose={onClose}>
+    <Dialog title={`${formatGroupName(alarm.group)} is closed`} onClose={onClose}>
       <p class="muted">Listen to one of the groups of {session.names.lookUpBoth(alarm.handset)}:</p>
       <SearchList
         label="groups"

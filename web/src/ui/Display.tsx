@@ -25,7 +25,9 @@ export function Display({ session }: { session: Session }) {
   }
   if (!group) {
     const { isConfirmed, groups } = session.membership;
-    const exception = groups.length > 0 ? " other than a broadcast group" : "";
+    const exception = groups.some((name) => session.membership.isBroadcast(name))
+      ? " other than a broadcast group"
+      : "";
     const text = isConfirmed
       ? `${session.account.name} is not a member of any group${exception}.`
       : "Your groups are not known yet.";

@@ -8,6 +8,7 @@ import { getBurstKey } from "../core/recording/catch_up";
 import { listRecordings, REFUSAL_TEXTS, type RecordedFrames } from "../core/recording/recordings";
 import { replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
+import { formatGroupName } from "../view/fallback_view";
 import { formatTime } from "../view/text";
 import { SearchList, type PageFetcher } from "./SearchList";
 import { useReportOutcome } from "./Toast";
@@ -106,7 +107,7 @@ function GroupOptions({ label, groups }: { label: string; groups: string[] }) {
     <optgroup label={label}>
       {sortByName(groups).map((group) => (
         <option key={group} value={group}>
-          {group}
+          {formatGroupName(group)}
         </option>
       ))}
     </optgroup>
@@ -148,7 +149,7 @@ export function RecordingRow({
       <div class="row-text">
         <strong>{session.names.lookUpTalker(recording) || "Unknown talker"}</strong>
         <small>
-          {recording.group} · {formatTime(recording.startedAt)} · {seconds} s
+          {formatGroupName(recording.group)} · {formatTime(recording.startedAt)} · {seconds} s
         </small>
         {note && <small class="warning">{note}</small>}
       </div>

@@ -3,6 +3,7 @@ import { useRef, useState } from "preact/hooks";
 import type { GivenOrder } from "../core/account/account_format";
 import type { Alarm } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
+import { formatGroupName } from "../view/fallback_view";
 import { Confirmation } from "./Dialog";
 import { useReportOutcome } from "./Toast";
 import { OrderDialog } from "./OrderDialog";
@@ -60,7 +61,7 @@ export function Notices({ session }: { session: Session }) {
         >
           <p>
             This tells the dispatchers that you no longer need help
-            {withdrawnAlarm.group && ` in ${withdrawnAlarm.group}`}.
+            {withdrawnAlarm.group && ` in ${formatGroupName(withdrawnAlarm.group)}`}.
           </p>
         </Confirmation>
       )}

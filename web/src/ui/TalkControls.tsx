@@ -222,7 +222,7 @@ function ReplayButton({ session, group }: { session: Session; group: string | un
       {replay.current ? <Square /> : <RotateCcw />}
       <span>
         {label}
-        <small class="truncate">{namedGroup}</small>
+        <small class="truncate">{namedGroup && formatGroupName(namedGroup)}</small>
       </span>
     </button>
   );

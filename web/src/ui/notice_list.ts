@@ -4,7 +4,7 @@ import { isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarm/alar
 import { getAlarmKey, type Alarm } from "../core/protocol/protocol";
 import { replayOldestMissedBurst } from "../core/replay";
 import type { Session } from "../core/session";
-import { describeFallback } from "../view/fallback_view";
+import { describeFallback, formatGroupName } from "../view/fallback_view";
 import {
   describeBurstOutcome,
   describeOwnAlarm,
@@ -91,7 +91,7 @@ function buildWithdrawalNotice({ alarms, names }: Session, alarm: Alarm): Notice
 }
 
 function describeOrigin({ group, raisedAt }: Alarm): string {
-  return `Raised ${group && `in ${group} `}at ${formatTime(raisedAt)}`;
+  return `Raised ${group && `in ${formatGroupName(group)} `}at ${formatTime(raisedAt)}`;
 }
 
 function buildConnectionNotice(session: Session): Notice | undefined {
@@ -130,7 +130,9 @@ function buildOutcomeNotices({ outcomes }: Session): Notice[] {
   const unseen = outcomes.unseen.toReversed();
   return [...new Set(unseen.map(describeBurstOutcome))].map((text) => {
     const bursts = unseen.filter((outcome) => describeBurstOutcome(outcome) === text);
-    const [latest = ""] = bursts.map(({ group, startedAt }) => `${group} at ${formatTime(startedAt)}`);
+    const [latest = ""] = bursts.map(
+      ({ group, startedAt }) => `${formatGroupName(group)} at ${formatTime(startedAt)}`,
+    );
     return {
       id: text,
       kind: "warning",

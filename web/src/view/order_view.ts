@@ -1,8 +1,10 @@
 // What the page says about the orders that it has heard or given.
 import type { GivenOrder, HeardOrder } from "../core/account/account_format";
+import { FALLBACK_PREFIX } from "../core/group/fallback";
 import type { OrderMember } from "../core/order/given_orders";
 import { hasUnsentAnswer } from "../core/order/heard_orders";
 import type { Session } from "../core/session";
+import { formatGroupName } from "./fallback_view";
 import { formatTime } from "./text";
 
 const MAX_NAMED_MEMBERS = 3;
@@ -31,7 +33,7 @@ export function viewGivenOrder(
   order: GivenOrder,
 ): { text: string; detail: string; isComplete?: boolean } {
   const { status, isOutdated, isUnrecorded } = givenOrders.getProgress(order);
-  const title = `Order in ${order.group} at ${formatTime(order.startedAt)}`;
+  const title = `Order in ${formatGroupName(order.group)} at ${formatTime(order.startedAt)}`;
   if (!order.isOrder) {
     const detail = "Your priority in this group is limited, or a server has not been upgraded yet.";
     return { text: `${title}: it went out as ordinary speech, without receipts`, detail };
@@ -46,11 +48,16 @@ export function viewGivenOrder(
   const otherCount = memberCount - heardCount - missing.length;
   const missingNames = missing.map(({ handset }) => names.lookUp(handset)).join(", ");
   const bound = isPartial || isOutdated ? "at least " : "";
+  // A fallback group has no list of members, so its status is always partial.
+  const isFallback = FALLBACK_PREFIX.test(order.group);
   const parts = [
     missingNames &&
       `Missing: ${missingNames}${otherCount > 0 ? ` and ${formatNumber(otherCount)} more` : ""}.`,
     `${formatNumber(acknowledgedCount)} acknowledged, ${formatNumber(readBackCount)} read back.`,
-    bound && "Some servers do not answer.",
+    bound &&
+      (isFallback && !isOutdated
+        ? "It counts only those that have reported."
+        : "Some servers do not answer."),
   ];
   return {
     text: `${title}: heard by ${bound}${formatNumber(heardCount)} of ${bound && isPartial ? bound : ""}${formatNumber(memberCount)}`,
@@ -63,7 +70,7 @@ export function describeOrderOrigin(
   { names }: Session,
   order: Pick<HeardOrder, "talker" | "group" | "startedAt">,
 ): string {
-  return `from ${names.lookUp(order.talker)} in ${order.group} at ${formatTime(order.startedAt)}`;
+  return `from ${names.lookUp(order.talker)} in ${formatGroupName(order.group)} at ${formatTime(order.startedAt)}`;
 }
 
 /** Says what has become of the user's answers, and where Talk goes. */
@@ -72,7 +79,7 @@ export function describeAnswers({ heardOrders }: Session, order: HeardOrder): st
   const result = hasUnsentAnswer(order) ? "NOT CONFIRMED yet, still trying" : "sent";
   const parts = [
     answers.length > 0 && `Your ${answers.join(" and ")}: ${result}.`,
-    heardOrders.findAwaitedReadBack() === order && `Talk reads it back in ${order.group}.`,
+    heardOrders.findAwaitedReadBack() === order && `Talk reads it back in ${formatGroupName(order.group)}.`,
   ];
   return parts.filter(Boolean).join(" ");
 }

@@ -6,6 +6,7 @@ import { needsNotice } from "../core/floor/burst_outcomes";
 import { getAlarmKey, Priority, type Alarm, type Rejection } from "../core/protocol/protocol";
 import { REJECTION_TEXTS } from "../core/protocol/rejection";
 import type { Session } from "../core/session";
+import { formatGroupName } from "./fallback_view";
 import { describeReason, formatTime } from "./text";
 
 const REJECTION_LABELS: Partial<Record<Rejection, string>> = { revoked: "Revoked", expired: "Expired" };
@@ -187,7 +188,7 @@ export function describeLatestActivity(
   const { recentFailure, press } = session.transmitter;
   const ownBurst = session.transmitter.bursts.latest;
   if (recentFailure) {
-    const prefix = press && press.group !== group ? `${press.group}: ` : "";
+    const prefix = press && press.group !== group ? `${formatGroupName(press.group)}: ` : "";
     return { text: prefix + describePressFailure(session, recentFailure), isWarning: true };
   }
   const lastHeard = session.membership.isDispatcher ? undefined : session.reception.lastHeard;
@@ -195,7 +196,7 @@ export function describeLatestActivity(
   const lastBurst = findLastBurst(session, group);
   if (lastHeard && lastHeard.group !== group && lastHeard.burst.talker) {
     const { talker, startedAt } = lastHeard.burst;
-    const text = `Last: ${session.names.lookUp(talker)} in ${lastHeard.group} at ${formatTime(startedAt)}`;
+    const text = `Last: ${session.names.lookUp(talker)} in ${formatGroupName(lastHeard.group)} at ${formatTime(startedAt)}`;
     if (+startedAt > Math.max(ownTime, +new Date(lastBurst?.startedAt ?? 0)))
       return { text, isWarning: false };
   }
