@@ -32,8 +32,10 @@ func NewCodec(bandwidth opus.Bandwidth) *Codec {
 }
 
 // CountFrameSamples returns the number of samples in client.FrameDuration.
-func (c *Codec) CountFrameSamples() int {
-	return c.bandwidth.SampleRate() / int(time.Second/client.FrameDuration)
+func (c *Codec) CountFrameSamples() int { return countFrameSamples(c.bandwidth) }
+
+func countFrameSamples(bandwidth opus.Bandwidth) int {
+	return bandwidth.SampleRate() / int(time.Second/client.FrameDuration)
 }
 
 // DecodePacket returns nil for an invalid packet.

@@ -22,6 +22,11 @@ type alarmAnnouncer struct {
 	isRepeated bool
 }
 
+// NeedsRepetition reports whether the handset is still sending own or its withdrawal.
+func NeedsRepetition(own client.Alarm) bool {
+	return own.State != client.AlarmAcknowledged || own.IsWithdrawn && !own.IsWithdrawalStored
+}
+
 // IsEmergencyUnanswered reports whether the open request is an emergency that has had no answer, and whose alarm is
 // still in effect. A protocol that retransmits requests then ignores a further emergency request.
 func (p *Proxy) IsEmergencyUnanswered() bool {

@@ -1,12 +1,29 @@
 package floorproxy
 
-import "ringtalk/client"
+import (
+	"ringtalk/client"
+	"ringtalk/internal/base/wire"
+)
 
 // The tones by which an endpoint hears that it is in its site's fallback group, and that it has returned.
 var (
 	ToneFallback = Tone{1000, 1000, 500, 500, 0, 1000, 1000, 500, 500, 0, 1000, 1000, 500, 500}
 	ToneReturned = Tone{500, 500, 1000, 1000, 0, 500, 500, 1000, 1000, 1000, 1000}
 )
+
+// ToneGroupChanged announces any other change of the group in which an endpoint talks.
+var ToneGroupChanged = Tone{800, 0, 1000, 0, 1200}
+
+// SelectMoveTone returns the tone for a move from the group previous to next.
+func SelectMoveTone(previous, next string) Tone {
+	switch {
+	case wire.GroupID(next).IsFallbackGroup():
+		return ToneFallback
+	case wire.GroupID(previous).IsFallbackGroup():
+		return ToneReturned
+	}
+	return ToneGroupChanged
+}
 
 // CanRedirect reports whether no hold is in progress or ending.
 func (p *Proxy) CanRedirect() bool { return p.press.state <= stateRequested }

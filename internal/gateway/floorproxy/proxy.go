@@ -140,6 +140,12 @@ func (p *Proxy) RequestFloor(priority client.Priority) {
 // IsIdle reports whether the proxy has no request, press or queued speech.
 func (p *Proxy) IsIdle() bool { return p.press.state == stateIdle && len(p.queue) == 0 }
 
+// NeedsTick reports whether a timer of the proxy is running. Otherwise the owner may omit Tick.
+func (p *Proxy) NeedsTick() bool {
+	hasNotice := len(p.bursts.unconfirmed)+len(p.bursts.notices) > 0
+	return !p.IsIdle() || hasNotice || p.alarm.tone != nil || p.now < p.toneEnd
+}
+
 // SetGroup moves an idle proxy and its further alarms to group, which the owner has joined.
 func (p *Proxy) SetGroup(group string) {
 	p.Group, p.AlarmGroup, p.talkerBurst = group, group, client.Event{}

@@ -8,6 +8,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/proxyset"
 )
 
 const (
@@ -21,10 +22,7 @@ const (
 	maxQueuedSamples = 2 * sampleRate
 )
 
-var (
-	toneGroupChanged = floorproxy.Tone{800, 0, 1000, 0, 1200}
-	toneReplay       = floorproxy.Tone{1000, 0, 1000, 0, 0}
-)
+var toneReplay = floorproxy.Tone{1000, 0, 1000, 0, 0}
 
 // output turns speech and tones into transmissions: silence, the audio, and silence again.
 type output struct {
@@ -121,7 +119,7 @@ func (r *radio) playDueFrames() {
 }
 
 func (r *radio) handleLiveFrame(frame client.Frame) {
-	r.replay.latest = burstID{frame.Group, frame.Token}
+	r.replay.Latest = proxyset.BurstID{Group: frame.Group, Token: frame.Token}
 	switch samples := r.codec.DecodePacket(frame.Payload); {
 	case r.isOutputBlocked() || len(r.output.speech) >= maxQueuedSamples:
 		r.handset.ReportUnheard(frame.Group, frame.Token, client.ReasonSoundOff)

@@ -18,10 +18,9 @@ import (
 	"github.com/pion/opus"
 
 	"ringtalk/client"
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
-	"ringtalk/internal/gateway/speechfile"
+	"ringtalk/internal/gateway/proxyset"
 	"ringtalk/internal/handset"
 )
 
@@ -44,7 +43,7 @@ type radio struct {
 	operations chan func()
 
 	selectedGroup string
-	proxies       map[string]*floorproxy.Proxy
+	proxies       proxyset.Set
 	talk          talkState
 	output        output
 	replay        replayState
@@ -60,7 +59,6 @@ type radio struct {
 
 	// The remaining fields are shared with the goroutines of the devices.
 	devices                     sync.WaitGroup
-	speechFile                  speechfile.Writer
 	playbackFrames              chan []int16
 	isKeyed, isTransmitterReady atomic.Bool
 	keyingChanged               chan struct{}
@@ -77,15 +75,17 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	defer cancel()
 	r := &radio{
 		config: config, logger: logger, codec: audio.NewCodec(opus.BandwidthWideband), ctx: radioContext,
-		operations: make(chan func(), 256), selectedGroup: config.Groups[0], proxies: map[string]*floorproxy.Proxy{},
+		operations: make(chan func(), 256), selectedGroup: config.Groups[0],
 		talk:           talkState{keys: map[string]*heldKey{}},
 		playbackFrames: make(chan []int16, playbackBufferFrames), keyingChanged: make(chan struct{}, 1),
 	}
+	r.proxies = proxyset.Set{Logger: logger, ConfigureProxy: r.configureProxy, OnSpeechLost: r.recordSpeechLoss}
 	r.talk.detector.ThresholdDBFS = config.VoiceThresholdDBFS
 	if r.handset, err = client.Connect(r.buildHandsetConfig(credentials)); err != nil {
 		return err
 	}
 	defer r.handset.Close()
+	r.proxies.Start(r.handset)
 	if err := r.restoreSpeech(client.GetStateFile(credentials, "-radio.speech")); err != nil {
 		return err
 	}
@@ -99,9 +99,9 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	r.devices.Go(r.saveSpeechPeriodically)
 	r.runOperations()
 	cancel()
-	unsent := r.listSpeech((*floorproxy.Proxy).Close)
+	r.proxies.Close()
 	r.devices.Wait()
-	r.saveSpeech(unsent, r.speechFile.CountBacklogs())
+	r.saveSpeech(r.proxies.TakeSnapshot())
 	if r.shutdownDeadline.IsZero() { // Only the end of a pipe's input sets no deadline.
 		return cmp.Or(r.refusal, r.speechLoss)
 	}
@@ -118,7 +118,7 @@ func (r *radio) buildHandsetConfig(credentials *client.Credentials) client.Confi
 		Selection:         client.Selection{Selected: r.selectedGroup, Scanned: r.config.Groups},
 		Relay:             client.RelayConfig{UplinkBitsPerSecond: r.config.RelayBitsPerSecond},
 		DefersAlarmWrites: true,
-		BeforeBurstSave:   r.speechFile.SaveBacklogs,
+		BeforeBurstSave:   r.proxies.SaveBacklogs,
 		OnEvent:           func(event client.Event) { r.post(func() { r.handleEvent(event) }) },
 		OnFrame: func(frame client.Frame) {
 			frame.Payload = slices.Clone(frame.Payload)
@@ -143,16 +143,14 @@ func (r *radio) runOperations() {
 			operation()
 		case <-ticks:
 			r.detectMissingInput()
-			for _, proxy := range r.proxies {
-				proxy.Tick()
-			}
+			r.proxies.Tick()
 			r.updateReplay()
 			r.playDueFrames()
 			if r.isEnding && r.canExit() {
 				return
 			}
 		case <-maintenance:
-			r.updateScannedGroups()
+			r.proxies.UpdateScannedGroups(r.config.Groups)
 		}
 	}
 }
@@ -164,30 +162,13 @@ func (r *radio) beginShutdown(failure error) {
 }
 
 func (r *radio) canExit() bool {
-	isBusy := r.talk.proxy != nil || r.handset.HasUnconfirmedBursts() ||
-		slices.ContainsFunc(r.handset.OwnAlarms(), func(own client.Alarm) bool { return own.State == client.AlarmNotSent })
-	for _, proxy := range r.proxies {
-		isBusy = isBusy || proxy.PrepareEnd()
-	}
+	isBusy := r.talk.proxy != nil || r.proxies.PrepareEnd()
 	return !isBusy || r.refusal != nil || !r.shutdownDeadline.IsZero() && time.Now().After(r.shutdownDeadline)
 }
 
-// getProxy creates the proxy of group at its first use. Speech thus stays in the group for which it was spoken.
-func (r *radio) getProxy(group string) *floorproxy.Proxy {
-	if r.proxies[group] == nil {
-		proxy := &floorproxy.Proxy{
-			Handset: proxyHandset{r.handset, &r.refusal}, Group: group, AlarmGroup: group,
-			BuffersUntilGrant: true, PlayTone: r.output.queueTone,
-			OnBacklogReturned: func(rest floorproxy.Burst) { r.speechFile.AddBacklog(group, rest) },
-			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
-				r.logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
-				r.recordSpeechLoss(group, reason)
-			},
-		}
-		r.updateEndpoint(proxy)
-		r.proxies[group] = proxy
-	}
-	return r.proxies[group]
+func (r *radio) configureProxy(proxy *floorproxy.Proxy) {
+	proxy.Handset, proxy.PlayTone = proxyHandset{r.handset, &r.refusal}, r.output.queueTone
+	r.updateEndpoint(proxy)
 }
 
 func (r *radio) updateEndpoint(proxy *floorproxy.Proxy) {
@@ -197,7 +178,7 @@ func (r *radio) updateEndpoint(proxy *floorproxy.Proxy) {
 // setRefusal makes every key fail at once, unless refusal is nil. Queued speech is kept for a new certificate.
 func (r *radio) setRefusal(refusal error) {
 	r.refusal = refusal
-	for _, proxy := range r.proxies {
+	for proxy := range r.proxies.ListProxies() {
 		r.updateEndpoint(proxy)
 	}
 }
@@ -233,17 +214,11 @@ func (r *radio) handleEvent(event client.Event) {
 		}
 	case client.EventSelectionChanged:
 		r.updateSelectedGroup()
-		r.updateScannedGroups()
-	case client.EventAlarmChanged:
-		r.getProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
+		r.proxies.UpdateScannedGroups(r.config.Groups)
 	case client.EventBurstMissed, client.EventReplayEnded:
 		r.replay.handleEvent(event)
 	}
-	for group, proxy := range r.proxies {
-		if event.Group == "" || event.Group == group || event.Type == client.EventAlarmChanged {
-			proxy.HandleEvent(event)
-		}
-	}
+	r.proxies.HandleEvent(event)
 }
 
 func (r *radio) logEvent(event client.Event) {
@@ -265,14 +240,8 @@ func (r *radio) logEvent(event client.Event) {
 
 func (r *radio) updateSelectedGroup() {
 	if group := cmp.Or(r.handset.Selection().GetTalkGroup(), r.config.Groups[0]); group != r.selectedGroup {
-		tone := toneGroupChanged
-		if wire.GroupID(group).IsFallbackGroup() {
-			tone = floorproxy.ToneFallback
-		} else if wire.GroupID(r.selectedGroup).IsFallbackGroup() {
-			tone = floorproxy.ToneReturned
-		}
+		r.output.queueTone(floorproxy.SelectMoveTone(r.selectedGroup, group))
 		r.selectedGroup = group
-		r.output.queueTone(tone)
 		r.logger.Info("talk group changed", "group", group)
 	}
 }
@@ -298,25 +267,4 @@ func (r *radio) listSelectableGroups() (groups []string) {
 		}
 	}
 	return groups
-}
-
-// updateScannedGroups also keeps each group joined that has queued speech, until that is sent or refused.
-func (r *radio) updateScannedGroups() {
-	selection, scanned := r.handset.Selection(), slices.Clone(r.config.Groups)
-	if selection.Assigned.IsLocked {
-		scanned = nil
-	}
-	configuredCount := len(scanned)
-	for group, proxy := range r.proxies {
-		if !proxy.IsIdle() && !slices.Contains(scanned, group) {
-			scanned = append(scanned, group)
-		}
-	}
-	slices.Sort(scanned[configuredCount:])
-	if !slices.Equal(selection.Scanned, scanned) {
-		selection.Scanned = scanned
-		if err := r.handset.SetSelection(selection); err != nil {
-			r.logger.Error("cannot scan the groups", "error", err)
-		}
-	}
 }

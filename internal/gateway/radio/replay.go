@@ -5,21 +5,13 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/proxyset"
 )
 
-// maxMissedBursts is how many missed bursts the replay key remembers.
-const maxMissedBursts = 100
-
-type burstID struct {
-	group string
-	token uint64
-}
-
 type replayState struct {
-	// latest is the last burst that was received live.
-	latest burstID
-	// missed bursts wait for the replay key, and requested ones are replayed in turn.
-	missed, requested []burstID
+	proxyset.ReplayList
+	// requested bursts are replayed in turn.
+	requested []proxyset.BurstID
 	// recording is the first of requested, once it has been fetched.
 	recording             *client.Recording
 	isFetching, isPlaying bool
@@ -27,7 +19,7 @@ type replayState struct {
 
 // handleEvent requests a burst that the radio itself has suppressed, because a donor radio's users have no replay key.
 func (s *replayState) handleEvent(event client.Event) {
-	switch burst := (burstID{event.Group, event.Token}); {
+	switch burst := (proxyset.BurstID{Group: event.Group, Token: event.Token}); {
 	case event.Type == client.EventReplayEnded:
 		if s.recording != nil && s.requested[0] == burst {
 			s.requested, s.recording, s.isPlaying = s.requested[1:], nil, false
@@ -35,12 +27,11 @@ func (s *replayState) handleEvent(event client.Event) {
 	case event.Reason == client.ReasonSoundOff:
 		s.requested = appendOnce(s.requested, burst)
 	default:
-		s.missed = appendOnce(s.missed, burst)
-		s.missed = s.missed[max(len(s.missed)-maxMissedBursts, 0):]
+		s.AddMissed(burst)
 	}
 }
 
-func appendOnce(bursts []burstID, added burstID) []burstID {
+func appendOnce(bursts []proxyset.BurstID, added proxyset.BurstID) []proxyset.BurstID {
 	if slices.Contains(bursts, added) {
 		return bursts
 	}
@@ -49,12 +40,9 @@ func appendOnce(bursts []burstID, added burstID) []burstID {
 
 // requestReplay selects the oldest missed burst, or else the latest one.
 func (r *radio) requestReplay() {
-	switch s := &r.replay; {
-	case len(s.missed) > 0:
-		s.requested, s.missed = appendOnce(s.requested, s.missed[0]), s.missed[1:]
-	case s.latest != burstID{}:
-		s.requested = appendOnce(s.requested, s.latest)
-	default:
+	if burst, isFound := r.replay.TakeNext(); isFound {
+		r.replay.requested = appendOnce(r.replay.requested, burst)
+	} else {
 		r.output.queueTone(floorproxy.ToneRefused)
 	}
 }
@@ -73,8 +61,8 @@ func (r *radio) updateReplay() {
 	}
 }
 
-func (r *radio) fetchRecording(burst burstID) {
-	recording, err := r.handset.FetchRecording(r.ctx, burst.group, burst.token)
+func (r *radio) fetchRecording(burst proxyset.BurstID) {
+	recording, err := r.handset.FetchRecording(r.ctx, burst.Group, burst.Token)
 	r.post(func() {
 		s := &r.replay
 		if s.isFetching = false; err == nil {
@@ -82,7 +70,7 @@ func (r *radio) fetchRecording(burst burstID) {
 			return
 		}
 		s.requested = s.requested[1:]
-		r.logger.Warn("cannot replay the burst", "group", burst.group, "token", burst.token, "error", err)
+		r.logger.Warn("cannot replay the burst", "group", burst.Group, "token", burst.Token, "error", err)
 		r.output.queueTone(floorproxy.ToneRefused)
 	})
 }

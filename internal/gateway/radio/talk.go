@@ -51,7 +51,7 @@ func (r *radio) handleKey(source, action string, isDown bool) {
 	}
 	switch action {
 	case actionWithdraw:
-		r.getProxy(r.selectedGroup).WithdrawAlarms()
+		r.proxies.GetProxy(r.selectedGroup).WithdrawAlarms()
 	case actionReplay:
 		r.requestReplay()
 	case actionAcknowledge:
@@ -91,7 +91,7 @@ func (r *radio) handleCommand(line string) {
 func (r *radio) requestEmergency() {
 	r.handset.SelectEmergencyGroup()
 	r.updateSelectedGroup()
-	if r.talk.proxy != r.getProxy(r.selectedGroup) {
+	if r.talk.proxy != r.proxies.GetProxy(r.selectedGroup) {
 		r.endTalk()
 	}
 	r.requestFloor(client.PriorityEmergency)
@@ -101,7 +101,7 @@ func (r *radio) requestEmergency() {
 func (r *radio) requestFloor(priority client.Priority) {
 	t := &r.talk
 	if t.proxy == nil {
-		t.proxy = r.getProxy(r.selectedGroup)
+		t.proxy = r.proxies.GetProxy(r.selectedGroup)
 		r.interruptReplay()
 	}
 	t.keyedAt, t.needsRequest = time.Now(), false

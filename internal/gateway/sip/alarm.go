@@ -13,6 +13,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/gateway/floorproxy"
 )
 
 const (
@@ -148,15 +149,11 @@ func (h callHandset) Release(group string) {
 	h.account.requestSpeechSave()
 }
 
-func needsRepetition(alarm client.Alarm) bool {
-	return alarm.State != client.AlarmAcknowledged || alarm.IsWithdrawn && !alarm.IsWithdrawalStored
-}
-
 // announceAlarm tells a new call the state of the alarm that was raised before its listener was attached.
 func (c *call) announceAlarm(handset *client.Handset) {
 	c.bridge.updateState(func() {
 		for _, alarm := range handset.OwnAlarms() {
-			if c.isEmergency || needsRepetition(alarm) {
+			if c.isEmergency || floorproxy.NeedsRepetition(alarm) {
 				c.bridge.proxy.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &alarm})
 			}
 		}

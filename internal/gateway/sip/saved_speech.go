@@ -167,15 +167,9 @@ func (s *sharedHandset) loadSpeech() error {
 
 // restoreSpeech queues all of saved, or nothing after an error. It requires s.mutex.
 func (s *sharedHandset) restoreSpeech(handset *client.Handset, saved map[string][]speechfile.SavedBurst) error {
-	restored := map[string][]floorproxy.Burst{}
-	for group, bursts := range saved {
-		for _, stored := range bursts {
-			burst, err := speechfile.RestoreBurst(handset, group, stored)
-			if err != nil {
-				return err
-			}
-			restored[group] = append(restored[group], burst)
-		}
+	restored, err := speechfile.RestoreBursts(handset, saved)
+	if err != nil {
+		return err
 	}
 	for group, bursts := range restored {
 		s.queuedSpeech[group] = append(bursts, s.queuedSpeech[group]...)

@@ -11,6 +11,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/proxyset"
 	"ringtalk/internal/gateway/speechfile"
 	"ringtalk/internal/media/subscription"
 )
@@ -298,10 +299,7 @@ func (s *sharedHandset) closeIfUnused() {
 		return
 	}
 	handset := s.connection.handset
-	// Close waits for the stores, which must not delay the next alarm.
-	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() || len(s.queuedSpeech) > 0 ||
-		slices.ContainsFunc(handset.OwnAlarms(), needsRepetition) || handset.IsReportingCrash()
-	if s.isStopped || !isNeeded {
+	if s.isStopped || len(s.queuedSpeech) == 0 && !proxyset.HasUnfinishedWork(handset) {
 		s.rememberAlarms(handset)
 		s.closeHandset()
 	}

@@ -77,8 +77,23 @@ func EncodeSpeech(groups map[string][]floorproxy.Burst, alarms []client.Alarm) [
 	return content
 }
 
-// RestoreBurst links an emergency to its alarm, which it raises again if that was lost while it was open.
-func RestoreBurst(handset *client.Handset, group string, saved SavedBurst) (floorproxy.Burst, error) {
+// RestoreBursts converts the result of DecodeSpeech for Proxy.AddBursts.
+func RestoreBursts(handset *client.Handset, saved map[string][]SavedBurst) (map[string][]floorproxy.Burst, error) {
+	restored := map[string][]floorproxy.Burst{}
+	for group, bursts := range saved {
+		for _, stored := range bursts {
+			burst, err := restoreBurst(handset, group, stored)
+			if err != nil {
+				return nil, err
+			}
+			restored[group] = append(restored[group], burst)
+		}
+	}
+	return restored, nil
+}
+
+// restoreBurst links an emergency to its alarm, which it raises again if that was lost while it was open.
+func restoreBurst(handset *client.Handset, group string, saved SavedBurst) (floorproxy.Burst, error) {
 	burst := saved.Burst
 	if burst.Priority != client.PriorityEmergency {
 		return burst, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 )
 
@@ -64,7 +65,7 @@ func TestG711SurvivesTranscodingInBothDirections(t *testing.T) {
 			}
 			var decoded []int16
 			for sequence, frame := range log.frames {
-				require.True(t, isNativeFrame(frame))
+				require.True(t, audio.IsNativeFrame(frame))
 				for _, compressed := range downlink.ConvertFrame(time.Time{}, 1, uint32(sequence), frame).Payload {
 					decoded = append(decoded, codec.expandSample(compressed))
 				}
@@ -160,7 +161,7 @@ func FuzzPayloads(f *testing.F) {
 				downlink.ConvertFrame(time.Time{}, 1, uint32(sequence), payload)
 			}
 			for _, frame := range log.frames {
-				require.True(t, isNativeFrame(frame))
+				require.True(t, audio.IsNativeFrame(frame))
 			}
 		}
 	})

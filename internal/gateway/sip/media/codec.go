@@ -8,7 +8,6 @@ import (
 	"github.com/pion/opus"
 	"github.com/zaf/g711"
 
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
 )
 
@@ -57,14 +56,11 @@ func newTranscoder(bandwidth opus.Bandwidth) *transcoder {
 	return &transcoder{audio.NewCodec(bandwidth)}
 }
 
-// decodePayload returns mono samples at the transcoder's rate, or nil for an invalid payload.
-func (t *transcoder) decodePayload(codec *Codec, payload []byte) []int16 {
-	if codec == Opus {
-		return t.DecodePacket(payload)
-	}
+// expandPayload decodes G.711.
+func (c *Codec) expandPayload(payload []byte) []int16 {
 	samples := make([]int16, len(payload))
 	for index, compressed := range payload {
-		samples[index] = codec.expandSample(compressed)
+		samples[index] = c.expandSample(compressed)
 	}
 	return samples
 }
@@ -82,17 +78,4 @@ func (t *transcoder) encodeFrame(codec *Codec, samples []int16) []byte {
 		payload[index] = codec.compressSample(sample)
 	}
 	return payload
-}
-
-// isNativeFrame reports whether an Opus packet holds one 20 ms frame that a handset accepts
-// unchanged. Its first byte gives the configuration and the frame count (RFC 6716, section 3.1).
-func isNativeFrame(packet []byte) bool {
-	if len(packet) == 0 || len(packet) > wire.MaxFramePayloadSize || packet[0]&3 != 0 {
-		return false
-	}
-	switch packet[0] >> 3 {
-	case 1, 5, 9, 13, 15, 19, 23, 27, 31:
-		return true
-	}
-	return false
 }

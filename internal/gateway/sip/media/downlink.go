@@ -48,7 +48,7 @@ func (d *Downlink) PlayTone(tone floorproxy.Tone) { d.tone = tone.SynthesizeSamp
 // tone, and for a frame that must be transcoded and is not 20 ms of Opus.
 func (d *Downlink) ConvertFrame(now time.Time, token uint64, sequence uint32, frame []byte) *rtp.Packet {
 	if codec := d.Session.Codec; codec != Opus {
-		frame = d.transcoder.encodeFrame(codec, d.transcoder.decodePayload(Opus, frame))
+		frame = d.transcoder.encodeFrame(codec, d.transcoder.DecodePacket(frame))
 	}
 	if len(frame) == 0 || len(d.tone) > 0 {
 		return nil

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/pion/rtp"
+
+	"ringtalk/internal/gateway/audio"
 )
 
 const (
@@ -51,9 +53,7 @@ type burst struct {
 	// codec is that of the latest audio, or nil. nextTimestamp follows that audio.
 	codec         *Codec
 	nextTimestamp uint32
-	transcoder    *transcoder
-	// samples holds decoded audio that has not been encoded yet.
-	samples []int16
+	packetizer    audio.Packetizer
 }
 
 // NewUplink returns an uplink that passes each frame to sink as soon as it is complete.
@@ -98,7 +98,7 @@ func (u *Uplink) Tick() {
 // Flush passes all audio to the sink, and starts a new burst.
 func (u *Uplink) Flush() {
 	u.convertPackets(0)
-	u.encodePartialFrame()
+	u.packetizer.Flush()
 	u.burst = burst{}
 }
 
@@ -116,38 +116,21 @@ func (u *Uplink) convertPackets(maxWaitingCount int) {
 func (u *Uplink) convertAudio(packet queuedPacket) {
 	frameTicks := packet.codec.clockRate / framesPerSecond
 	if packet.codec != u.codec {
-		u.encodePartialFrame()
-		u.codec, u.transcoder = packet.codec, nil
+		u.packetizer.Flush()
+		u.codec = packet.codec
+		u.packetizer = audio.Packetizer{Bandwidth: u.codec.bandwidth, HandleFrame: u.sink.HandleFrame}
 	} else if skippedCount := int(int32(packet.timestamp-u.nextTimestamp)) / frameTicks; skippedCount > 0 {
 		u.sink.HandlePause(skippedCount)
 	}
-	if u.codec == Opus && isNativeFrame(packet.payload) {
-		u.encodePartialFrame()
-		u.nextTimestamp = packet.timestamp + uint32(frameTicks)
-		u.sink.HandleFrame(packet.payload)
-		return
+	var sampleCount int
+	if u.codec == Opus {
+		sampleCount = u.packetizer.PushOpus(packet.payload)
+	} else {
+		sampleCount = u.packetizer.PushSamples(u.codec.expandPayload(packet.payload))
 	}
-	if u.transcoder == nil {
-		u.transcoder = newTranscoder(u.codec.bandwidth)
-	}
-	decoded, frameSamples := u.transcoder.decodePayload(u.codec, packet.payload), u.transcoder.CountFrameSamples()
-	if len(decoded) == 0 {
+	if sampleCount == 0 {
 		u.sink.HandleInvalidAudio(1)
 		return
 	}
-	u.nextTimestamp = packet.timestamp + uint32(len(decoded)*frameTicks/frameSamples)
-	u.samples = append(u.samples, decoded...)
-	for ; len(u.samples) >= frameSamples; u.samples = u.samples[frameSamples:] {
-		u.sink.HandleFrame(u.transcoder.encodeFrame(Opus, u.samples[:frameSamples]))
-	}
-}
-
-// encodePartialFrame completes the remaining samples with silence.
-func (u *Uplink) encodePartialFrame() {
-	if len(u.samples) > 0 {
-		samples := make([]int16, u.transcoder.CountFrameSamples())
-		copy(samples, u.samples)
-		u.samples = nil
-		u.sink.HandleFrame(u.transcoder.encodeFrame(Opus, samples))
-	}
+	u.nextTimestamp = packet.timestamp + uint32(sampleCount*u.codec.clockRate/u.codec.bandwidth.SampleRate())
 }

@@ -1,0 +1,143 @@
+// Package proxyset has what a radio and a Mumble account share: one floorproxy.Proxy for each group in which a handset
+// talks, the file of their queued speech, and the list of bursts to replay.
+package proxyset
+
+import (
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/speechfile"
+)
+
+// Set keeps speech in the group for which it was spoken. It is not safe for concurrent use, except for the methods
+// that say so. Its queued speech outlasts a handset.
+type Set struct {
+	Logger *slog.Logger
+	// ConfigureProxy sets PlayTone and the endpoint of each new proxy.
+	ConfigureProxy func(*floorproxy.Proxy)
+	// OnSpeechLost, unless it is nil, follows the log record about speech that is neither sent nor stored.
+	OnSpeechLost func(group string, reason client.Reason)
+
+	handset *client.Handset
+	// proxies is nil before Start and after Close, when unsent has the queued speech.
+	proxies    map[string]*floorproxy.Proxy
+	unsent     map[string][]floorproxy.Burst
+	speechFile speechfile.Writer
+}
+
+// Start makes the set use handset, and queues the speech that Close has kept.
+func (s *Set) Start(handset *client.Handset) {
+	s.handset, s.proxies = handset, map[string]*floorproxy.Proxy{}
+	for group, bursts := range s.unsent {
+		s.GetProxy(group).AddBursts(bursts)
+	}
+	s.unsent = nil
+}
+
+// Close ends all presses, and keeps their speech for TakeSnapshot and Start.
+func (s *Set) Close() {
+	s.unsent = s.listSpeech((*floorproxy.Proxy).Close)
+	s.proxies = nil
+}
+
+// GetProxy creates the proxy of group at its first use. It requires Start.
+func (s *Set) GetProxy(group string) *floorproxy.Proxy {
+	if s.proxies[group] == nil {
+		s.proxies[group] = &floorproxy.Proxy{
+			Handset: s.handset, Group: group, AlarmGroup: group, BuffersUntilGrant: true,
+			OnBacklogReturned: func(rest floorproxy.Burst) { s.speechFile.AddBacklog(group, rest) },
+			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
+				s.Logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
+				if s.OnSpeechLost != nil {
+					s.OnSpeechLost(group, reason)
+				}
+			},
+		}
+		s.ConfigureProxy(s.proxies[group])
+	}
+	return s.proxies[group]
+}
+
+// ListProxies returns the proxies that GetProxy has created since Start.
+func (s *Set) ListProxies() iter.Seq[*floorproxy.Proxy] { return maps.Values(s.proxies) }
+
+// HandleEvent passes an event of the handset to the proxies that it concerns.
+func (s *Set) HandleEvent(event client.Event) {
+	if event.Type == client.EventAlarmChanged {
+		s.GetProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
+	}
+	for group, proxy := range s.proxies {
+		if event.Group == "" || event.Group == group || event.Type == client.EventAlarmChanged {
+			proxy.HandleEvent(event)
+		}
+	}
+}
+
+// Tick must be called once per client.FrameDuration while NeedsTick returns true.
+func (s *Set) Tick() {
+	for _, proxy := range s.proxies {
+		proxy.Tick()
+	}
+}
+
+// NeedsTick reports whether any proxy has a press, speech or a tone pending.
+func (s *Set) NeedsTick() bool {
+	for _, proxy := range s.proxies {
+		if proxy.NeedsTick() {
+			return true
+		}
+	}
+	return false
+}
+
+// PrepareEnd releases every floor, and reports whether speech or an alarm has yet to reach the servers.
+func (s *Set) PrepareEnd() (isBusy bool) {
+	for _, proxy := range s.proxies {
+		isBusy = proxy.PrepareEnd() || isBusy
+	}
+	isUnsent := func(own client.Alarm) bool { return own.State == client.AlarmNotSent }
+	return isBusy || s.handset.HasUnconfirmedBursts() || slices.ContainsFunc(s.handset.OwnAlarms(), isUnsent)
+}
+
+// UpdateScannedGroups makes the handset scan configured, unless its selection is locked. It also keeps each group
+// joined that has queued speech, until that is sent or refused. Call it every second, and for EventSelectionChanged.
+func (s *Set) UpdateScannedGroups(configured []string) {
+	selection, scanned := s.handset.Selection(), slices.Clone(configured)
+	if selection.Assigned.IsLocked {
+		scanned = nil
+	}
+	configuredCount := len(scanned)
+	for group, proxy := range s.proxies {
+		if !proxy.IsIdle() && !slices.Contains(scanned, group) {
+			scanned = append(scanned, group)
+		}
+	}
+	slices.Sort(scanned[configuredCount:])
+	if !slices.Equal(selection.Scanned, scanned) {
+		selection.Scanned = scanned
+		if err := s.handset.SetSelection(selection); err != nil {
+			s.Logger.Error("cannot scan the groups", "error", err)
+		}
+	}
+}
+
+// IsIdle reports whether no proxy has a request, a press or queued speech.
+func (s *Set) IsIdle() bool {
+	for _, proxy := range s.proxies {
+		if !proxy.IsIdle() {
+			return false
+		}
+	}
+	return true
+}
+
+// HasUnfinishedWork reports whether a handset without a user must stay connected to send an alarm, a burst or the
+// receipts of a crashed run. Close would also wait for its stores, which must not delay the next alarm.
+func HasUnfinishedWork(handset *client.Handset) bool {
+	return handset.IsUsingStores() || handset.HasUnconfirmedBursts() || handset.IsReportingCrash() ||
+		slices.ContainsFunc(handset.OwnAlarms(), floorproxy.NeedsRepetition)
+}
