@@ -1,4 +1,5 @@
 export const SAMPLE_RATE = 48_000;
+export const SAMPLES_PER_MS = SAMPLE_RATE / 1000;
 /** The number of samples in one 20 ms frame. */
 export const FRAME_SAMPLES = 960;
 

@@ -1,15 +1,16 @@
 import { expect, test } from "vitest";
-import { FRAME_SAMPLES } from "./format";
-import { Mixer, type DecodedFrame } from "./mixer";
+import { FRAME_SAMPLES, SAMPLES_PER_MS } from "./format";
+import type { DecodedFrame } from "./jitter_buffer";
+import { Mixer } from "./mixer";
 
-/** Returns a mixer that received frames at index 0. All samples of a frame equal its sequence. */
+/** Returns a mixer that received frames at index 0, with a slack of 80 ms. All samples of a frame equal its sequence. */
 function createMixer(...frames: (Partial<DecodedFrame> & { sequence: number })[]): Mixer {
   const mixer = new Mixer();
   const defaults = {
     group: "north",
     token: 1n,
     gain: 1,
-    expiryIndex: 20 * FRAME_SAMPLES,
+    expiryIndex: 5 * FRAME_SAMPLES,
     expiryWallTime: 400,
   };
   for (const frame of frames) {
@@ -21,24 +22,25 @@ function createMixer(...frames: (Partial<DecodedFrame> & { sequence: number })[]
   return mixer;
 }
 
-/** Returns the last sample of each of the first eight 20 ms periods. */
+/** Returns the first sample of each of the first four 20 ms periods. */
 function renderPeriods(mixer: Mixer, wallTime = 0): (number | undefined)[] {
-  return Array.from({ length: 8 }, (_, period) => {
+  return Array.from({ length: 4 }, (_, period) => {
     const output = new Float32Array(FRAME_SAMPLES);
     mixer.render(output, period * FRAME_SAMPLES, wallTime);
-    return output.at(-1);
+    return output[0];
   });
 }
 
-test("playout follows the jitter buffer delay and leaves silence for a lost frame", () => {
-  expect(renderPeriods(createMixer({ sequence: 1 }, { sequence: 2 }, { sequence: 4 }))).toEqual([
-    0, 0, 0, 0, 1, 2, 0, 4,
-  ]);
+test("frames play in order, and a lost one adds no delay", () => {
+  expect(renderPeriods(createMixer({ sequence: 1 }, { sequence: 2 }, { sequence: 4 }))).toEqual([1, 2, 4, 0]);
 });
 
-test("a short lifetime shortens the delay, and no frame ends after its expiry", () => {
-  const frames = [1, 2, 3].map((sequence) => ({ sequence, expiryIndex: 3 * FRAME_SAMPLES }));
-  expect(renderPeriods(createMixer(...frames))).toEqual([0, 1, 2, 0, 0, 0, 0, 0]);
+test("no frame ends after its expiry", () => {
+  const frames = [1, 2, 3, 4, 5].map((sequence) => ({ sequence, expiryIndex: 3 * FRAME_SAMPLES }));
+  const output = new Float32Array(5 * FRAME_SAMPLES);
+  createMixer(...frames).render(output, 0, 0);
+  expect(output[2 * FRAME_SAMPLES]).toBeGreaterThanOrEqual(3);
+  expect(output.subarray(3 * FRAME_SAMPLES).some(Boolean)).toBe(false);
 });
 
 test("frames that expired while the audio context was suspended are not played", () => {
@@ -52,7 +54,7 @@ test("a higher token discards the buffered frames of its group only", () => {
     { token: 2n, sequence: 5 },
     { sequence: 6 },
   );
-  expect(renderPeriods(mixer)).toEqual([0, 0, 0, 0, 15, 0, 0, 0]);
+  expect(renderPeriods(mixer)).toEqual([15, 0, 0, 0]);
 });
 
 test("only rendered frames count as played", () => {
@@ -66,77 +68,99 @@ test("only rendered frames count as played", () => {
   ]);
 });
 
-test("refilling after an underrun leaves a gap of 160 ms at most", () => {
-  const mixer = createMixer({ sequence: 1 });
-  const frame = {
-    group: "north",
-    token: 1n,
-    sequence: 2,
-    gain: 1,
-    expiryIndex: Infinity,
-    expiryWallTime: 400,
-  };
-  mixer.addFrame({ ...frame, samples: new Float32Array(FRAME_SAMPLES).fill(2) }, 12 * FRAME_SAMPLES);
-  const output = new Float32Array(FRAME_SAMPLES);
-  mixer.render(output, (5 + 8) * FRAME_SAMPLES, 0);
-  expect(output[0]).toBe(2);
+test("a burst ends only after its last sample", () => {
+  const mixer = createMixer({ sequence: 1, samples: new Float32Array(2 * FRAME_SAMPLES) });
+  mixer.endBurst({ group: "north", token: 1n });
+  const endedCounts = Array.from({ length: 3 }, (_, period) => {
+    mixer.render(new Float32Array(FRAME_SAMPLES), period * FRAME_SAMPLES, 0);
+    return mixer.takeEndedBursts().length;
+  });
+  expect(endedCounts).toEqual([0, 1, 0]);
 });
 
-/** Renders 3 s of a 200 Hz tone, whose frames arrive getDelay(sequence) frames after their capture. */
-function renderTone(getDelay: (sequence: number) => number): Float32Array {
-  const [mixer, output] = [new Mixer(), new Float32Array(170 * FRAME_SAMPLES)];
+const FRAME_COUNT = 300;
+const LIFETIME_MS = 390;
+const TONE_PERIOD_SAMPLES = 240;
+
+/** Returns how long each frame waits for the end of its batch. As at a talker, the batches grow from one frame to four. */
+function listBatchDelays(): number[] {
+  const delays: number[] = [];
+  while (delays.length < FRAME_COUNT)
+    delays.push(...[60, 40, 20, 0].slice(-1 - Math.min(Math.floor(delays.length / 7), 3)));
+  return delays;
+}
+
+/**
+ * Plays a burst of a 200 Hz tone, whose batches take getPathDelay(sequence) milliseconds and stay in order. Returns the
+ * output, its pauses, and the milliseconds from each frame's capture until its last sample.
+ */
+function playTone(getPathDelay: (sequence: number) => number, mixer = new Mixer(), token = 1n) {
   const samples = Float32Array.from(
     { length: FRAME_SAMPLES },
-    (_, index) => 2 + Math.sin((index * Math.PI) / 120),
+    (_, index) => 2 + Math.sin((2 * Math.PI * index) / TONE_PERIOD_SAMPLES),
   );
-  for (let period = 0, sequence = 0; period < 170; period++) {
-    for (; sequence < 150 && sequence + getDelay(sequence) <= period; sequence++) {
-      const expiry = { expiryIndex: (sequence + 20) * FRAME_SAMPLES, expiryWallTime: 1 };
-      mixer.addFrame(
-        { group: "north", token: 1n, sequence, gain: 1, samples, ...expiry },
-        period * FRAME_SAMPLES,
-      );
+  const [batchDelays, delays] = [listBatchDelays(), [] as number[]];
+  const getArrival = (sequence: number) =>
+    20 * sequence + (batchDelays[sequence] ?? 0) + getPathDelay(sequence);
+  const rendered = new Float32Array((20 * FRAME_COUNT + LIFETIME_MS) * SAMPLES_PER_MS);
+  for (let index = 0, sequence = 0; index < rendered.length; index += SAMPLES_PER_MS) {
+    const now = index / SAMPLES_PER_MS;
+    for (; sequence < FRAME_COUNT && getArrival(sequence) <= now; sequence++) {
+      const expiry = { expiryIndex: (20 * sequence + LIFETIME_MS) * SAMPLES_PER_MS, expiryWallTime: 1 };
+      mixer.addFrame({ group: "north", token, sequence, gain: 1, samples, ...expiry }, index);
+      if (sequence === FRAME_COUNT - 1) mixer.endBurst({ group: "north", token });
     }
-    mixer.render(
-      output.subarray(period * FRAME_SAMPLES, (period + 1) * FRAME_SAMPLES),
-      period * FRAME_SAMPLES,
-      0,
-    );
+    mixer.render(rendered.subarray(index, index + SAMPLES_PER_MS), index, 0);
+    if (mixer.takePlayedFrames().length > 0) delays.push(now - 20 * delays.length);
   }
-  return output.subarray(output.findIndex(Boolean), output.findLastIndex(Boolean) + 1);
+  const output = rendered.subarray(rendered.findIndex(Boolean), rendered.findLastIndex(Boolean) + 1);
+  const pauses = [...output.map(Math.sign).join("").matchAll(/0+/g)].map(
+    ([run]) => run.length / SAMPLES_PER_MS,
+  );
+  expect(delays).toHaveLength(FRAME_COUNT);
+  return { output, pauses, delays };
 }
 
 /** Returns the greatest difference between samples that are one period of the tone apart. */
 function measureDistortion(output: Float32Array): number {
-  const steps = output.subarray(240).map((sample, index) => Math.abs(sample - (output[index] ?? 0)));
+  const steps = output
+    .subarray(TONE_PERIOD_SAMPLES)
+    .map((sample, index) => Math.abs(sample - (output[index] ?? 0)));
   return steps.reduce((a, b) => Math.max(a, b));
 }
 
-test("after one late frame the delay grows smoothly until a retransmission causes no gap", () => {
-  const output = renderTone((sequence) => (sequence === 2 ? 11 : sequence === 100 ? 13 : 5));
-  expect(measureDistortion(output.subarray(10 * FRAME_SAMPLES))).toBeLessThan(0.001);
+test.each([10, 50, 90])(
+  "on a path of %d ms a burst starts early, and has no pause or change of pitch",
+  (pathDelay) => {
+    const { output, delays } = playTone(() => pathDelay);
+    expect(measureDistortion(output)).toBeLessThan(0.001);
+    expect(delays[0]).toBeLessThanOrEqual(Math.max(pathDelay + 20, 100) + 30);
+    expect(delays[100]).toBeLessThan(pathDelay + 140);
+    expect(delays.at(-1)).toBeLessThan(pathDelay + 120);
+  },
+);
+
+test("a path that becomes longer within a burst causes one pause, and then no further scaling", () => {
+  const { pauses, delays } = playTone((sequence) => (sequence < 60 ? 10 : 70));
+  expect(pauses).toHaveLength(1);
+  expect(pauses[0]).toBeLessThan(60);
+  expect(delays[250]).toBeCloseTo(delays[150] ?? 0, -1);
 });
 
-test("on a mobile link without late frames the delay does not grow", () => {
-  expect(renderTone(() => 5)).toHaveLength(150 * FRAME_SAMPLES);
+test.each([1, 2, 30, 101])("frame %d leaves no gap of 200 ms although it nearly expires", (lateSequence) => {
+  const lateDelay = LIFETIME_MS - 21 - (listBatchDelays()[lateSequence] ?? 0);
+  const { pauses } = playTone((sequence) => (sequence === lateSequence ? lateDelay : 10));
+  expect(Math.max(...pauses)).toBeLessThanOrEqual(180);
 });
 
 test("after a stall the delay falls again, at the same pitch", () => {
-  const output = renderTone((sequence) => (sequence === 20 ? 14 : 1));
-  expect(output.length).toBeLessThan(152 * FRAME_SAMPLES);
+  const { output, delays } = playTone((sequence) => (sequence === 40 ? 280 : 10));
+  expect(delays[290]).toBeLessThan(220);
   expect(measureDistortion(output.subarray(output.lastIndexOf(0) + 1))).toBeLessThan(0.001);
 });
 
-test("a burst ends only after its last sample", () => {
-  const [mixer, burst] = [createMixer({ sequence: 1 }), { group: "north", token: 1n }];
-  mixer.endBurst(burst);
-  const endedCounts = Array.from({ length: 7 }, (_, period) => {
-    mixer.render(new Float32Array(FRAME_SAMPLES), period * FRAME_SAMPLES, 0);
-    return mixer.takeEndedBursts().length;
-  });
-  expect(endedCounts).toEqual([0, 0, 0, 0, 0, 1, 0]);
-});
-
-test("on a local network the delay stays short", () => {
-  expect(renderTone(() => 1)).toHaveLength(150 * FRAME_SAMPLES);
+test("the next burst on a link with frequent repairs has the reserve for them", () => {
+  const [mixer, getPathDelay] = [new Mixer(), (sequence: number) => (sequence % 60 >= 56 ? 170 : 80)];
+  expect(playTone(getPathDelay, mixer).pauses).not.toEqual([]);
+  expect(playTone(getPathDelay, mixer, 2n).pauses).toEqual([]);
 });

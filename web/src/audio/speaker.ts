@@ -2,7 +2,8 @@ import { readClock } from "../core/base/clock";
 import type { Frame } from "../core/protocol/protocol";
 import { createOpusDecoder, decodePacket } from "./codec";
 import { SAMPLE_RATE } from "./format";
-import type { DecodedFrame, PlayedFrame } from "./mixer";
+import type { DecodedFrame } from "./jitter_buffer";
+import type { PlayedFrame } from "./mixer";
 import { ReplayPlayer } from "./replay";
 import { synthesizeTone, type Tone } from "./tones";
 

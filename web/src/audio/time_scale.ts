@@ -3,7 +3,7 @@ import { FRAME_SAMPLES } from "./format";
 
 /** The periods of 400 Hz and of 100 Hz. */
 const MIN_PERIOD_SAMPLES = FRAME_SAMPLES / 8;
-export const MAX_PERIOD_SAMPLES = FRAME_SAMPLES / 2;
+const MAX_PERIOD_SAMPLES = FRAME_SAMPLES / 2;
 /** Speech has little energy at the frequencies that comparing only every fourth sample ignores. */
 const COMPARISON_STRIDE = 4;
 /** The greatest difference between two periods, relative to their energy, at which a crossfade is inaudible. */
@@ -11,10 +11,10 @@ const MAX_MISMATCH = 0.3;
 /** The mean squared sample at -45 dBFS. Below it, any part can be removed. */
 const SILENCE_ENERGY = 0.0056 ** 2;
 
-/** Lengthens a frame by repeating its first pitch period, unless it has none. */
-export function stretchFrame(samples: Float32Array): Float32Array {
+/** Lengthens a frame by repeating its first pitch period, unless it has none. isUrgent accepts the best match instead. */
+export function stretchFrame(samples: Float32Array, isUrgent: boolean): Float32Array {
   const { period, mismatch } = findPitchPeriod(samples);
-  if (mismatch > MAX_MISMATCH) return samples;
+  if (mismatch > MAX_MISMATCH && !isUrgent) return samples;
   const stretched = new Float32Array(samples.length + period);
   stretched.set(samples.subarray(0, period));
   stretched.set(crossfade(samples.subarray(period, 2 * period), samples), period);

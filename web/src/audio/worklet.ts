@@ -1,6 +1,7 @@
 // The processors that run on the audio thread.
 import { FRAME_SAMPLES, type CapturedSamples } from "./format";
-import { Mixer, type DecodedFrame, type PlayedFrame } from "./mixer";
+import type { DecodedFrame } from "./jitter_buffer";
+import { Mixer, type PlayedFrame } from "./mixer";
 
 // TypeScript's DOM library does not declare AudioWorkletGlobalScope.
 declare const currentFrame: number;

@@ -9,22 +9,10 @@ import (
 	"ringtalk/internal/gateway/browser"
 )
 
-// The constants of web/src/audio/mixer.ts and web/src/core/reception/reception.ts.
-const (
-	jitterBufferDelay = 4 * client.FrameDuration
-	maxRefillGap      = 8 * client.FrameDuration
-	expiryMargin      = client.FrameDuration
-	minLocalSlack     = 16 * client.FrameDuration
-	maxInitialSlack   = 170 * time.Millisecond
-	lossySlack        = 5 * client.FrameDuration
-	lossyFrameCount   = 3000
-	maxPitchPeriod    = client.FrameDuration / 2
-	// scalingStep is the mean by which a scaled frame of real speech is longer or shorter.
-	scalingStep      = 5 * time.Millisecond
-	burstSettleDelay = 600 * time.Millisecond
-)
+// burstSettleDelay equals that of web/src/core/reception/playout_reports.ts.
+const burstSettleDelay = 600 * time.Millisecond
 
-// group merges what the gateways deliver for one group, and is its jitter buffer.
+// group merges what the gateways deliver for one group, and plays it.
 type group struct {
 	page     *Page
 	name     string
@@ -41,19 +29,11 @@ type group struct {
 
 	highestToken uint64
 	nextSequence uint32
-	// nextStart is when frame nextSequence starts to play, or zero before the first frame of a burst.
-	nextStart client.Time
-	// localSlack is the slack of the burst's first frame if the network is local, and otherwise zero.
-	localSlack time.Duration
-	queue      []scheduledFrame
+	// buffer has the frames of highestToken.
+	buffer jitterBuffer
 	// endRequesters are the gateways that wait until the burst of highestToken has played.
 	endRequesters []*connection
 	timer         *client.Timer
-}
-
-type scheduledFrame struct {
-	client.Frame
-	start, expiry client.Time
 }
 
 func newGroup(page *Page, name string) *group {
@@ -123,6 +103,7 @@ func (g *group) handleEvent(c *connection, event browser.EventFields) {
 	mayGetFrames := int(g.nextSequence) < event.FrameCount && slices.ContainsFunc(g.page.connections, isDelivering)
 	if event.RequestsConfirmation && event.Token == g.highestToken && !mayGetFrames {
 		g.nextSequence, g.endRequesters = math.MaxUint32, append(g.endRequesters, c)
+		g.buffer.end(client.Now())
 		g.playDueFrames()
 	}
 	switch {
@@ -156,79 +137,40 @@ func (g *group) reportPlayout(token uint64) {
 
 func (g *group) raiseFence(token uint64) {
 	if token > g.highestToken {
-		g.highestToken, g.nextSequence, g.nextStart, g.endRequesters = token, 0, 0, nil
+		g.highestToken, g.nextSequence, g.endRequesters = token, 0, nil
+		g.buffer = jitterBuffer{spread: &g.page.spread}
 	}
 }
 
-// acceptFrame schedules frame, unless it is a duplicate, is superseded or cannot end before expiry.
+// acceptFrame queues frame, unless it is a duplicate, is superseded or has expired.
 func (g *group) acceptFrame(frame browser.Frame, expiry client.Time) {
 	now := client.Now()
 	g.raiseFence(frame.Token)
 	if frame.Token < g.highestToken || frame.Sequence < g.nextSequence || now >= expiry {
 		return
 	}
-	start := g.nextStart.Add(time.Duration(frame.Sequence-g.nextSequence) * client.FrameDuration)
-	latestStart := expiry.Add(-client.FrameDuration)
-	arrivalSlack := latestStart.Sub(now)
-	if g.nextStart == 0 {
-		if g.localSlack = 0; arrivalSlack > minLocalSlack {
-			g.localSlack = arrivalSlack - jitterBufferDelay
-		}
-	}
-	if g.nextStart == 0 || start < now || start > latestStart {
-		if start = min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin)); g.localSlack == 0 {
-			start = max(start, latestStart.Add(-maxInitialSlack))
-		}
-		if gapEnd := g.nextStart.Add(maxRefillGap); now < gapEnd.Add(2*client.FrameDuration) {
-			start = min(start, gapEnd)
-		}
-		start = max(now, g.nextStart, start)
-	}
-	if g.nextSequence = frame.Sequence + 1; start > latestStart {
-		return
-	}
+	g.nextSequence = frame.Sequence + 1
 	played := client.Frame{Group: g.name, Token: frame.Token, Sequence: frame.Sequence, Payload: frame.Payload}
-	g.nextStart, g.queue = start.Add(client.FrameDuration), append(g.queue, scheduledFrame{played, start, expiry})
-	if g.page.lossyFrameCount = max(g.page.lossyFrameCount-1, 0); arrivalSlack < maxInitialSlack {
-		g.page.lossyFrameCount = lossyFrameCount
+	g.buffer.addFrame(bufferedFrame{Frame: played, arrival: now, expiry: expiry})
+	if len(g.buffer.queue) <= 2 { // A later frame does not change when the first one starts.
+		g.playDueFrames()
 	}
-	switch excessSlack := g.computeExcessSlack(latestStart.Sub(start)); {
-	case frame.Sequence%2 == 0:
-	case excessSlack > maxPitchPeriod/2:
-		g.nextStart = g.nextStart.Add(scalingStep)
-	case excessSlack < -maxPitchPeriod && start.Sub(now) > client.FrameDuration:
-		g.nextStart = g.nextStart.Add(-scalingStep)
-	}
-	if len(g.queue) == 1 {
-		g.timer.ResetAt(start)
-	}
-}
-
-// computeExcessSlack returns by how much a frame with slack starts too early.
-func (g *group) computeExcessSlack(slack time.Duration) time.Duration {
-	switch {
-	case g.localSlack != 0:
-		return min(slack-g.localSlack+client.FrameDuration, 0)
-	case g.page.lossyFrameCount > 0:
-		return slack - lossySlack
-	}
-	return slack - maxInitialSlack
 }
 
 func (g *group) playDueFrames() {
-	for ; len(g.queue) > 0; g.queue = g.queue[1:] {
-		next, now := g.queue[0], client.Now()
-		if next.start > now {
-			g.timer.ResetAt(next.start)
+	for len(g.buffer.queue) > 0 {
+		start, now := g.buffer.computeStart(), client.Now()
+		if start > now {
+			g.timer.ResetAt(start)
 			return
 		}
-		if now < next.expiry {
-			g.playedCounts[next.Token]++
-			g.page.config.OnFrame(next.Frame)
+		if frame, isPlayed := g.buffer.startFrame(start); isPlayed && now < frame.expiry {
+			g.playedCounts[frame.Token]++
+			g.page.config.OnFrame(frame.Frame)
 		}
 	}
-	if len(g.endRequesters) > 0 && client.Now() < g.nextStart { // The page confirms after the frame's last sample.
-		g.timer.ResetAt(g.nextStart)
+	if len(g.endRequesters) > 0 && client.Now() < g.buffer.outputEnd { // The page confirms after the last sample.
+		g.timer.ResetAt(g.buffer.outputEnd)
 		return
 	}
 	for _, c := range g.endRequesters {

@@ -63,8 +63,7 @@ type Page struct {
 	unstoredBursts []*press
 	downloads      []*download
 	knownNames     map[string]bool
-	// lossyFrameCount is the number of further frames for which the link counts as lossy.
-	lossyFrameCount int
+	spread         linkSpread
 }
 
 // message is a control message to a gateway.
