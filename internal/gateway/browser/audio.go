@@ -7,6 +7,7 @@ import (
 	"github.com/coder/websocket"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/subscription"
 )
@@ -18,6 +19,8 @@ const (
 	overdueDelay      = 95 * time.Millisecond
 	maxBurstSilence   = 400 * time.Millisecond
 	keepaliveInterval = 40 * time.Millisecond
+	// A batch of more than maxBatchFrameCount frames has a backlog, and the next one follows at the usual interval.
+	maxBatchFrameCount = 4
 	// probeCount outlasts most runs of lost packets, and probeInterval keeps TCP from merging the probes.
 	probeCount    = 6
 	probeInterval = 6 * time.Millisecond
@@ -64,6 +67,8 @@ type activeBurst struct {
 	isReported bool
 	// writtenAt is the time of start or of the latest frame.
 	writtenAt client.Time
+	// nextAt is when the next batch is expected, or zero before the first.
+	nextAt client.Time
 }
 
 // ExpectBurst implements client.FrameSink.
@@ -82,6 +87,7 @@ func (a *audioOutput) WriteFrames(now client.Time, group string, batch *wire.Fra
 			a.page.gateway.floors.signalChange(group, true)
 		}
 		burst.isReported, burst.writtenAt = true, now
+		burst.nextAt = now.Add(time.Duration(min(len(batch.Frames), maxBatchFrameCount)) * client.FrameDuration)
 	}
 	// The page plays a frame only if it can end before expiry. Its conversion errs early by the delay of its uplink.
 	maxAge := subscription.PlayoutDeadline + client.FrameDuration + a.page.getLinkDelay() - estimateMargin
@@ -123,7 +129,7 @@ func (a *audioOutput) WriteEvent(now client.Time, event client.Event) {
 	}
 	a.bursts = slices.DeleteFunc(a.bursts, func(burst activeBurst) bool { return burst.group == event.Group })
 	if isStart {
-		a.bursts = append(a.bursts, activeBurst{event.Group, &fields, !a.isStandby, now})
+		a.bursts = append(a.bursts, activeBurst{event.Group, &fields, !a.isStandby, now, 0})
 	}
 }
 
@@ -139,13 +145,23 @@ func (a *audioOutput) Flush(now client.Time) {
 	}
 	if a.hasQueuedData {
 		a.hasQueuedData, a.flushedAt = false, now
-		a.page.socket.Flush()
+		a.page.socket.FlushAudio(clock.Time(a.findNextBatchTime(now)))
 	}
 	if needsKeepalives {
 		a.keepaliveTimer.ResetAt(a.computeKeepaliveTime(now))
 	} else {
 		a.keepaliveTimer.Stop()
 	}
+}
+
+// findNextBatchTime returns zero unless a batch is expected after now.
+func (a *audioOutput) findNextBatchTime(now client.Time) (nextAt client.Time) {
+	for _, burst := range a.bursts {
+		if burst.isReported && burst.nextAt > now && (nextAt == 0 || burst.nextAt < nextAt) {
+			nextAt = burst.nextAt
+		}
+	}
+	return nextAt
 }
 
 // computeKeepaliveTime returns when the page needs a keepalive if no frame arrives.

@@ -5,12 +5,12 @@ import (
 	"errors"
 )
 
-// A datagram is a header and consecutive messages. The header has the flags (1 byte), sentAt (2), echo (2), and the
-// varints receivedCount and firstIndex. A message has a varint of twice its length, plus 1 if it is binary.
+// A datagram is a header and consecutive messages. The header has the flags (1 byte), sentAt (2), echo (2), nextDelay (1),
+// and the varints receivedCount and firstIndex. A message has a varint of twice its length, plus 1 if it is binary.
 const (
 	// MaxDatagramSize leaves room for the header and the tag of SRTP in 1,200 bytes.
 	MaxDatagramSize = 1170
-	fixedHeaderSize = 5
+	fixedHeaderSize = 6
 	// maxMessageBytes is the room for encoded messages. Each varint of the header takes at most 8 bytes.
 	maxMessageBytes = MaxDatagramSize - fixedHeaderSize - 2*8
 	// maxIndex is the highest integer that JavaScript represents exactly.
@@ -23,6 +23,8 @@ const (
 	flagHasEcho
 	// flagIsUrgent marks audio and repairs.
 	flagIsUrgent
+	// flagIsOverdue says that the message at receivedCount should have arrived.
+	flagIsOverdue
 )
 
 var errMalformedDatagram = errors.New("malformed datagram")
@@ -37,13 +39,15 @@ type header struct {
 	flags byte
 	// sentAt has the low bits of the sender's clock. echo is the peer's sentAt plus the time since its arrival.
 	sentAt, echo uint16
+	// nextDelay is the time in milliseconds within which further messages follow, or zero if that is unknown.
+	nextDelay uint8
 	// receivedCount acknowledges the peer's messages below that index.
 	receivedCount, firstIndex int64
 }
 
 func (h header) appendTo(datagram []byte) []byte {
 	datagram = binary.BigEndian.AppendUint16(append(datagram, h.flags), h.sentAt)
-	datagram = binary.BigEndian.AppendUint16(datagram, h.echo)
+	datagram = append(binary.BigEndian.AppendUint16(datagram, h.echo), h.nextDelay)
 	return binary.AppendUvarint(binary.AppendUvarint(datagram, uint64(h.receivedCount)), uint64(h.firstIndex))
 }
 
@@ -53,6 +57,7 @@ func parseHeader(datagram []byte) (h header, messages []byte, err error) {
 		return header{}, nil, errMalformedDatagram
 	}
 	h.flags, h.sentAt, h.echo = datagram[0], binary.BigEndian.Uint16(datagram[1:]), binary.BigEndian.Uint16(datagram[3:])
+	h.nextDelay = datagram[5]
 	if h.receivedCount, messages, err = parseInteger(datagram[fixedHeaderSize:]); err == nil {
 		h.firstIndex, messages, err = parseInteger(messages)
 	}

@@ -101,6 +101,18 @@ func (l *Link) Queue(messageType websocket.MessageType, content []byte) {
 func (l *Link) Flush() {
 	l.mutex.Lock()
 	defer l.unlock()
+	l.flushLocked()
+}
+
+// FlushAudio is Flush after Stream.AnnounceNext.
+func (l *Link) FlushAudio(nextAt clock.Time) {
+	l.mutex.Lock()
+	defer l.unlock()
+	l.stream.AnnounceNext(ConvertToMillis(nextAt))
+	l.flushLocked()
+}
+
+func (l *Link) flushLocked() {
 	if l.stream.Flush(ConvertToMillis(eventloop.Now())); l.stream.NextDeadline() != Never {
 		l.scheduleAdvance()
 	}

@@ -8,6 +8,7 @@ package pagelink
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -33,12 +34,17 @@ const (
 	repairRoundCount          = 4
 	repairInterval     Millis = 15
 	maxRepairDatagrams        = 3
+	probeCount                = 3
 	// Until maxRepeatAge, the tests of a path that has failed repeat the messages too.
 	maxRepeatAge Millis = 1000
 	// The first urgent messages after minColdTime are sent coldCopyCount times. At a failover they are late already,
 	// and cannot wait for a repair.
 	minColdTime   = Millis(1000)
 	coldCopyCount = 3
+	// While each datagram announces the next, the receiver times the losses, and one datagram per ackRequestInterval
+	// is acknowledged. announcementMargin covers the jitter of the talker's link and of this one.
+	ackRequestInterval Millis = 400
+	announcementMargin Millis = 20
 	// tailRepeatDelay is the pause in a talker's frames after which its last ones are repeated without new ones.
 	tailRepeatDelay Millis = 30
 	// A path that is down is tested at intervals that double, from the latest message on.
@@ -54,20 +60,23 @@ type Role struct {
 	ackDelay, peerAckDelay Millis
 	// redundancyWindow is the age up to which each datagram repeats the unacknowledged messages.
 	redundancyWindow Millis
-	// cleanAckCount is the number of acknowledgements without a repair after which that redundancy stops.
-	cleanAckCount int
+	// cleanFlushCount is the number of flushes without a repair after which that redundancy stops.
+	cleanFlushCount int
 	// repeatsTail repeats audio within the redundancy window also if no further message follows.
 	repeatsTail bool
-	// sendsProbes precedes the later repairs with empty datagrams, which outlast a run of lost packets.
+	// sendsProbes precedes a repair with probeCount empty datagrams, which outlast a run of lost packets. The first
+	// round has them only after a report, because the acknowledgement may just be late.
 	sendsProbes bool
+	// reportsOverdue lets the peer use AnnounceNext. Advance must then be called every 20 ms, whatever NextDeadline.
+	reportsOverdue bool
 }
 
 // The two ends. A gateway repeats the previous batch, until about 30 s of audio have shown that the link is clean.
 // A delay of a talker's frames leaves all listeners less time for their repairs, so a page always sends each five
 // times. With four, the runs of lost packets that outlast them cause most of the misses at 2% loss.
 var (
-	GatewayRole = Role{ackDelay: 30, redundancyWindow: 110, cleanAckCount: 400, sendsProbes: true}
-	PageRole    = Role{peerAckDelay: 30, redundancyWindow: 90, cleanAckCount: math.MaxInt, repeatsTail: true}
+	GatewayRole = Role{ackDelay: 30, redundancyWindow: 110, cleanFlushCount: 500, sendsProbes: true}
+	PageRole    = Role{peerAckDelay: 30, redundancyWindow: 90, cleanFlushCount: math.MaxInt, repeatsTail: true, reportsOverdue: true}
 )
 
 // Output receives the effects of a Stream. Its methods must not call the stream, nor retain their arguments.
@@ -91,7 +100,9 @@ const (
 type entry struct {
 	size     int32
 	isUrgent bool
-	sentAt   Millis
+	// isTimed says that the peer acknowledges the message at once.
+	isTimed bool
+	sentAt  Millis
 }
 
 // Stream is one end of a link. It is not safe for concurrent use.
@@ -110,8 +121,15 @@ type Stream struct {
 	socketIndex int64
 	socketUseAt Millis
 
+	// timedSince is the sentAt of the first timed entry, or Never, and timedAt that of the latest.
+	timedSince, timedAt Millis
+	// reportedIndex is that of the latest message that the peer has reported as overdue.
+	reportedIndex int64
+	// nextAt is when the next messages are due, and announcedAt the value that the peer has been sent.
+	nextAt, announcedAt Millis
+
 	roundTrip            roundTrip
-	cleanAckCount        int
+	cleanFlushCount      int
 	repairCount          int
 	coldAt               Millis
 	repairAt, repeatAt   Millis
@@ -123,7 +141,10 @@ type Stream struct {
 
 // NewStream returns a stream that uses only the WebSocket until OpenPath.
 func NewStream(role Role, output Output) *Stream {
-	return &Stream{role: role, output: output, repeatAt: Never, testAt: Never, ackAt: Never}
+	return &Stream{
+		role: role, output: output, timedSince: Never, reportedIndex: -1, repeatAt: Never, testAt: Never, ackAt: Never,
+		receiver: receiver{dueAt: Never},
+	}
 }
 
 // UsesDatagrams reports whether the next small message will travel as a datagram.
@@ -143,6 +164,13 @@ func (s *Stream) Queue(message Message) {
 
 // Expedite protects the latest queued message like audio, because audio waits for it.
 func (s *Stream) Expedite() { s.entries[len(s.entries)-1].isUrgent = true }
+
+// AnnounceNext says that further messages are expected at nextAt. Zero says that none is.
+func (s *Stream) AnnounceNext(nextAt Millis) {
+	if s.nextAt = nextAt; nextAt != 0 {
+		s.nextAt += announcementMargin
+	}
+}
 
 // Flush writes the queued messages to the WebSocket, or leaves them to the next Advance.
 func (s *Stream) Flush(now Millis) {
@@ -181,7 +209,8 @@ func (s *Stream) FallBack(now Millis) {
 		}
 	}
 	if s.discardEntries(discardedCount); s.state != pathClosed {
-		s.markSent(now)
+		s.markSent(now, true)
+		s.announcedAt = 0
 		s.state, s.testInterval, s.testAt = pathDown, minTestInterval, min(s.testAt, now+minTestInterval)
 	}
 }
@@ -192,20 +221,24 @@ func (s *Stream) writeSocketIndex(now Millis) {
 }
 
 func (s *Stream) discardEntries(count int) {
-	s.buffer = s.buffer[:copy(s.buffer, s.buffer[s.computeOffset(count):])]
+	s.buffer = s.buffer[:copy(s.buffer, s.buffer[s.countBytes(0, count):])]
 	s.entries = s.entries[:copy(s.entries, s.entries[count:])]
 	s.firstIndex += int64(count)
 	s.flushedCount, s.sentCount, s.repairCount = s.flushedCount-count, max(s.sentCount-count, 0), 0
+	s.timedSince = Never
+	if position := slices.IndexFunc(s.entries[:s.sentCount], func(sent entry) bool { return sent.isTimed }); position >= 0 {
+		s.timedSince = s.entries[position].sentAt
+	}
 	if len(s.buffer) == 0 && cap(s.buffer) > maxUnackedBytes/2 {
 		s.buffer, s.entries = nil, nil
 	}
 }
 
-func (s *Stream) computeOffset(position int) (offset int) {
-	for _, earlier := range s.entries[:position] {
-		offset += int(earlier.size)
+func (s *Stream) countBytes(start, end int) (byteCount int) {
+	for _, counted := range s.entries[start:end] {
+		byteCount += int(counted.size)
 	}
-	return offset
+	return byteCount
 }
 
 // ReceiveSocketMessage handles a message of the WebSocket, and returns it if it is a Control.
@@ -232,19 +265,19 @@ func (s *Stream) ReceiveDatagram(now Millis, datagram []byte) {
 	}
 	if ackedCount > 0 {
 		s.discardEntries(int(ackedCount))
-		s.cleanAckCount++
+	}
+	if received.flags&flagIsOverdue != 0 && ackedCount >= 0 && s.sentCount > 0 {
+		s.entries[0].isTimed, s.timedSince, s.reportedIndex = true, s.entries[0].sentAt, s.firstIndex
 	}
 	// The added millisecond covers the rounding of the clock readings.
 	if sample := Millis(uint16(now+1) - received.echo); received.flags&flagHasEcho != 0 && sample <= maxRoundTrip {
 		s.roundTrip.addSample(sample)
 		if s.state == pathDown && ackedCount >= 0 && !s.roundTrip.isQueueing() {
-			s.state, s.testAt, s.sentCount, s.repairCount = pathUp, Never, 0, 0
+			s.state, s.testAt, s.timedSince, s.sentCount, s.repairCount = pathUp, Never, Never, 0, 0
 		}
 	}
-	for index := received.firstIndex; len(messages) > 0; index++ {
-		var message Message
-		message, messages, _ = parseMessage(messages) // parseHeader has checked it.
-		s.receiver.addMessage(index, message, s.output)
+	if endsReport := s.receiver.addDatagram(now, received, messages, s.output); endsReport {
+		s.ackAt, s.echoOffset = now, Millis(received.sentAt)-now
 	}
 }
 
@@ -261,12 +294,12 @@ func (s *Stream) NextDeadline() Millis {
 
 func (s *Stream) computeRepairTime() Millis {
 	switch {
-	case s.sentCount == 0:
+	case s.timedSince == Never:
 		return Never
 	case s.repairCount > 0:
 		return s.repairAt
 	}
-	return s.entries[0].sentAt + s.getAckTimeout()
+	return s.timedSince + s.getAckTimeout()
 }
 
 func (s *Stream) getAckTimeout() Millis { return s.roundTrip.getTimeout() + s.role.peerAckDelay }
@@ -286,7 +319,9 @@ func (s *Stream) Advance(now Millis) {
 		}
 	}
 	if isTestDue && s.canRepeatAll(now) {
-		s.sendMessages(now, flagIsUrgent, 0, maxRepairDatagrams)
+		s.sendRepair(now)
+	} else if s.role.reportsOverdue && s.receiver.takeReport(now) {
+		s.sendDatagram(now, flagIsOverdue, 0, 0)
 	} else if isTestDue || now >= s.ackAt {
 		s.sendDatagram(now, 0, 0, 0)
 	}
@@ -301,8 +336,8 @@ func (s *Stream) canRepeatAll(now Millis) bool {
 
 // sendRecentMessages sends the new messages, after those of the redundancy window that fit into the same datagram.
 func (s *Stream) sendRecentMessages(now Millis) {
-	start, byteCount := s.sentCount, s.computeOffset(s.flushedCount)-s.computeOffset(s.sentCount)
-	for ; start > 0 && s.cleanAckCount < s.role.cleanAckCount && !s.roundTrip.isQueueing(); start-- {
+	start, byteCount := s.sentCount, s.countBytes(s.sentCount, s.flushedCount)
+	for ; start > 0 && s.cleanFlushCount < s.role.cleanFlushCount && !s.roundTrip.isQueueing(); start-- {
 		earlier := s.entries[start-1]
 		if byteCount += int(earlier.size); byteCount > maxMessageBytes || now-earlier.sentAt >= s.role.redundancyWindow {
 			break
@@ -311,19 +346,22 @@ func (s *Stream) sendRecentMessages(now Millis) {
 	if s.repairCount == repairRoundCount && s.canRepeatAll(now) {
 		start = 0
 	}
-	s.markSent(now)
 	var flags byte
-	s.repeatAt = Never
-	for _, recent := range s.entries[start:s.sentCount] {
-		if recent.isUrgent {
-			flags = flagIsUrgent
-		}
+	if now >= min(s.announcedAt, s.nextAt, s.timedAt+ackRequestInterval) || len(s.buffer) > maxUnackedBytes/4 {
+		flags = flagNeedsAck
 	}
-	if flags != 0 && s.role.repeatsTail {
+	s.markSent(now, flags != 0)
+	s.repeatAt, s.announcedAt = Never, s.nextAt
+	s.cleanFlushCount++
+	isUrgent := slices.ContainsFunc(s.entries[start:s.sentCount], func(recent entry) bool { return recent.isUrgent })
+	if isUrgent {
+		flags |= flagIsUrgent
+	}
+	if isUrgent && s.role.repeatsTail {
 		s.repeatAt = now + tailRepeatDelay
 	}
 	s.sendMessages(now, flags, start, math.MaxInt)
-	if flags == 0 {
+	if !isUrgent {
 		return
 	}
 	if now >= s.coldAt && !s.roundTrip.isQueueing() {
@@ -334,15 +372,18 @@ func (s *Stream) sendRecentMessages(now Millis) {
 	s.coldAt = now + minColdTime
 }
 
-func (s *Stream) markSent(now Millis) {
+func (s *Stream) markSent(now Millis, isTimed bool) {
 	for ; s.sentCount < s.flushedCount; s.sentCount++ {
-		s.entries[s.sentCount].sentAt = now
+		sent := &s.entries[s.sentCount]
+		if sent.sentAt, sent.isTimed = now, isTimed; isTimed {
+			s.timedSince, s.timedAt = min(s.timedSince, now), now
+		}
 	}
 }
 
 func (s *Stream) repairMessages(now Millis) {
 	round := s.repairCount
-	s.cleanAckCount = 0
+	s.cleanFlushCount = 0
 	if round == repairRoundCount {
 		s.FallBack(now)
 		s.testAt = now
@@ -354,12 +395,16 @@ func (s *Stream) repairMessages(now Millis) {
 	if round > 0 && (s.roundTrip.isQueueing() || !s.output.AllowsRepeatedRepair()) {
 		return
 	}
-	if round > 0 && s.role.sendsProbes {
-		for range round + 1 {
+	if s.role.sendsProbes && (round > 0 || s.reportedIndex == s.firstIndex && s.output.AllowsRepeatedRepair()) {
+		for range probeCount {
 			s.sendDatagram(now, 0, 0, 0)
 		}
 	}
-	s.sendMessages(now, flagIsUrgent, 0, maxRepairDatagrams)
+	s.sendRepair(now)
+}
+
+func (s *Stream) sendRepair(now Millis) {
+	s.sendMessages(now, flagIsUrgent|flagNeedsAck, 0, maxRepairDatagrams)
 }
 
 // sendMessages packs the entries from start to sentCount into at most datagramCount datagrams.
@@ -369,20 +414,29 @@ func (s *Stream) sendMessages(now Millis, flags byte, start, datagramCount int) 
 		for byteCount := int32(0); end < s.sentCount && byteCount+s.entries[end].size <= maxMessageBytes; end++ {
 			byteCount += s.entries[end].size
 		}
-		s.sendDatagram(now, flags|flagNeedsAck, start, end)
+		s.sendDatagram(now, flags, start, end)
 		start = end
 	}
 }
 
 // sendDatagram sends the entries from start to end, which may be none.
 func (s *Stream) sendDatagram(now Millis, flags byte, start, end int) {
-	sent := header{flags, uint16(now), 0, s.receiver.receivedCount, s.firstIndex + int64(start)}
+	sent := header{
+		flags: flags, sentAt: uint16(now), receivedCount: s.receiver.receivedCount, firstIndex: s.firstIndex + int64(start),
+	}
+	if s.announcedAt > now {
+		sent.nextDelay = uint8(min(s.announcedAt-now, math.MaxUint8))
+	}
 	if s.state == pathDown {
 		sent.flags |= flagNeedsAck
 	}
 	if s.ackAt != Never {
 		sent.flags, sent.echo, s.ackAt = sent.flags|flagHasEcho, uint16(now+s.echoOffset), Never
 	}
-	s.datagram = append(sent.appendTo(s.datagram[:0]), s.buffer[s.computeOffset(start):s.computeOffset(end)]...)
+	var messages []byte
+	if start < end {
+		messages = s.buffer[len(s.buffer)-s.countBytes(start, len(s.entries)):][:s.countBytes(start, end)]
+	}
+	s.datagram = append(sent.appendTo(s.datagram[:0]), messages...)
 	s.output.SendDatagram(s.datagram)
 }

@@ -192,6 +192,9 @@ func runRandomSteps(t *testing.T, gateway, page *testEnd, random *rand.Rand, ste
 				size := random.IntN(20) + random.IntN(30)/29*random.IntN(maxSize)
 				messages = append(messages, Message{random.IntN(2) == 0, bytes.Repeat([]byte{'a' + byte(step%26)}, size)})
 			}
+			if end == gateway {
+				end.stream.AnnounceNext(Millis(min(random.IntN(4), 1)) * (end.readMillis() + Millis(random.IntN(100))))
+			}
 			expected[end.peer] = append(expected[end.peer], messages...)
 			end.send(messages...)
 			runFor(end.scheduler, time.Duration(random.IntN(60))*time.Millisecond)
@@ -221,6 +224,9 @@ func measureDelays(sender *testEnd, framesPerBatch int, duration time.Duration) 
 	}
 	for end := scheduler.Now().Add(duration); scheduler.Now() < end; {
 		content := binary.BigEndian.AppendUint64(make([]byte, 0, frameSize), uint64(scheduler.Now()))
+		if sender.timer != nil {
+			sender.stream.AnnounceNext(ConvertToMillis(scheduler.Now().Add(time.Duration(framesPerBatch) * frameDuration)))
+		}
 		sender.send(slices.Repeat([]Message{{true, content[:frameSize]}}, framesPerBatch)...)
 		runFor(scheduler, time.Duration(framesPerBatch)*frameDuration)
 	}
@@ -258,9 +264,10 @@ func TestCleanLinkSendsOneDatagramPerBatchAndKeepsItsSocketInUse(t *testing.T) {
 	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
 	gateway.datagramCount, page.datagramCount = 0, 0
 	batchCount := len(measureDelays(gateway, 4, time.Minute)) / 4
-	require.Equal(t, []int{batchCount + coldCopyCount - 1, batchCount}, []int{gateway.datagramCount, page.datagramCount})
+	require.InDelta(t, batchCount+coldCopyCount-1, gateway.datagramCount, probeCount+1, "the last announcement is wrong")
+	require.InDelta(t, batchCount/5, page.datagramCount, maxReportCount+2, "every fifth batch is acknowledged")
 	require.Equal(t, 3, gateway.socketMessageCount)
-	require.GreaterOrEqual(t, gateway.stream.cleanAckCount, GatewayRole.cleanAckCount, "the redundancy has stopped")
+	require.GreaterOrEqual(t, gateway.stream.cleanFlushCount, GatewayRole.cleanFlushCount, "the redundancy has stopped")
 }
 
 func TestSenderWithoutBudgetRepairsOnceAndThenUsesTheSocket(t *testing.T) {

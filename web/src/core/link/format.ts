@@ -1,12 +1,12 @@
 // The datagrams of a link. internal/network/pagelink/format.go describes them.
 
 const MAX_DATAGRAM_SIZE = 1170;
-const FIXED_HEADER_SIZE = 5;
+const FIXED_HEADER_SIZE = 6;
 /** The room for encoded messages. Each varint of the header takes at most 8 bytes. */
 export const MAX_MESSAGE_BYTES = MAX_DATAGRAM_SIZE - FIXED_HEADER_SIZE - 2 * 8;
 const VARINT_BASE = 128;
 
-export const Flag = { needsAck: 1, hasEcho: 2, isUrgent: 4 } as const;
+export const Flag = { needsAck: 1, hasEcho: 2, isUrgent: 4, isOverdue: 8 } as const;
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 /** One WebSocket message. The binary ones are audio. */
@@ -17,6 +17,8 @@ export interface Header {
   /** The low 16 bits of the sender's clock, and the peer's sentAt plus the time since its arrival. */
   sentAt: number;
   echo: number;
+  /** The milliseconds within which further messages follow, or zero if that is unknown. */
+  nextDelay: number;
   /** Acknowledges the peer's messages below this index. */
   receivedCount: number;
   firstIndex: number;
@@ -39,8 +41,8 @@ export function encodeMessage(message: Message): Bytes {
 }
 
 export function encodeDatagram(header: Header, encodedMessages: Bytes[]): Bytes {
-  const { flags, sentAt, echo, receivedCount, firstIndex } = header;
-  const fixedFields = [flags, sentAt >> 8, sentAt, echo >> 8, echo];
+  const { flags, sentAt, echo, nextDelay, receivedCount, firstIndex } = header;
+  const fixedFields = [flags, sentAt >> 8, sentAt, echo >> 8, echo, nextDelay];
   return joinParts([fixedFields, encodeVarint(receivedCount), encodeVarint(firstIndex), ...encodedMessages]);
 }
 
@@ -62,7 +64,7 @@ export function parseDatagram(datagram: Bytes): (Header & { messages: Message[] 
     return undefined;
   const view = new DataView(datagram.buffer, datagram.byteOffset);
   const [flags, sentAt, echo] = [view.getUint8(0), view.getUint16(1), view.getUint16(3)];
-  return { flags, sentAt, echo, receivedCount, firstIndex, messages };
+  return { flags, sentAt, echo, nextDelay: view.getUint8(5), receivedCount, firstIndex, messages };
 }
 
 /** What a browser needs to connect to a gateway's UDP port. */

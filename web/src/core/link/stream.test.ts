@@ -52,7 +52,7 @@ test("the page's end of a link has the outputs of the Go implementation", () => 
   expect(lines).toEqual(expectedLines);
 });
 
-test.each([[[]], [[0]], [[0, 0, 0, 0, 0, 0]], [[0, 0, 0, 0, 0, 0, 0, 6, 1]], [Array(80).fill(255)]])(
+test.each([[[]], [[0]], [[0, 0, 0, 0, 0, 0, 0]], [[0, 0, 0, 0, 0, 0, 0, 0, 6, 1]], [Array(80).fill(255)]])(
   "the malformed datagram %j is ignored",
   (bytes: number[]) => expect(parseDatagram(new Uint8Array(bytes))).toBeUndefined(),
 );

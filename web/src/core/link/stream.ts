@@ -10,6 +10,7 @@ import {
   parseDatagram,
   type Bytes,
   type Control,
+  type Header,
   type Message,
 } from "./format";
 import { MAX_ROUND_TRIP_MS, RoundTrip } from "./round_trip";
@@ -18,6 +19,7 @@ const MAX_UNACKED_BYTES = 16 * 1024;
 const REPAIR_ROUND_COUNT = 4;
 const REPAIR_INTERVAL_MS = 15;
 const MAX_REPAIR_DATAGRAMS = 3;
+const MAX_REPORT_COUNT = 4;
 const MAX_REPEAT_AGE_MS = 1000;
 const MIN_COLD_TIME_MS = 1000;
 const COLD_COPY_COUNT = 3;
@@ -65,6 +67,11 @@ export class Stream {
   private echoOffset: number | undefined;
   private receivedCount = 0;
   private peerSocketIndex = 0;
+  /** Follows the highest message that a datagram has had. That one is overdue from dueAt on. */
+  private endIndex = 0;
+  private dueAt = Infinity;
+  private reportCount = 0;
+  private reportAt = 0;
   private readonly earlyMessages = new Map<number, Message>();
 
   constructor(private readonly output: StreamOutput) {}
@@ -149,9 +156,7 @@ export class Stream {
         this.sentCount = this.repairCount = 0;
       }
     }
-    received.messages.forEach((message, position) =>
-      this.addMessage(received.firstIndex + position, message),
-    );
+    if (this.addDatagram(now, received)) this.echoOffset = received.sentAt - now;
   }
 
   /** Sends the datagrams that are due. */
@@ -165,7 +170,35 @@ export class Stream {
       this.testInterval *= 2;
     }
     if (isTestDue && this.canRepeatAll(now)) this.sendMessages(now, Flag.isUrgent, 0, MAX_REPAIR_DATAGRAMS);
+    else if (this.takeReport(now)) this.sendDatagram(now, Flag.isOverdue, 0, 0);
     else if (isTestDue || this.echoOffset !== undefined) this.sendDatagram(now, 0, 0, 0);
+  }
+
+  /** Returns whether a message has arrived that was reported as overdue, and whose sender thus times it. */
+  private addDatagram(
+    now: number,
+    { firstIndex, messages, nextDelay }: Header & { messages: Message[] },
+  ): boolean {
+    if (messages.length === 0) return false;
+    const previousCount = this.receivedCount;
+    messages.forEach((message, position) => this.addMessage(firstIndex + position, message));
+    const endsReport = this.reportAt !== 0 && this.receivedCount > previousCount;
+    if (firstIndex + messages.length > this.endIndex) {
+      this.endIndex = firstIndex + messages.length;
+      this.dueAt = nextDelay === 0 ? Infinity : now + nextDelay;
+      this.reportCount = 0;
+    }
+    if (endsReport) this.reportCount = this.reportAt = 0;
+    return endsReport;
+  }
+
+  /** Returns whether to tell the gateway now that the next message is overdue. */
+  private takeReport(now: number): boolean {
+    const isOverdue = this.receivedCount < this.endIndex || now >= this.dueAt;
+    if (!isOverdue || this.reportCount === MAX_REPORT_COUNT || now < this.reportAt) return false;
+    this.reportCount++;
+    this.reportAt = now + REPAIR_INTERVAL_MS;
+    return true;
   }
 
   private addMessage(index: number, message: Message): void {
@@ -264,6 +297,7 @@ export class Stream {
         flags | (this.state === "down" ? Flag.needsAck : 0) | (echoOffset === undefined ? 0 : Flag.hasEcho),
       sentAt: now & 0xffff,
       echo: echoOffset === undefined ? 0 : (now + echoOffset) & 0xffff,
+      nextDelay: 0,
       receivedCount,
       firstIndex: this.firstIndex + start,
     };
