@@ -215,6 +215,9 @@ func (l *Loop) AttachFeed(key uint64, server *eventloop.Port, serverName string,
 	}
 }
 
+// GetEventLoop returns the loop under l, on which a gateway runs its users' links too.
+func (l *Loop) GetEventLoop() *eventloop.Loop { return l.events }
+
 // BusyTime returns for how long the loop has been busy, or zero once it has stopped. Any other goroutine may use it.
 func (l *Loop) BusyTime() (busyTime time.Duration) {
 	_ = l.events.Call(func() { busyTime = l.events.BusyTime() })

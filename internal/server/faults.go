@@ -3,6 +3,7 @@ package server
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -14,13 +15,14 @@ import (
 )
 
 // faultInjector impairs the datagrams to and from other servers, and limits the rate of all datagrams.
-// It belongs to the event loop.
+// It belongs to the event loop, except for applyPacketLimit.
 type faultInjector struct {
 	memberByAddress map[netip.AddrPort]*overlay.Member
 	site            string
 	isolation       admin.Isolation
 	directLink      netem.Link
 	interSiteLink   netem.Link
+	limitMutex      sync.Mutex
 	packetLimit     netem.PacketLimit
 }
 
@@ -41,24 +43,39 @@ func installFaultInjector(
 		recordMember(member.ID)
 	}
 	ring.OnMemberChange(recordMember)
-	port.SetImpairment(eventloop.Impairment{
+	impairment := eventloop.Impairment{
 		Inbound: func(source netip.AddrPort, _ int) netem.Delivery {
 			return injector.transmit(source, &injector.directLink)
 		},
 		Outbound: func(peer netip.AddrPort, _ int) (netem.Delivery, *eventloop.Port) {
 			return injector.transmit(peer, &injector.interSiteLink), nil
 		},
-	})
+	}
+	if config.LinkPacketsPerSecond > 0 {
+		impairment.RemoteOutbound = func() netem.Delivery {
+			if wait, isWithinLimit := injector.applyPacketLimit(); isWithinLimit {
+				return new(netem.Link).Transmit().AddDelay(wait)
+			}
+			return netem.Delivery{}
+		}
+	}
+	port.SetImpairment(impairment)
 	return injector
 }
 
 func (f *faultInjector) setIsolation(isolation admin.Isolation) { f.isolation = isolation }
 
-func (f *faultInjector) transmit(peer netip.AddrPort, linkToOtherSite *netem.Link) netem.Delivery {
-	wait, isWithinLimit := time.Duration(0), true
-	if f.packetLimit.PacketsPerSecond > 0 { // Reading the clock for each datagram would distort other benchmarks.
-		wait, isWithinLimit = f.packetLimit.Transmit(time.Duration(eventloop.Now()))
+func (f *faultInjector) applyPacketLimit() (wait time.Duration, isWithinLimit bool) {
+	if f.packetLimit.PacketsPerSecond <= 0 { // Reading the clock for each datagram would distort other benchmarks.
+		return 0, true
 	}
+	f.limitMutex.Lock()
+	defer f.limitMutex.Unlock()
+	return f.packetLimit.Transmit(time.Duration(eventloop.Now()))
+}
+
+func (f *faultInjector) transmit(peer netip.AddrPort, linkToOtherSite *netem.Link) netem.Delivery {
+	wait, isWithinLimit := f.applyPacketLimit()
 	switch member := f.memberByAddress[peer]; {
 	case !isWithinLimit:
 		return netem.Delivery{}

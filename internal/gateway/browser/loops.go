@@ -11,6 +11,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/network/eventloop"
+	"ringtalk/internal/network/pagelink"
 )
 
 // minPagesPerLoop is how many pages each loop has before a further one starts. They need about a tenth of a core, and
@@ -31,6 +32,7 @@ type loopPool struct {
 
 type pageLoop struct {
 	*client.Loop
+	links           *pagelink.Driver
 	feedKey         uint64
 	serverAddress   string
 	encodedFrame    []byte
@@ -75,7 +77,7 @@ func (p *loopPool) startLoop() (*pageLoop, error) {
 	loop := &pageLoop{Loop: started, feedKey: binary.BigEndian.Uint64(key[:]) | 1}
 	err = p.config.CallNode(func() {
 		self := p.config.Node.ListServers()[0]
-		loop.serverAddress = self.Address.String()
+		loop.serverAddress, loop.links = self.Address.String(), p.config.Links.NewDriver(loop.GetEventLoop())
 		p.config.Node.AddLocalOutput(loop.feedKey, loop.AttachFeed(loop.feedKey, p.config.Port, self.Name, self.Address))
 	})
 	if err != nil {

@@ -15,7 +15,7 @@ func (s *session) markAuthenticated() {
 		return
 	}
 	s.isAuthenticated.Store(true)
-	s.page.socket.MarkAuthenticated()
+	s.page.socket.MarkAuthenticated(s.loop.links)
 	s.page.socket.SetReadLimit(maxAuthenticatedMessageSize)
 	s.page.gateway.addSession(s)
 	s.queueServers()

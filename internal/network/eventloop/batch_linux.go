@@ -78,6 +78,8 @@ func (b *batch) receiveFrom(s *socket, maxCount int) {
 
 // sendTo empties the batch. A datagram that the kernel refuses is lost, and does not affect the others.
 func (b *batch) sendTo(s *socket) (failedCount int) {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
 	for index := 0; index < b.count; {
 		sentCount := transfer(unix.SYS_SENDMMSG, s.descriptor, b.headers[index:b.count])
 		if sentCount == 0 {

@@ -16,6 +16,8 @@ type Impairment struct {
 	Inbound func(source netip.AddrPort, size int) netem.Delivery
 	// Outbound also returns the result of OpenAlias from which the datagram leaves, or nil.
 	Outbound func(destination netip.AddrPort, size int) (netem.Delivery, *Port)
+	// RemoteOutbound replaces Outbound for the datagrams of a RemoteSender, on whose loop it is called.
+	RemoteOutbound func() netem.Delivery
 }
 
 // OpenAlias gives p's machine a further address, as a NAT does. The alias has its own

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,11 @@ const (
 	unsplitReadLimit = 1024
 )
 
-type socketHandle struct{ descriptor int }
+type socketHandle struct {
+	// descriptor is -1 after the close. Other goroutines than the loop's hold closeMutex while they use it.
+	descriptor int
+	closeMutex sync.RWMutex
+}
 
 // poller moves batches of datagrams between sockets and ports. It watches its first socket directly
 // and only the others through epoll, which adds a callback to every datagram sent or received.
@@ -137,6 +142,8 @@ func (p *poller) closeSocket(s *socket) {
 }
 
 func (s *socket) closeDescriptor() {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
 	unix.Close(s.descriptor)
 	s.descriptor = -1
 }

@@ -20,3 +20,6 @@ func (l *Loop) PostAsync(call func()) {
 		go func() { _ = l.Post(call) }() // It fails only after Stop.
 	}
 }
+
+// CountEvents tells the pacer of count further events that one posted call has handled.
+func (l *Loop) CountEvents(count int) { l.pacer.eventCount += count }

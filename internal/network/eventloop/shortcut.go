@@ -110,7 +110,7 @@ func (m *mailbox) drain() {
 	m.mutex.Unlock()
 	for remainder := m.drained; len(remainder) > 0; {
 		end := mailboxHeaderSize + int(binary.BigEndian.Uint16(remainder[4:]))
-		m.receiver.pacer.eventCount++
+		m.receiver.CountEvents(1)
 		m.deliver(binary.BigEndian.Uint32(remainder), remainder[mailboxHeaderSize:end:end])
 		remainder = remainder[end:]
 	}

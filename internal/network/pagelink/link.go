@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -26,7 +27,8 @@ const (
 	socketReadTimeout = 24 * time.Hour
 )
 
-// Link is the gateway's end of a link. One goroutine may use Read, and any the rest. Only Read and Ping block.
+// Link is the gateway's end of a link. One goroutine may use Read, and any the rest. Only Read, Ping and
+// MarkAuthenticated block.
 type Link struct {
 	server *Server
 	socket *wsconn.Socket
@@ -34,19 +36,21 @@ type Link struct {
 	isReadable, isWritable chan struct{}
 	// readTimer belongs to Read. It is nil before the first call.
 	readTimer *time.Timer
-	// session, timer and isCounted belong to the server's loop. The first two are nil before the offer.
-	session   *rtpconn.Session
-	timer     *clock.Timer
-	isCounted bool
+	// session belongs to the server's loop. It and driver are nil before the offer.
+	session *rtpconn.Session
+	driver  *Driver
 
-	mutex                            sync.Mutex
-	stream                           *Stream
-	isDue, isAuthenticated, isClosed bool
-	hasSocketOutput                  bool
-	peerFingerprint                  string
-	unread                           []Message
-	unreadBytes                      int
-	readErr                          error
+	mutex  sync.Mutex
+	stream Stream
+	// channel and timer are nil until the handshake is complete. timer fires at deadline.
+	channel                                                     *rtpconn.Channel
+	route                                                       eventloop.Route
+	timer                                                       *clock.Timer
+	deadline                                                    Millis
+	isDue, isClosed, isCounted, hasSocketOutput, hasFingerprint bool
+	unread                                                      []Message
+	unreadBytes                                                 int
+	readErr                                                     error
 	// isReadWaiting says that Read has returned all messages, and that its caller has finished with them.
 	isReadWaiting bool
 	deliveredAt   clock.Time
@@ -56,17 +60,40 @@ type Link struct {
 // NewLink returns a link that takes over socket. It is safe for concurrent use.
 func (s *Server) NewLink(socket *wsconn.Socket) *Link {
 	l := &Link{server: s, socket: socket, isReadable: make(chan struct{}, 1), isWritable: make(chan struct{}, 1)}
-	l.stream = NewStream(GatewayRole, (*linkOutput)(l))
+	l.stream, l.deadline = *NewStream(GatewayRole, (*linkOutput)(l)), Never
 	return l
 }
 
-// MarkAuthenticated protects the socket's slot, and offers the page the datagram path.
-func (l *Link) MarkAuthenticated() {
+// MarkAuthenticated protects the socket's slot, and offers the page the datagram path, which driver will run.
+// It waits for the server's loop. Call it at most once, before Close.
+func (l *Link) MarkAuthenticated(driver *Driver) {
 	l.socket.MarkAuthenticated()
-	l.mutex.Lock()
-	defer l.unlock()
-	l.isAuthenticated = true
-	l.scheduleAdvance()
+	port := l.server.port
+	var offer rtpconn.Offer
+	err := port.Loop().Call(func() {
+		l.driver, l.session = driver, l.server.endpoint.OpenSession(rtpconn.Handler{
+			OnOpen: func(channel *rtpconn.Channel, address netip.AddrPort) {
+				route := port.FindRoute(address)
+				driver.loop.PostAsync(func() { l.openPath(channel, route) })
+			},
+			OnPacket: func(source netip.AddrPort, packet []byte) { driver.queuePacket(l, port.FindRoute(source), packet) },
+		})
+		offer = l.session.BuildOffer(l.server.getAddress())
+	})
+	if err == nil {
+		l.mutex.Lock()
+		defer l.unlock()
+		(*linkOutput)(l).WriteSocket(Control{Offer: &offer}.Encode())
+	}
+}
+
+// useSession runs operation on the server's loop, if the link has a session by then.
+func (l *Link) useSession(operation func(*rtpconn.Session)) {
+	l.server.port.Loop().PostAsync(func() {
+		if l.session != nil {
+			operation(l.session)
+		}
+	})
 }
 
 // SetInlineHandler offers handle each message that arrives while Read is waiting, which saves a wake-up. Read returns
@@ -169,9 +196,9 @@ func (l *Link) readSocket() {
 		l.mutex.Lock()
 		if l.readErr = cmp.Or(l.readErr, err); l.readErr != nil {
 			sendSignal(l.isReadable)
-		} else if control := l.stream.ReceiveSocketMessage(message); control.Fingerprint != "" {
-			l.peerFingerprint = control.Fingerprint
-			l.scheduleAdvance()
+		} else if control := l.stream.ReceiveSocketMessage(message); control.Fingerprint != "" && !l.hasFingerprint {
+			l.hasFingerprint = true
+			l.useSession(func(session *rtpconn.Session) { session.SetPeerFingerprint(control.Fingerprint) })
 		}
 		for l.unreadBytes >= maxUnreadBytes && l.readErr == nil {
 			l.mutex.Unlock()
@@ -198,6 +225,7 @@ func (l *Link) Abort() {
 // Close releases the link. Call it once, after the last Read.
 func (l *Link) Close() {
 	l.Abort()
+	l.useSession((*rtpconn.Session).Close)
 	l.socket.Close()
 }
 
@@ -212,67 +240,64 @@ func (l *Link) unlock() {
 
 // scheduleAdvance requires the mutex.
 func (l *Link) scheduleAdvance() {
-	if !l.isDue && l.isAuthenticated {
+	if !l.isDue && l.channel != nil {
 		l.isDue = true
-		l.server.scheduleLink(l)
+		l.driver.scheduleLink(l)
 	}
 }
 
-// advance does all that belongs to the server's loop.
+// openPath and the following methods belong to the driver's loop.
+func (l *Link) openPath(channel *rtpconn.Channel, route eventloop.Route) {
+	l.mutex.Lock()
+	defer l.unlock()
+	l.channel, l.route, l.timer = channel, route, l.driver.loop.Scheduler().NewTimer(l.handleTimer)
+	l.stream.OpenPath(l.readMillis())
+	l.advanceStream()
+}
+
+func (l *Link) readMillis() Millis { return ConvertToMillis(l.driver.loop.Scheduler().Now()) }
+
+func (l *Link) receivePacket(route eventloop.Route, packet []byte) {
+	l.mutex.Lock()
+	defer l.unlock()
+	if l.isClosed || l.channel == nil || l.unreadBytes >= maxUnreadBytes {
+		return
+	}
+	if datagram := l.channel.Open(packet); datagram != nil {
+		l.route = route
+		l.stream.ReceiveDatagram(l.readMillis(), datagram)
+		l.advanceStream()
+	}
+}
+
+func (l *Link) handleTimer() {
+	l.mutex.Lock()
+	defer l.unlock()
+	l.deadline = Never
+	l.advanceStream()
+}
+
 func (l *Link) advance() {
 	l.mutex.Lock()
 	defer l.unlock()
 	l.isDue = false
-	switch {
-	case l.isClosed && l.session != nil:
-		l.session.Close()
-	case l.isClosed:
-		return
-	case l.session == nil:
-		l.offerSession()
-	case l.peerFingerprint != "":
-		l.session.SetPeerFingerprint(l.peerFingerprint)
-		l.peerFingerprint = ""
-	}
 	l.advanceStream()
-}
-
-func (l *Link) offerSession() {
-	l.timer = l.server.scheduler.NewTimer(func() { l.updateStream(func(Millis) {}) })
-	l.session = l.server.endpoint.OpenSession(rtpconn.Handler{
-		OnOpen: func() { l.updateStream(l.stream.OpenPath) },
-		OnPayload: func(datagram []byte) {
-			l.updateStream(func(now Millis) {
-				if l.unreadBytes < maxUnreadBytes {
-					l.stream.ReceiveDatagram(now, datagram)
-				}
-			})
-		},
-	})
-	(*linkOutput)(l).WriteSocket(Control{Offer: new(l.session.BuildOffer(l.server.getAddress()))}.Encode())
-}
-
-// updateStream runs operation on the server's loop, unless the link is closed.
-func (l *Link) updateStream(operation func(now Millis)) {
-	l.mutex.Lock()
-	defer l.unlock()
-	if !l.isClosed {
-		operation(ConvertToMillis(l.server.scheduler.Now()))
-		l.advanceStream()
-	}
 }
 
 func (l *Link) advanceStream() {
 	deadline := Never
 	if !l.isClosed {
-		l.stream.Advance(ConvertToMillis(l.server.scheduler.Now()))
+		l.stream.Advance(l.readMillis())
 		deadline = l.stream.NextDeadline()
 	}
-	if deadline == Never {
+	switch {
+	case deadline == l.deadline:
+	case deadline == Never:
 		l.timer.Stop()
-	} else {
+	default:
 		l.timer.ResetAt(deadline.ConvertToTime())
 	}
+	l.deadline = deadline
 	if l.isCounted != l.stream.UsesDatagrams() {
 		if l.isCounted = !l.isCounted; l.isCounted {
 			l.server.stats.linkCount.Add(1)
@@ -293,7 +318,7 @@ func (o *linkOutput) WriteSocket(message Message) {
 func (o *linkOutput) SendDatagram(datagram []byte) {
 	o.server.stats.sentCount.Add(1)
 	o.socket.CountWrite()
-	o.session.SendPayload(datagram)
+	o.driver.sender.SendDatagram(o.route, o.channel.Seal(datagram))
 }
 
 func (o *linkOutput) Deliver(message Message) {
@@ -307,10 +332,10 @@ func (o *linkOutput) Deliver(message Message) {
 }
 
 func (o *linkOutput) AllowsRepeatedRepair() bool {
-	if o.server.repairBudget < repairRoundCost {
+	if o.driver.repairBudget < repairRoundCost {
 		return false
 	}
-	o.server.repairBudget -= repairRoundCost
+	o.driver.repairBudget -= repairRoundCost
 	return true
 }
 

@@ -49,6 +49,10 @@ func startTestPage(t *testing.T) *testPage {
 	server, err := NewServer(port, &p.node, port.Address)
 	require.NoError(t, err)
 	port.Attach(server)
+	driverLoop, err := eventloop.New(eventloop.Config{})
+	require.NoError(t, err)
+	driver := server.NewDriver(driverLoop)
+	go func() { _ = driverLoop.Run(t.Context()) }()
 	go func() { _ = loop.Run(t.Context()) }()
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -67,7 +71,7 @@ func startTestPage(t *testing.T) *testPage {
 	require.NoError(t, err)
 	p.link = <-links
 	t.Cleanup(p.link.Close)
-	p.link.MarkAuthenticated()
+	p.link.MarkAuthenticated(driver)
 	control, _ := parseControl(Message{Content: []byte(p.readSocket())})
 	p.offer = *control.Offer
 	p.udp, err = net.Dial("udp", port.Address().String())

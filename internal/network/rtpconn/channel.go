@@ -44,9 +44,13 @@ func (c *Channel) SealReport(report []byte) ([]byte, error) {
 	return c.local.EncryptRTCP(nil, report, nil)
 }
 
+func hasPayload(packet []byte) bool {
+	return len(packet) >= rtpHeaderSize && packet[0] == rtpFirstByte && packet[1]&payloadTypeMask == payloadType
+}
+
 // Open decrypts packet in place. It returns nil for RTCP, and for a packet that is forged or replayed.
 func (c *Channel) Open(packet []byte) []byte {
-	if len(packet) < rtpHeaderSize || packet[0] != rtpFirstByte || packet[1]&payloadTypeMask != payloadType {
+	if !hasPayload(packet) {
 		return nil
 	}
 	// The library keeps a state for each source, so a peer may have only the one of its first authentic packet.

@@ -33,16 +33,16 @@ type Offer struct {
 
 // Handler receives the events of a session.
 type Handler struct {
-	// OnOpen says that SendPayload can be used.
-	OnOpen func()
-	// OnPayload must not retain payload.
-	OnPayload func(payload []byte)
+	// OnOpen takes over the channel to the peer, whose latest address is given.
+	OnOpen func(channel *Channel, address netip.AddrPort)
+	// OnPacket gets the input of Channel.Open. source has passed a connectivity check. It must not retain packet.
+	OnPacket func(source netip.AddrPort, packet []byte)
 }
 
 // Endpoint has the sessions of one UDP port. It and its sessions belong to one goroutine.
 type Endpoint struct {
 	sender            machine.Sender
-	post              func(operation func()) error
+	post              func(operation func())
 	certificate       *Certificate
 	sessionsByUser    map[string]*Session
 	sessionsByAddress map[netip.AddrPort]*Session
@@ -55,16 +55,16 @@ type Session struct {
 	endpoint                        *Endpoint
 	handler                         Handler
 	user, password, peerFingerprint string
-	// addresses has those from which a valid binding request came, oldest first. The session sends to address.
+	// addresses has those from which a valid binding request came, oldest first. The handshake uses address.
 	addresses []netip.AddrPort
 	address   netip.AddrPort
-	// handshake is nil before its start and after its success, which sets channel.
+	// handshake is nil before its start and after its success, which sets isOpen.
 	handshake *Handshake
-	channel   *Channel
+	isOpen    bool
 }
 
 // NewEndpoint returns an endpoint without sessions. Other goroutines use post to run an operation on the endpoint's.
-func NewEndpoint(sender machine.Sender, post func(operation func()) error) (*Endpoint, error) {
+func NewEndpoint(sender machine.Sender, post func(operation func())) (*Endpoint, error) {
 	certificate, err := NewCertificate()
 	return &Endpoint{
 		sender: sender, post: post, certificate: certificate,
@@ -98,11 +98,8 @@ func (e *Endpoint) HandleDatagram(source netip.AddrPort, datagram []byte) bool {
 	case s.handshake != nil && IsHandshake(datagram):
 		s.address = source
 		s.handshake.HandleDatagram(datagram)
-	case s.channel != nil:
-		if payload := s.channel.Open(datagram); payload != nil {
-			s.address = source
-			s.handler.OnPayload(payload)
-		}
+	case s.isOpen && hasPayload(datagram):
+		s.handler.OnPacket(source, datagram)
 	}
 	return true
 }
@@ -132,7 +129,7 @@ func (e *Endpoint) answerBindingRequest(source netip.AddrPort, datagram []byte) 
 }
 
 func (s *Session) addAddress(address netip.AddrPort) {
-	if s.channel == nil {
+	if !s.isOpen {
 		s.address = address
 	}
 	s.addresses = slices.DeleteFunc(s.addresses, func(old netip.AddrPort) bool { return old == address })
@@ -162,15 +159,14 @@ func (s *Session) SetPeerFingerprint(fingerprint string) {
 func (s *Session) startHandshake() {
 	e := s.endpoint
 	isReady := s.peerFingerprint != "" && s.address.IsValid() && e.handshakeCount < maxHandshakeCount
-	if !isReady || s.handshake != nil || s.channel != nil {
+	if !isReady || s.handshake != nil || s.isOpen {
 		return
 	}
 	e.handshakeCount++
-	// post fails only when the server stops.
 	s.handshake = StartHandshake(HandshakeConfig{
 		IsClient: true, Certificate: e.certificate, PeerFingerprint: s.peerFingerprint,
-		Send: func(datagram []byte) { _ = e.post(func() { s.sendDatagram(datagram) }) },
-		Done: func(channel *Channel, err error) { _ = e.post(func() { s.finishHandshake(channel, err) }) },
+		Send: func(datagram []byte) { e.post(func() { s.sendDatagram(datagram) }) },
+		Done: func(channel *Channel, err error) { e.post(func() { s.finishHandshake(channel, err) }) },
 	})
 }
 
@@ -178,8 +174,8 @@ func (s *Session) finishHandshake(channel *Channel, err error) {
 	if s.endpoint.handshakeCount--; err != nil {
 		s.Close()
 	} else if s.address.IsValid() {
-		s.handshake, s.channel = nil, channel
-		s.handler.OnOpen()
+		s.handshake, s.isOpen = nil, true
+		s.handler.OnOpen(channel, s.address)
 	}
 }
 
@@ -188,9 +184,6 @@ func (s *Session) sendDatagram(datagram []byte) {
 		s.endpoint.sender.SendDatagram(s.address, datagram)
 	}
 }
-
-// SendPayload sends one datagram of an open session.
-func (s *Session) SendPayload(payload []byte) { s.sendDatagram(s.channel.Seal(payload)) }
 
 // Close ends the session without a message. It may be called repeatedly.
 func (s *Session) Close() {

@@ -59,7 +59,7 @@ func (l *link) receiveSocketMessages(messages []pagelink.Message) {
 
 func (l *link) openPath(offer rtpconn.Offer) {
 	page := l.connection.page
-	path, fingerprint, err := openRTPPath(page, offer, rtpconn.Handler{
+	path, fingerprint, err := openRTPPath(page, offer, pathHandler{
 		OnOpen: func() { page.Invoke(func() { l.stream.OpenPath(l.readMillis()) }) },
 		OnPayload: func(payload []byte) {
 			datagram := slices.Clone(payload)

@@ -37,7 +37,7 @@ type rtpPath struct {
 	offer     rtpconn.Offer
 	gateway   netip.AddrPort
 	port      *eventloop.Port
-	handler   rtpconn.Handler
+	handler   pathHandler
 	handshake *rtpconn.Handshake
 	// channel is nil until the handshake is complete.
 	channel                            *rtpconn.Channel
@@ -48,8 +48,15 @@ type rtpPath struct {
 	isClosed                           bool
 }
 
+// pathHandler receives the events of an rtpPath.
+type pathHandler struct {
+	OnOpen func()
+	// OnPayload must not retain payload.
+	OnPayload func(payload []byte)
+}
+
 // openRTPPath starts to connect, and returns the fingerprint of the page's certificate too.
-func openRTPPath(page *Page, offer rtpconn.Offer, handler rtpconn.Handler) (*rtpPath, string, error) {
+func openRTPPath(page *Page, offer rtpconn.Offer, handler pathHandler) (*rtpPath, string, error) {
 	certificate, err := getCertificate()
 	if err != nil {
 		return nil, "", err
