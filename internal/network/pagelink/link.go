@@ -290,9 +290,9 @@ func (l *Link) advanceStream() {
 		l.stream.Advance(l.readMillis())
 		deadline = l.stream.NextDeadline()
 	}
-	switch {
-	case deadline == l.deadline:
-	case deadline == Never:
+	switch deadline {
+	case l.deadline:
+	case Never:
 		l.timer.Stop()
 	default:
 		l.timer.ResetAt(deadline.ConvertToTime())

@@ -318,11 +318,12 @@ func (s *Stream) Advance(now Millis) {
 			s.testAt = Never
 		}
 	}
-	if isTestDue && s.canRepeatAll(now) {
+	switch {
+	case isTestDue && s.canRepeatAll(now):
 		s.sendRepair(now)
-	} else if s.role.reportsOverdue && s.receiver.takeReport(now) {
+	case s.role.reportsOverdue && s.receiver.takeReport(now):
 		s.sendDatagram(now, flagIsOverdue, 0, 0)
-	} else if isTestDue || now >= s.ackAt {
+	case isTestDue || now >= s.ackAt:
 		s.sendDatagram(now, 0, 0, 0)
 	}
 }
