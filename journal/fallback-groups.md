@@ -8,7 +8,7 @@ Session 2.
   under 1 s old) it must first search its bootstrap addresses. With five sites that exceeded 4 s in one of seven simulated runs, and
   handsets without a group took over 5 s in about one random scenario of 14. A standing session in the own site would fix it; its cost is unmeasured.
 - A console that reaches both sides moves to a connected gateway, and so does not hear the group. A Go dispatcher does.
-- Only one call of a SIP account enters the group, because a handset has one press per group.
+- Calls of one SIP account share its only press in the group. One is refused as `queue_full` while another talks, also for an emergency, whose alarm does not wait.
 - The trigger is a cut of the site. A single group without a majority, or sites that run but cannot vote, start no fallback.
 - Every enrolled handset is a member, and the settings are fixed. `heard` knows only the handsets that reported. A group cannot be deleted.
 - A disk from when the whole overlay had one server, started beyond a partition, takes itself for the only voter of the ring's ranges, as at dcdc0b6.

@@ -1,6 +1,7 @@
 package floorproxy
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -79,11 +80,14 @@ func (p *Proxy) startPress(next *queuedBurst) {
 	} else {
 		started.id, err = p.Handset.Press(p.Group, started.priority)
 	}
-	if err != nil {
+	switch {
+	case errors.Is(err, client.ErrAlreadyPressed): // Another endpoint shares the handset.
+		p.handleRefusal(next, client.ReasonQueueFull)
+	case err != nil:
 		p.handleRefusal(next, client.ReasonOffline)
-		return
+	default:
+		p.press = started
 	}
-	p.press = started
 }
 
 // releasePress leaves the unsent frames in their burst, for a further hold.

@@ -124,7 +124,8 @@ func (s *sharedHandset) withdrawAlarms(group string) error {
 // callHandset is the handset of one call. Its alarms are also raised after the handset has failed.
 type callHandset struct {
 	*client.Handset
-	account *sharedHandset
+	account  *sharedHandset
+	listener *groupListener
 	// alarmGroups has the group of the call, and its group before a move if an open alarm remains there.
 	alarmGroups []string
 }

@@ -136,7 +136,7 @@ func (b *bridge) closeSockets() {
 func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.handset, b.listener = &callHandset{handset, b.account, []string{b.proxy.AlarmGroup}}, listener
+	b.handset, b.listener = &callHandset{handset, b.account, listener, []string{b.proxy.AlarmGroup}}, listener
 	b.proxy.Handset, b.isRunning, b.fallback = b.handset, true, handset.Selection().Fallback
 	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
 	b.reportHearing()
@@ -155,7 +155,7 @@ func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
 // reportHearing keeps a call that is on hold, or has ended, from counting as listening. It requires b.mutex.
 func (b *bridge) reportHearing() {
 	if b.isRunning {
-		b.handset.SetGroupMuted(b.proxy.Group, b.hasEnded || !b.downlink.Session.CallerReceives)
+		b.account.setMuted(b.listener, b.hasEnded || !b.downlink.Session.CallerReceives)
 	}
 }
 

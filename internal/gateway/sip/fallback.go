@@ -13,6 +13,9 @@ func (b *bridge) followFallback() {
 	if !isAway {
 		own = b.proxy.Group
 	}
+	if isAway && b.proxy.IsIdle() {
+		b.account.releaseFallbackPress(b.listener)
+	}
 	group, tone := own, floorproxy.ToneReturned
 	if b.fallback.Replaces(own) {
 		group, tone = b.fallback.Group, floorproxy.ToneFallback
@@ -27,15 +30,12 @@ func (b *bridge) followFallback() {
 	b.reportHearing()
 }
 
-// redirectListener makes listener hear group, unless another call of the account does. It keeps its entry and its
+// redirectListener makes listener hear group, which other calls of the account may hear too. It keeps its entry and its
 // subscription for own, so that a redial still replaces it. It requires the mutex of the listener's bridge.
 func (s *sharedHandset) redirectListener(listener *groupListener, group, own string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	connection := listener.connection
-	if other := connection.listeners[group]; other != nil && other != listener {
-		return false
-	}
 	if group == own {
 		// Only a new join repeats a refusal that the listener has missed.
 		connection.handset.Leave(own)
@@ -44,12 +44,80 @@ func (s *sharedHandset) redirectListener(listener *groupListener, group, own str
 		return false
 	}
 	if listener.isInFallback {
-		connection.handset.Leave(listener.group)
-		delete(connection.listeners, listener.group)
+		connection.leaveGroup(listener)
 	}
 	listener.group, listener.ownGroup, listener.isInFallback = group, own, group != own
-	connection.listeners[group] = listener
+	if len(connection.listOtherListeners(listener)) > 0 {
+		go listener.onEvent(client.Event{Type: client.EventJoined, Group: group}) // A second Join has no event.
+	}
 	return true
+}
+
+// leaveGroup ends the listener's use of its present group. It requires the mutex of the account.
+func (c *handsetConnection) leaveGroup(listener *groupListener) {
+	if c.fallbackTalker == listener {
+		c.fallbackTalker = nil
+	}
+	if len(c.listOtherListeners(listener)) == 0 {
+		c.handset.Leave(listener.group)
+	}
+}
+
+func (c *handsetConnection) listOtherListeners(listener *groupListener) (others []*groupListener) {
+	for _, other := range c.listeners {
+		if other != listener && other.group == listener.group {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// acquireFallbackPress returns client.ErrAlreadyPressed while another call uses the handset's only press in the
+// listener's group.
+func (s *sharedHandset) acquireFallbackPress(listener *groupListener) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch connection := listener.connection; {
+	case !wire.GroupID(listener.group).IsFallbackGroup():
+	case connection.fallbackTalker == nil:
+		connection.fallbackTalker = listener
+	case connection.fallbackTalker != listener:
+		return client.ErrAlreadyPressed
+	}
+	return nil
+}
+
+func (s *sharedHandset) releaseFallbackPress(listener *groupListener) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if listener.connection.fallbackTalker == listener {
+		listener.connection.fallbackTalker = nil
+	}
+}
+
+// setMuted reports the listener's group as muted only if all of its calls are.
+func (s *sharedHandset) setMuted(listener *groupListener, isMuted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	listener.isMuted = isMuted
+	for _, other := range listener.connection.listOtherListeners(listener) {
+		isMuted = isMuted && other.isMuted
+	}
+	listener.connection.handset.SetGroupMuted(listener.group, isMuted)
+}
+
+func (h callHandset) Press(group string, priority client.Priority) (client.RequestID, error) {
+	if err := h.account.acquireFallbackPress(h.listener); err != nil {
+		return 0, err
+	}
+	return h.Handset.Press(group, priority)
+}
+
+func (h callHandset) PressForAlarm(group string) (client.RequestID, error) {
+	if err := h.account.acquireFallbackPress(h.listener); err != nil {
+		return 0, err
+	}
+	return h.Handset.PressForAlarm(group)
 }
 
 // getAudience returns the group whose listener gets event, or the empty string for all. A burst in a fallback group

@@ -55,13 +55,26 @@ func TestCallerMovesToTheFallbackGroupAndReturns(t *testing.T) {
 	require.Equal(t, testGroup, network.native.waitForEvent(t, client.EventBurstStarted).Group)
 }
 
-func TestCallDuringACutIsAnsweredAndARedialReplacesIt(t *testing.T) {
+func TestCallsOfOneAccountShareTheFallbackGroupAndARedialReplacesOne(t *testing.T) {
 	network := startConfiguredNetwork(t, localcluster.Config{})
-	network.pauseOtherSites(t)
-	for range 2 {
-		console := connectCaller(t, network.gateway, testGroup)
+	require.NoError(t, network.cluster.PutGroup(t.Context(), "south", testUser))
+	fallback, consoles := network.pauseOtherSites(t), map[string]*caller{}
+	for _, group := range []string{testGroup, "south", testGroup} {
+		console := connectCaller(t, network.gateway, group)
 		require.Equal(t, countPackets(floorproxy.ToneFallback), console.countTonePackets())
 		console.acquireFloor()
+		if consoles[group] = console; group == "south" {
+			consoles[testGroup].sendFloorMessage(mcptt.FloorRequest)
+			consoles[testGroup].waitForFloorMessage(mcptt.FloorDeny)
+		}
 		network.requireUplink(t, console)
+		console.waitForFloorMessage(mcptt.FloorIdle)
+	}
+	_, err := network.native.Press(fallback, client.PriorityNormal)
+	require.NoError(t, err)
+	network.native.waitForEvent(t, client.EventGranted)
+	require.NoError(t, network.native.SendFrame(fallback, floorproxy.SilenceFrame))
+	for _, console := range consoles {
+		console.waitForFloorMessage(mcptt.FloorTaken)
 	}
 }

@@ -38,9 +38,10 @@ type groupListener struct {
 	bridge *bridge
 	// isRestored means that the listener must not replace another.
 	isRestored bool
-	// isInFallback means that group is a fallback group. The listener then has an entry for ownGroup too.
+	// isInFallback means that group is a fallback group. The listener's entry is then that of ownGroup.
 	isInFallback bool
 	ownGroup     string
+	isMuted      bool
 
 	connection *handsetConnection
 	detached   chan struct{}
@@ -50,6 +51,8 @@ type groupListener struct {
 type handsetConnection struct {
 	handset   *client.Handset
 	listeners map[string]*groupListener
+	// fallbackTalker is the listener whose call may press in the fallback group, or nil.
+	fallbackTalker *groupListener
 	// refusal is why the servers refuse the handset's certificate, or nil.
 	refusal error
 }
@@ -124,11 +127,11 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	connection := listener.connection
-	connection.handset.Leave(listener.group)
-	delete(connection.listeners, listener.group)
-	if listener.isInFallback {
+	if connection.leaveGroup(listener); listener.isInFallback {
 		connection.handset.Leave(listener.ownGroup)
 		delete(connection.listeners, listener.ownGroup)
+	} else {
+		delete(connection.listeners, listener.group)
 	}
 	s.closeIfUnused()
 }
@@ -230,7 +233,9 @@ func (s *sharedHandset) connectHandset() (err error) {
 	config.OnFrame = func(frame client.Frame) {
 		unheardReason := client.ReasonOtherGroup
 		for _, listener := range s.listListeners(connection, frame.Group) {
-			unheardReason = listener.onFrame(frame)
+			if reason := listener.onFrame(frame); unheardReason != "" {
+				unheardReason = reason
+			}
 		}
 		if unheardReason != "" {
 			connection.handset.ReportUnheard(frame.Group, frame.Token, unheardReason)
@@ -314,12 +319,12 @@ func (s *sharedHandset) stop() {
 	s.closeIfUnused()
 }
 
-// listListeners returns the listener of group, or all listeners if group is empty.
+// listListeners returns the listeners of group, or all listeners if group is empty.
 func (s *sharedHandset) listListeners(connection *handsetConnection, group string) (listeners []*groupListener) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for key, listener := range connection.listeners {
-		if key == listener.group && (group == "" || key == group) {
+	for _, listener := range connection.listeners {
+		if group == "" || listener.group == group {
 			listeners = append(listeners, listener)
 		}
 	}
