@@ -4,7 +4,7 @@ import { expect, test } from "vitest";
 import { checkLayout, Fixture } from "./fixture";
 import type { User } from "./user";
 
-const fixture = new Fixture(3, { usesTls: true });
+const fixture = new Fixture(3, { hasFallbackGroups: false, usesTls: true });
 const { cluster } = fixture;
 
 async function submitCode(user: User, text: string) {

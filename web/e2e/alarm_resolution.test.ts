@@ -4,7 +4,7 @@ import type { AlarmInfo } from "../src/console/api_types";
 import { checkControls, checkLayout, Fixture } from "./fixture";
 import type { User } from "./user";
 
-const fixture = new Fixture(3);
+const fixture = new Fixture(3, { hasFallbackGroups: false });
 const { cluster } = fixture;
 const UNCONFIRMED_TEXT = "not yet confirmed by a second site";
 

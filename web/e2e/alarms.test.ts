@@ -3,7 +3,7 @@ import { TONES } from "../src/audio/tones";
 import { checkControls, checkLayout, Fixture } from "./fixture";
 import type { User } from "./user";
 
-const fixture = new Fixture(3);
+const fixture = new Fixture(3, { hasFallbackGroups: false });
 const { cluster } = fixture;
 
 async function acknowledgeAlarm(dispatcher: User, handset: string) {

@@ -16,7 +16,7 @@ const READY_TIMEOUT_MS = 60_000;
 export interface ClusterOptions {
   usesTls?: boolean;
   rangeCount?: number;
-  /** Without them, a page whose server is alone shows that its own groups have no majority. */
+  /** True by default, as for `init`. Without them, a page whose server is alone shows that its own groups have no majority. */
   hasFallbackGroups?: boolean;
 }
 
@@ -38,7 +38,7 @@ export class Cluster {
   private reservations: Reservation[] = [];
 
   async start(serverCount: number, options: ClusterOptions): Promise<void> {
-    const { usesTls = false, rangeCount = 32, hasFallbackGroups = false } = options;
+    const { usesTls = false, rangeCount = 32, hasFallbackGroups = true } = options;
     if (usesTls) this.tlsAuthorityPath = path.join(this.directory, "overlay", "tls-ca.pem");
     this.reservations = await Promise.all(Array.from({ length: serverCount }, reservePort));
     const specs = this.reservations.map(({ port }, index) => {

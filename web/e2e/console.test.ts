@@ -14,7 +14,7 @@ const DISTRICTS = [
   "Riverside",
 ];
 
-const fixture = new Fixture(5);
+const fixture = new Fixture(5, { hasFallbackGroups: false });
 const { cluster } = fixture;
 
 test("a dispatcher monitors 20 groups, revokes a talker, acknowledges an emergency and talks", async () => {

@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { checkLayout, Fixture } from "./fixture";
 
-const fixture = new Fixture(3);
+const fixture = new Fixture(3, { hasFallbackGroups: false });
 const { cluster } = fixture;
 
 test("the console's and the servers' searches list the closest name first, and numbers in order", async () => {

@@ -5,7 +5,7 @@ import { Fixture } from "./fixture";
 /** Exceeds the time for which a closed page's handset still reports its alarm to the hubs. */
 const HANDSET_CLOSE_TIME_MS = 4000;
 
-const fixture = new Fixture(3);
+const fixture = new Fixture(3, { hasFallbackGroups: false });
 const { cluster } = fixture;
 
 test("a console shows and acknowledges an alarm that only a cut-off server has", async () => {

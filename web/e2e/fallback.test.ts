@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { checkControls, checkLayout, Fixture } from "./fixture";
 
-const fixture = new Fixture(3, { hasFallbackGroups: true });
+const fixture = new Fixture(3);
 const { cluster } = fixture;
 const GROUP = "_fallback@north-1";
 

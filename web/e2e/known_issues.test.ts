@@ -7,7 +7,7 @@ import { Fixture } from "./fixture";
 
 const MAX_GAP_MS = 200;
 
-const fixture = new Fixture(3);
+const fixture = new Fixture(3, { hasFallbackGroups: false });
 const { cluster } = fixture;
 
 /** Setup belongs outside check, so that its failure still fails the test. */

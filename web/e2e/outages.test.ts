@@ -2,7 +2,7 @@ import { expect, onTestFinished, test } from "vitest";
 import { TONES } from "../src/audio/tones";
 import { checkLayout, Fixture } from "./fixture";
 
-const fixture = new Fixture(5);
+const fixture = new Fixture(5, { hasFallbackGroups: false });
 const { cluster } = fixture;
 
 /** Kills the named servers until the end of the test. */

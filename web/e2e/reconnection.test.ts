@@ -1,7 +1,7 @@
 import { expect, onTestFinished, test } from "vitest";
 import { Fixture } from "./fixture";
 
-const fixture = new Fixture(3);
+const fixture = new Fixture(3, { hasFallbackGroups: false });
 const { cluster } = fixture;
 
 const SLOW_POLLING = { timeout: 60_000, interval: 500 };
