@@ -1,6 +1,57 @@
 # Independent testing of the fixes for lost data and wrong answers
 
-Session 2, issue 36. Real processes and Chromium at 41965a8c, on three cores of a machine with a load of 15 to 40.
+## Session 3
+
+Real processes and Chromium at 4f858a84, and at a764cce6 where the table says so. Each test ran once, on three cores of a machine with a load of up to 130.
+
+### Open
+
+- A page of dcdc0b6 that stays open through the upgrade does not hear a broadcast group or its fallback group. It says "A dispatcher
+  opened an incident" when a profile sets its home group, and offers the new version only after a reload.
+- If an order's first frame precedes the profile that lists its group, a Go handset awaits no read-back (`noteHeardFrame`).
+- `ringtalk fallback add` against a server of dcdc0b6 says only "404 Not Found".
+- An order in a fallback group always has `IsPartial`, because the group has no member list. The page now says so; Go's comment blames silent servers.
+- A radio's speech from the first 3 s of a cut stays queued for its own group, and went out live after the healing, 30 s later.
+- A console whose only group is a broadcast group selects nothing, so Order does nothing until its tile is selected.
+- Each order keeps a notice until it is dismissed; five took half of a desktop console's height.
+- K24's test searches seeds 1 to 4 at 9,000 packets/s, but only seed 1 was shown to isolate the bug (table below).
+- With five browser files in parallel, "Release and press during a stall" once left its recording incomplete for 20 s. The cause is unknown; it passed alone.
+- Untried: a SIP caller in fallback beyond its own tests, Firefox, and pages under load from thousands of others.
+
+### Fixed
+
+- A revoked radio pressed every 2 s and logged `no_quorum`, and its pipe never exited. The first version of the test queued its speech behind
+  a holder, where the old code made no further press either, so half of it could not fail.
+- **Listen** on an alarm from a fallback group failed once the cut was over ("is reserved"). It now leads to the sender's groups.
+- The page said "Some servers do not answer" of every order in a fallback group, called that group a broadcast group, and showed its internal name in most notices.
+
+### Review of session 2's test changes
+
+| Change | Finding | Action |
+|---|---|---|
+| Fixtures omit fallback groups | All but a few tests ran an overlay that `init` does not create | Now the default. Two SIP tests and nine browser files, which take a majority away, opt out |
+| `lost_acknowledgement` excuses two erased disks | It also excused an erased site, and answers given after the erasure | It excuses only earlier answers, and only with a forced recovery |
+| K24 at 9,000 packets/s | Refusals with restarts, with one server stopped, and without a fault: 2, 0, 0 for seed 1, and 6, 4, 0 for seed 2. At 12,000 neither seed has any | None. Seed 2 could keep the test failing after a fix |
+| Every high-priority press of a random scenario is an order | Plain high priority was untested | Every second one is |
+| Three browser tests lack WebRTC | They read or drop single messages, which needs the WebSocket | None. Two closed WebRTC pages got the same answers from `heard` |
+
+### Results
+
+| Test | Result |
+|---|---|
+| `test/audit/local_run.sh` | 0 violations in 1.35 million played frames |
+| Two pages alternate, and a third listens, with 5% loss by nftables. The controller is killed, paused, isolated or restarted six times | 50 bursts, and all 2,977 frames arrived and were stored. No superseded or repeated frame. At least 217 ms between two microphones |
+| The same at 15% (a764cce6), with four faults, dead zones and revoked holds | 29 bursts, no superseded or repeated frame, at least 228 ms. The four incomplete ones were listed as missed, and `heard` had their exact counts. 1,792 of 1,794 captured frames were stored; revoked talkers were told that an end is missing |
+| A member is removed or revoked in mid-burst, while another page on its gateway listens | No frame after the commands returned, also with its gateway paused. With the gateway isolated, 0.9 s |
+| Seven orders to a broadcast group: crashes during and at the release, a frozen page, a reload, a removal, a crash of all servers | Each count matched the frames that the pages received. While a server was down it said "at least". No acknowledgement was lost |
+| A site of two servers is cut off by nftables, with two pages, a console and a radio | Fallback after 2.9 s. Speech, an alarm and an order worked, and all eight recordings were complete after the healing |
+| Pages of dcdc0b6 talk through a rolling upgrade | 673 of 673 frames. An order in the mixed overlay said that it was ordinary speech |
+| Reboots after a voter's suspension, with and without `marker_directory`; an old disk with a lagging voter; `recover` and the return of a lost server | As documented. The old disk granted nothing, and the returned server's removal of a member applied again |
+| Profiles (a764cce6): four invalid ones, a receive-only emergency group, the removal of a locked home group | Clear errors, and Talk and Emergency always had a group |
+
+## Session 2
+
+Issue 36. Real processes and Chromium at 41965a8c, on three cores of a machine with a load of 15 to 40.
 
 ## Open after session 2
 

@@ -50,11 +50,10 @@ func TestPipeFailsIfItsSpeechIsRefused(t *testing.T) {
 func TestRevokedRadioStopsPressingAndItsPipeFails(t *testing.T) {
 	f := startFixture(t)
 	f.startRadio(voiceConfig)
-	clustertest.AcquireFloor(t, f.crew, "north", f.events)
-	f.speakIntoRadio(f.speech)
 	change := directory.HandsetChange{Mode: directory.ModeRevoke, Name: "truck"}
 	_, err := f.cluster.Servers()[0].Admin.ChangeHandset(t.Context(), change)
 	require.NoError(t, err)
+	f.speakIntoRadio(f.speech)
 	f.waitForText(f.log, "rejected the handshake")
 	f.writeLine("commands", "talk")
 	f.speakIntoRadio(slices.Concat(f.speech, f.speech, f.speech))
