@@ -20,10 +20,13 @@ type Assignment struct {
 	IsLocked bool `json:"isLocked,omitempty"`
 	// BroadcastGroups are always heard, above the selected group. The handset never selects one for ordinary speech.
 	BroadcastGroups []string `json:"broadcastGroups,omitempty"`
+	// Dispatcher is the handset that StartCall reaches with an empty peer.
+	Dispatcher string `json:"dispatcher,omitempty"`
 }
 
 // resolveAssignment returns what applies of stored, which may be nil, given the memberships of profile.
 func resolveAssignment(stored *wire.SelectionProfile, profile Profile) (assigned Assignment) {
+	assigned.Dispatcher = stored.GetDispatcher()
 	isMember := map[string]bool{}
 	for _, membership := range profile.Groups {
 		if isMember[membership.Name] = true; membership.IsBroadcast {

@@ -19,6 +19,7 @@ func (h *Handset) SelectEmergencyGroup() (group string) {
 }
 
 func (s *scanner) selectTalkGroup() string {
+	s.endCall()
 	s.endReadBack()
 	selection := s.selection.clone()
 	previous := selection.Selected

@@ -73,8 +73,9 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
 		if !config.ReportsPlayout { // Otherwise only the gateway's user knows what it has heard.
 			h.trackReadBacks()
+			h.trackCallAnswers()
 		}
-		h.scanner.getFallback = h.inline.Fallback
+		h.scanner.getFallback, h.scanner.calls.listActive = h.inline.Fallback, h.inline.ListActiveCalls
 		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
 		h.inline.core.SetOutputQueue(func(group string, token uint64) { h.callbacks.pushEnd(h.inline.Now(), group, token) })
 		h.callbacks.confirmEnd = h.confirmEnd

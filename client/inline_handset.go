@@ -91,7 +91,9 @@ func (h *InlineHandset) NotifyNetworkChange() {
 }
 
 // Profile is like Handset.Profile.
-func (h *InlineHandset) Profile() Profile { return convertProfile(h.core.Profile()) }
+func (h *InlineHandset) Profile() Profile {
+	return convertProfile(h.core.Credentials().Name, h.core.Profile())
+}
 
 // Stats is like Handset.Stats.
 func (h *InlineHandset) Stats() Stats { return Stats(h.core.Stats()) }

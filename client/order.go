@@ -167,7 +167,7 @@ func (s *scanner) awaitReadBack(group string, token uint64) {
 	}
 	if slices.Contains(s.subscriber.Profile().ListTalkGroups(), group) {
 		s.readBack.restartTimeout()
-		s.readBack.group, s.readBack.token = group, token
+		s.readBack.group, s.readBack.token, s.calls.talkGroup = group, token, ""
 		s.refreshSelection()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset/registration"
 )
 
@@ -18,6 +19,8 @@ type Profile struct {
 	Incidents []Membership
 	// Assigned is what the directory has decided about the handset's Selection.
 	Assigned Assignment
+	// Calls lists the private calls with the last 32 peers within the retention, oldest first.
+	Calls []RecentCall
 	// Ended lists the last eight memberships that have ended, newest first.
 	Ended []EndedMembership
 	// Generation and then Version order the profiles of a handset.
@@ -65,7 +68,7 @@ func (p Profile) ListTalkGroups() []string {
 	return append(groups, broadcastGroups...)
 }
 
-func convertProfile(profile registration.Profile) Profile {
+func convertProfile(name string, profile registration.Profile) Profile {
 	var ended []EndedMembership
 	for _, assignment := range profile.Ended {
 		ended = append(ended, EndedMembership{Name: assignment.Group, EndedAt: time.UnixMilli(assignment.RemovedAtMs)})
@@ -77,6 +80,9 @@ func convertProfile(profile registration.Profile) Profile {
 		Ended:      ended,
 		Generation: profile.Generation,
 		Version:    profile.Version,
+	}
+	for _, call := range profile.Calls {
+		converted.Calls = append(converted.Calls, RecentCall{Call{wire.FormatCallGroup(name, call.Peer), call.Peer}, call.OpenedAt})
 	}
 	converted.Assigned = resolveAssignment(profile.Selection, converted)
 	return converted

@@ -69,6 +69,7 @@ type scanner struct {
 	certificateRole string
 	groups          map[string]*scannedGroup
 	readBack        readBack
+	calls           callState
 	latestOrder     OrderAnswer
 }
 
@@ -103,6 +104,7 @@ func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) 
 	}
 	selection = selection.clone()
 	selection.ReadBackGroup, selection.Fallback = s.readBack.group, s.fallback
+	s.calls.applyTo(&selection)
 	if s.hasProfile {
 		profile := s.subscriber.Profile()
 		if !followsNewIncidents {
@@ -171,6 +173,7 @@ func (s *scanner) leaveUnusedGroups() {
 func (s *scanner) setPressOpen(name string, isOpen bool) {
 	if group := s.groups[name]; group != nil {
 		group.hasOpenPress = isOpen
+		s.notePressChange(name)
 		s.leaveUnusedGroups()
 		_ = s.joinSelectedGroups() // setSelection has reported the error.
 	}
@@ -179,6 +182,9 @@ func (s *scanner) setPressOpen(name string, isOpen bool) {
 func (s *scanner) handleEvent(event Event) {
 	if event.Type == EventFallbackChanged {
 		s.followFallback()
+	}
+	if event.Type == EventCallsChanged {
+		s.followCalls()
 	}
 	s.onEvent(event)
 	s.followOrder(event)
@@ -212,6 +218,7 @@ func (s *scanner) handleFrame(frame Frame) {
 		group.activeAt = now
 	}
 	if s.isAudible(frame.Group) {
+		s.noteHeardCall(frame)
 		s.onFrame(frame)
 		s.noteHeardFrame(frame)
 	} else {
@@ -240,6 +247,7 @@ type scanRank int
 const (
 	rankSilent scanRank = iota
 	rankOrdinary
+	rankCall
 	rankOrder
 	rankBroadcast
 	rankEmergency
@@ -258,6 +266,8 @@ func (s *scanner) rankGroup(name string, hasFrame bool) scanRank {
 		return rankBroadcast
 	case hasBurst && group.burst.IsOrder:
 		return rankOrder
+	case s.isCall(name):
+		return rankCall
 	}
 	return rankOrdinary
 }

@@ -13,13 +13,17 @@ const MaxScannedGroups = 200
 // and leaves groups to match it. The zero value follows the handset's profile and its incidents.
 //
 // Priority scan delivers the frames of one group at a time. An emergency burst wins, then one in a broadcast group,
-// and then an order. Otherwise the sequence is Selected, a fallback group, Incidents from the newest, the groups
+// then an order, and then a private call. Otherwise the sequence is Selected, a fallback group, Incidents from the newest, the groups
 // that they replaced, the home group and the scan groups of Assigned, and Scanned.
 type Selection struct {
 	// Selected is the group that the user works in, or empty. The talk button should use GetTalkGroup.
 	Selected string `json:"selected,omitempty"`
 	// ReadBackGroup, unless it is empty, is the group of an order that awaits the user's reply. The handset maintains it.
 	ReadBackGroup string `json:"-"`
+	// Calls lists the active private calls, which the handset hears. CallGroup, unless it is empty, is the one that the
+	// user has just started or heard. The handset maintains both.
+	Calls     []Call `json:"-"`
+	CallGroup string `json:"-"`
 	// Fallback is set while the site is cut off. The handset maintains it.
 	Fallback Fallback `json:"-"`
 	// Scanned lists further groups to listen to, in descending priority.
@@ -29,8 +33,8 @@ type Selection struct {
 	// IgnoresIncidents stops the handset from joining and selecting the incidents of its profile. A
 	// dispatcher's or operator's handset joins them, but never selects one by itself.
 	IgnoresIncidents bool `json:"ignoresIncidents,omitempty"`
-	// IgnoresAssignment keeps Assigned empty and joins no fallback group, for a gateway whose users each choose
-	// one group.
+	// IgnoresAssignment keeps Assigned empty and joins no fallback group and no private call, for a gateway whose
+	// users each choose one group.
 	IgnoresAssignment bool `json:"ignoresAssignment,omitempty"`
 	// Assigned is the latest Profile.Assigned. The handset maintains it, and an application stores it like Incidents.
 	Assigned Assignment `json:"assigned,omitzero"`
@@ -61,21 +65,22 @@ func (h *Handset) SetSelection(selection Selection) error {
 	return h.callInline(func() error { return h.scanner.setSelection(selection) })
 }
 
-// SelectGroup changes Selection.Selected and ends the wait for a read-back, or returns ErrSelectionLocked.
+// SelectGroup changes Selection.Selected and ends a private call and the wait for a read-back, or returns ErrSelectionLocked.
 func (h *Handset) SelectGroup(group string) error {
 	return h.callInline(func() error {
 		selection := h.scanner.selection
 		if selection.Selected = group; !selection.MaySelect(group) {
 			return fmt.Errorf("%w: group %q cannot be selected", ErrSelectionLocked, group)
 		}
-		h.scanner.readBack.group = ""
+		h.scanner.readBack.group, h.scanner.calls.talkGroup = "", ""
 		return h.scanner.setSelection(selection)
 	})
 }
 
 // GetTalkGroup returns the group that the talk button should use. An incident does not change it before a read-back.
+// Speech for a private call never goes to a fallback group.
 func (s Selection) GetTalkGroup() string {
-	return s.Fallback.redirect(cmp.Or(s.ReadBackGroup, s.Selected))
+	return cmp.Or(s.CallGroup, s.Fallback.redirect(cmp.Or(s.ReadBackGroup, s.Selected)))
 }
 
 func (s Selection) validate() error {
@@ -88,7 +93,7 @@ func (s Selection) validate() error {
 
 func (s Selection) clone() Selection {
 	s.Scanned, s.Incidents, s.Assigned = slices.Clone(s.Scanned), slices.Clone(s.Incidents), s.Assigned.clone()
-	s.Fallback = s.Fallback.clone()
+	s.Fallback, s.Calls = s.Fallback.clone(), slices.Clone(s.Calls)
 	return s
 }
 
@@ -96,7 +101,7 @@ func (s Selection) clone() Selection {
 func (s Selection) listGroups() []string {
 	groups := append([]string{s.Selected}, s.Assigned.BroadcastGroups...)
 	if !s.IgnoresAssignment {
-		groups = slices.Insert(groups, 1, s.Fallback.Group)
+		groups = slices.Insert(groups, 1, s.Fallback.Group, s.CallGroup)
 	}
 	if !s.IgnoresIncidents {
 		for _, incident := range slices.Backward(s.Incidents) {
@@ -107,8 +112,12 @@ func (s Selection) listGroups() []string {
 		}
 	}
 	groups = slices.DeleteFunc(append(groups, s.Assigned.HomeGroup, s.ReadBackGroup), func(group string) bool { return group == "" })
+	groups = slices.Concat(groups, s.Assigned.ScanGroups, s.Scanned)
+	for _, call := range s.Calls {
+		groups = append(groups, call.Group)
+	}
 	isListed := map[string]bool{}
-	return slices.DeleteFunc(slices.Concat(groups, s.Assigned.ScanGroups, s.Scanned), func(group string) bool {
+	return slices.DeleteFunc(groups, func(group string) bool {
 		isRepeated := isListed[group]
 		isListed[group] = true
 		return isRepeated

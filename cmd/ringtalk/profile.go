@@ -36,6 +36,9 @@ func newHandsetProfileCommand() *cobra.Command {
 		if isNamed("lock") {
 			profile.IsSelectionLocked = named.IsSelectionLocked
 		}
+		if isNamed("dispatcher") {
+			profile.Dispatcher = named.Dispatcher
+		}
 		err = s.client.ReplaceProfile(s.ctx, args[0], profile)
 		if httpapi.GetStatus(err) == http.StatusNotFound && !handset.IsUndefined {
 			err = fmt.Errorf("%w; %s", err, upgradeHint)
@@ -47,6 +50,7 @@ func newHandsetProfileCommand() *cobra.Command {
 	addNameListFlag(flags, &named.ScanGroups, "scan", "groups that it always hears, by priority; --scan= removes all")
 	flags.StringVar(&named.EmergencyGroup, "emergency", "", "the `group` for its emergencies; --emergency= removes it")
 	flags.BoolVar(&named.IsSelectionLocked, "lock", false, "keep the user from selecting or scanning other groups")
-	command.MarkFlagsOneRequired("home", "scan", "emergency", "lock")
+	flags.StringVar(&named.Dispatcher, "dispatcher", "", "the `handset` that its Call button reaches; --dispatcher= removes it")
+	command.MarkFlagsOneRequired("home", "scan", "emergency", "lock", "dispatcher")
 	return command
 }

@@ -181,12 +181,12 @@ func PrecedesGeneration(token, generation uint64) bool {
 	return token <= generation<<generationTokenShift
 }
 
-// grantHead reports whether it gave the floor to the head of the queue.
-func grantHead(state *wire.FloorState, previousToken, generation uint64) bool {
+// grantHead reports whether it gave the floor to the head of the queue. The new token exceeds removedToken.
+func grantHead(state *wire.FloorState, previousToken, generation, removedToken uint64) bool {
 	if state.Held || state.Token != previousToken || len(state.Queue) == 0 {
 		return false
 	}
-	state.Token = max(state.Token, generation<<generationTokenShift) + 1
+	state.Token = max(state.Token, generation<<generationTokenShift, removedToken) + 1
 	state.Grantee, state.Held = state.Queue[0], true
 	state.Queue = slices.Delete(state.Queue, 0, 1)
 	return true

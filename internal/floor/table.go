@@ -6,13 +6,19 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-const snapshotFormatVersion = 1
+// A snapshot has the later format version only if it needs it.
+const (
+	firstFormatVersion    = 1
+	snapshotFormatVersion = 2
+)
 
 // Table holds the floors of one range. The zero value is an empty table.
 type Table struct {
 	floors     map[wire.ID]*wire.FloorState
 	generation uint64
 	rootKeys   [][]byte
+	// removedToken is the highest token of the floors that RemoveIdleFloors has removed.
+	removedToken uint64
 }
 
 // GetFloor returns the group's floor, or nil if it was never requested. Callers must not modify it.
@@ -47,7 +53,7 @@ func (t *Table) Apply(command *wire.FloorCommand) {
 		enqueueRequest(state, command.Entry, int(command.QueueLimit))
 		fallthrough
 	case wire.FloorCommand_OPERATION_GRANT:
-		if grantHead(state, command.Token, command.Generation) {
+		if grantHead(state, command.Token, command.Generation, t.getRemovedToken(state)) {
 			t.generation = max(t.generation, command.Generation)
 		}
 	case wire.FloorCommand_OPERATION_END:
@@ -61,6 +67,24 @@ func (t *Table) Apply(command *wire.FloorCommand) {
 	}
 }
 
+// RemoveIdleFloors removes the floors of the private calls for which isExpired is true, unless they have an open request.
+func (t *Table) RemoveIdleFloors(isExpired func(group wire.ID) bool) {
+	for group, state := range t.floors {
+		if group.IsCall() && !state.Held && len(state.Queue) == 0 && isExpired(group) {
+			t.removedToken = max(t.removedToken, state.Token)
+			delete(t.floors, group)
+		}
+	}
+}
+
+// getRemovedToken returns a bound of the tokens of an earlier floor of the same group.
+func (t *Table) getRemovedToken(state *wire.FloorState) uint64 {
+	if state.Token == 0 && wire.ParseID(state.Group).IsCall() {
+		return t.removedToken
+	}
+	return 0
+}
+
 func (t *Table) addFloor(state *wire.FloorState) {
 	if t.floors == nil {
 		t.floors = map[wire.ID]*wire.FloorState{}
@@ -70,7 +94,10 @@ func (t *Table) addFloor(state *wire.FloorState) {
 
 // Snapshot returns the table's content, which is valid until the next Apply.
 func (t *Table) Snapshot() *wire.FloorSnapshot {
-	snapshot := &wire.FloorSnapshot{FormatVersion: snapshotFormatVersion, Generation: t.generation, RootKeys: t.rootKeys}
+	snapshot := &wire.FloorSnapshot{FormatVersion: firstFormatVersion, Generation: t.generation, RootKeys: t.rootKeys}
+	if t.removedToken != 0 {
+		snapshot.FormatVersion, snapshot.RemovedToken = snapshotFormatVersion, t.removedToken
+	}
 	for _, group := range t.ListGroups() {
 		snapshot.Floors = append(snapshot.Floors, t.floors[group])
 	}
@@ -83,7 +110,7 @@ func (t *Table) Restore(snapshot *wire.FloorSnapshot) error {
 		return fmt.Errorf("floor snapshot has format version %d; this release reads up to %d",
 			snapshot.FormatVersion, snapshotFormatVersion)
 	}
-	*t = Table{generation: snapshot.Generation, rootKeys: snapshot.RootKeys}
+	*t = Table{generation: snapshot.Generation, rootKeys: snapshot.RootKeys, removedToken: snapshot.RemovedToken}
 	for _, state := range snapshot.Floors {
 		t.addFloor(state)
 	}

@@ -117,5 +117,5 @@ func TestTokensIncreaseAfterRestoreOfOldSnapshot(t *testing.T) {
 	require.Equal(t, "bob", restored.getState().Grantee.Handset)
 	require.Greater(t, restored.getState().Token, original.getState().Token)
 	require.Less(t, restored.getState().Token, uint64(1)<<53)
-	require.ErrorContains(t, restored.Restore(&wire.FloorSnapshot{FormatVersion: 2}), "format version 2")
+	require.ErrorContains(t, restored.Restore(&wire.FloorSnapshot{FormatVersion: 3}), "format version 3")
 }

@@ -192,7 +192,11 @@ func (h *Handset) pickEntry(group string, attempt int) *transport.Session {
 // hasBurst reports whether the handset is hearing a burst in the fallback group.
 func (m *fallbackMonitor) hasBurst() bool {
 	c, err := m.handset.findJoinedCall(m.state.Group)
-	return err == nil && (c.cursor.isPlaying || c.getTime().Sub(c.buffer.LastArrival()) < subscription.BurstTimeout)
+	return err == nil && c.hasBurst()
+}
+
+func (c *call) hasBurst() bool {
+	return c.cursor.isPlaying || c.getTime().Sub(c.buffer.LastArrival()) < subscription.BurstTimeout
 }
 
 func (h *Handset) isDispatcher() bool {

@@ -55,6 +55,7 @@ func (h *Handset) startPress(group string, request RequestID, priority Priority)
 		return nil, ErrAlreadyPressed
 	}
 	c.endOpenBurst()
+	h.privateCalls.renewCall(group)
 	h.lastRequest = max(h.lastRequest, request)
 	if !c.subscription.Route().GetDelegated() {
 		c.subscription.ProbeParents() // The replies say which replica should take the frames.

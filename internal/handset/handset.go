@@ -57,6 +57,7 @@ type Handset struct {
 	relay              relayRole
 	connection         connectionMonitor
 	fallback           fallbackMonitor
+	privateCalls       privateCalls
 	codec              subscription.Codec
 	// handleFrames processes a batch from a parent, also one inside a relay bundle.
 	handleFrames func(*transport.Session, []byte)
@@ -101,6 +102,7 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	h.startRecordingClient()
 	h.startConnectionMonitor()
 	h.startFallbackMonitor()
+	h.startPrivateCalls()
 	h.registerHandlers()
 	h.startAlarms()
 	h.SetRelay(config.Relay)
@@ -119,6 +121,7 @@ func (h *Handset) handleProfile(profile registration.Profile) {
 	}
 	h.recordings.ObserveEndedAssignments(profile.Ended, profile.SentAtMillis)
 	h.recordings.SetProfileGroups(currentGroups)
+	h.privateCalls.observeProfile(profile.Calls)
 	h.emitEvent(Event{Type: EventProfileChanged})
 	for _, pending := range h.calls {
 		// The refusals that ended the subscriptions of a removed member may all have been lost.
@@ -225,6 +228,9 @@ type pendingEvent struct {
 }
 
 func (h *Handset) emitEvent(event Event) {
+	if event.Type == EventJoined {
+		h.privateCalls.confirmNotice(event.Group)
+	}
 	if h.config.OnEvent != nil {
 		h.pendingEvents = append(h.pendingEvents, pendingEvent{event, h.env.Scheduler.Now()})
 		h.eventTimer.ResetIfEarlier(0)

@@ -53,6 +53,7 @@ type Service struct {
 func New(env machine.Environment, layers Layers, config Config) *Service {
 	endpoint, ring := layers.Endpoint, layers.Overlay
 	locations := location.New(env, ring, layers.Host)
+	locations.FollowCallExpiry(layers.Directory)
 	permissions := access.New(env,
 		access.Layers{Overlay: ring, Directory: layers.Directory, Forwarder: layers.Forwarder})
 	s := &Service{}

@@ -7,6 +7,7 @@ import (
 func sampleCalls(n *node.Node) []sample {
 	directory, floors, media := n.Directory.Stats(), n.Controller.Stats(), n.Forwarder.Stats()
 	return []sample{
+		newSample("private_calls", directory.Calls, "Unexpired private calls that this server controls."),
 		newSample("groups_led", directory.Groups, "Groups that this server controls."),
 		newSample("registered_handsets", directory.RegisteredHandsets, "Handsets registered with this server."),
 		newSample("directory_outbox_entries", directory.OutboxEntries, "Membership changes not yet applied to handset records."),

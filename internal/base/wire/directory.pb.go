@@ -809,6 +809,7 @@ type SelectionProfile struct {
 	ScanGroups        []string               `protobuf:"bytes,2,rep,name=scan_groups,json=scanGroups,proto3" json:"scan_groups,omitempty"` // In descending priority.
 	EmergencyGroup    string                 `protobuf:"bytes,3,opt,name=emergency_group,json=emergencyGroup,proto3" json:"emergency_group,omitempty"`
 	IsSelectionLocked bool                   `protobuf:"varint,4,opt,name=is_selection_locked,json=isSelectionLocked,proto3" json:"is_selection_locked,omitempty"`
+	Dispatcher        string                 `protobuf:"bytes,5,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -871,6 +872,13 @@ func (x *SelectionProfile) GetIsSelectionLocked() bool {
 	return false
 }
 
+func (x *SelectionProfile) GetDispatcher() string {
+	if x != nil {
+		return x.Dispatcher
+	}
+	return ""
+}
+
 type HandsetRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -903,6 +911,7 @@ type HandsetRecord struct {
 	MinRenewedIssuedAtS int64              `protobuf:"varint,29,opt,name=min_renewed_issued_at_s,json=minRenewedIssuedAtS,proto3" json:"min_renewed_issued_at_s,omitempty"` // The earliest issue date of a certificate that this overlay has renewed since the enrollment, or 0.
 	PrivilegeVersions   *PrivilegeVersions `protobuf:"bytes,40,opt,name=privilege_versions,json=privilegeVersions,proto3" json:"privilege_versions,omitempty"`
 	SelectionProfile    *SelectionProfile  `protobuf:"bytes,41,opt,name=selection_profile,json=selectionProfile,proto3" json:"selection_profile,omitempty"` // Never empty if present.
+	Calls               []*RecentCall      `protobuf:"bytes,60,rep,name=calls,proto3" json:"calls,omitempty"`                                               // Oldest first.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1115,6 +1124,13 @@ func (x *HandsetRecord) GetPrivilegeVersions() *PrivilegeVersions {
 func (x *HandsetRecord) GetSelectionProfile() *SelectionProfile {
 	if x != nil {
 		return x.SelectionProfile
+	}
+	return nil
+}
+
+func (x *HandsetRecord) GetCalls() []*RecentCall {
+	if x != nil {
+		return x.Calls
 	}
 	return nil
 }
@@ -1368,6 +1384,7 @@ type Revocation struct {
 	DefaultRetention *DefaultRetention      `protobuf:"bytes,8,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // Only in the entry that distributes this setting.
 	FormerAccess     []*Revocation          `protobuf:"bytes,9,rep,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`             // As in HandsetRecord.
 	ReplacedAtMs     int64                  `protobuf:"varint,10,opt,name=replaced_at_ms,json=replacedAtMs,proto3" json:"replaced_at_ms,omitempty"`         // Only in former_access.
+	CallPolicy       string                 `protobuf:"bytes,60,opt,name=call_policy,json=callPolicy,proto3" json:"call_policy,omitempty"`                  // Only in the entry that distributes this setting.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1470,6 +1487,13 @@ func (x *Revocation) GetReplacedAtMs() int64 {
 		return x.ReplacedAtMs
 	}
 	return 0
+}
+
+func (x *Revocation) GetCallPolicy() string {
+	if x != nil {
+		return x.CallPolicy
+	}
+	return ""
 }
 
 // The latest restore or forced recovery of a range, and the progress of its repair.
@@ -2159,6 +2183,7 @@ type DirectoryChange struct {
 	//	*DirectoryChange_Redemption
 	//	*DirectoryChange_Renewal
 	//	*DirectoryChange_Lapse
+	//	*DirectoryChange_Call
 	Change        isDirectoryChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2264,6 +2289,15 @@ func (x *DirectoryChange) GetLapse() *SelectionLapse {
 	return nil
 }
 
+func (x *DirectoryChange) GetCall() *CallChange {
+	if x != nil {
+		if x, ok := x.Change.(*DirectoryChange_Call); ok {
+			return x.Call
+		}
+	}
+	return nil
+}
+
 type isDirectoryChange_Change interface {
 	isDirectoryChange_Change()
 }
@@ -2296,6 +2330,10 @@ type DirectoryChange_Lapse struct {
 	Lapse *SelectionLapse `protobuf:"bytes,7,opt,name=lapse,proto3,oneof"`
 }
 
+type DirectoryChange_Call struct {
+	Call *CallChange `protobuf:"bytes,60,opt,name=call,proto3,oneof"` // From protocol version 4.
+}
+
 func (*DirectoryChange_Group) isDirectoryChange_Change() {}
 
 func (*DirectoryChange_Handset) isDirectoryChange_Change() {}
@@ -2309,6 +2347,8 @@ func (*DirectoryChange_Redemption) isDirectoryChange_Change() {}
 func (*DirectoryChange_Renewal) isDirectoryChange_Change() {}
 
 func (*DirectoryChange_Lapse) isDirectoryChange_Change() {}
+
+func (*DirectoryChange_Call) isDirectoryChange_Change() {}
 
 // Removes the outbox entries for one range up to a version.
 type OutboxReceipt struct {
@@ -3687,6 +3727,8 @@ type DirectorySnapshot struct {
 	Rollback              *Rollback              `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	IsImport              bool                   `protobuf:"varint,31,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"` // The snapshot was corrected for an import. No range exports this flag.
 	Restore               *RestoreState          `protobuf:"bytes,32,opt,name=restore,proto3" json:"restore,omitempty"`
+	Calls                 []*CallRecord          `protobuf:"bytes,60,rep,name=calls,proto3" json:"calls,omitempty"`
+	HasHadCalls           bool                   `protobuf:"varint,61,opt,name=has_had_calls,json=hasHadCalls,proto3" json:"has_had_calls,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -3845,6 +3887,20 @@ func (x *DirectorySnapshot) GetRestore() *RestoreState {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *DirectorySnapshot) GetCalls() []*CallRecord {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *DirectorySnapshot) GetHasHadCalls() bool {
+	if x != nil {
+		return x.HasHadCalls
+	}
+	return false
 }
 
 // Orders the states of a range. A restore or forced recovery raises the generation.
@@ -4213,6 +4269,7 @@ type HandsetProfile struct {
 	EndedAssignments []*Assignment     `protobuf:"bytes,4,rep,name=ended_assignments,json=endedAssignments,proto3" json:"ended_assignments,omitempty"`
 	SentAtMs         int64             `protobuf:"varint,5,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"` // By the registrar's wall clock. Set only with ended_assignments.
 	SelectionProfile *SelectionProfile `protobuf:"bytes,6,opt,name=selection_profile,json=selectionProfile,proto3" json:"selection_profile,omitempty"`
+	Calls            []*RecentCall     `protobuf:"bytes,60,rep,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -4285,6 +4342,13 @@ func (x *HandsetProfile) GetSentAtMs() int64 {
 func (x *HandsetProfile) GetSelectionProfile() *SelectionProfile {
 	if x != nil {
 		return x.SelectionProfile
+	}
+	return nil
+}
+
+func (x *HandsetProfile) GetCalls() []*RecentCall {
+	if x != nil {
+		return x.Calls
 	}
 	return nil
 }
@@ -5098,7 +5162,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\rrestore.proto\x1a\x0epresence.proto\x1a\fsearch.proto\"\xb1\x03\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\rrestore.proto\x1a\x0epresence.proto\x1a\x12private_call.proto\x1a\fsearch.proto\"\xb1\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -5177,14 +5241,17 @@ const file_directory_proto_rawDesc = "" +
 	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\x12\x1b\n" +
 	"\tis_repair\x18\x1e \x01(\bR\bisRepair\x12\"\n" +
 	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\x12!\n" +
-	"\fis_broadcast\x18( \x01(\bR\visBroadcast\"\xab\x01\n" +
+	"\fis_broadcast\x18( \x01(\bR\visBroadcast\"\xcb\x01\n" +
 	"\x10SelectionProfile\x12\x1d\n" +
 	"\n" +
 	"home_group\x18\x01 \x01(\tR\thomeGroup\x12\x1f\n" +
 	"\vscan_groups\x18\x02 \x03(\tR\n" +
 	"scanGroups\x12'\n" +
 	"\x0femergency_group\x18\x03 \x01(\tR\x0eemergencyGroup\x12.\n" +
-	"\x13is_selection_locked\x18\x04 \x01(\bR\x11isSelectionLocked\"\xe2\b\n" +
+	"\x13is_selection_locked\x18\x04 \x01(\bR\x11isSelectionLocked\x12\x1e\n" +
+	"\n" +
+	"dispatcher\x18\x05 \x01(\tR\n" +
+	"dispatcher\"\x8e\t\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5215,7 +5282,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x13suspended_code_hash\x18\x1c \x01(\fR\x11suspendedCodeHash\x124\n" +
 	"\x17min_renewed_issued_at_s\x18\x1d \x01(\x03R\x13minRenewedIssuedAtS\x12J\n" +
 	"\x12privilege_versions\x18( \x01(\v2\x1b.ringtalk.PrivilegeVersionsR\x11privilegeVersions\x12G\n" +
-	"\x11selection_profile\x18) \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\"\x84\x01\n" +
+	"\x11selection_profile\x18) \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\x12*\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\x84\x01\n" +
 	"\x11PrivilegeVersions\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12!\n" +
 	"\frole_version\x18\x02 \x01(\x04R\vroleVersion\x12%\n" +
@@ -5232,7 +5300,7 @@ const file_directory_proto_rawDesc = "" +
 	"\vretention_s\x18\x01 \x01(\x03R\n" +
 	"retentionS\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12)\n" +
-	"\x10includes_default\x18\x03 \x01(\bR\x0fincludesDefault\"\x90\x03\n" +
+	"\x10includes_default\x18\x03 \x01(\bR\x0fincludesDefault\"\xb1\x03\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
@@ -5245,7 +5313,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\x129\n" +
 	"\rformer_access\x18\t \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12$\n" +
 	"\x0ereplaced_at_ms\x18\n" +
-	" \x01(\x03R\freplacedAtMs\"\x93\a\n" +
+	" \x01(\x03R\freplacedAtMs\x12\x1f\n" +
+	"\vcall_policy\x18< \x01(\tR\n" +
+	"callPolicy\"\x93\a\n" +
 	"\bRollback\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -5353,7 +5423,7 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x1e\n" +
 	"\vissued_at_s\x18\x02 \x01(\x03R\tissuedAtS\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12'\n" +
-	"\x0frevokes_earlier\x18\x04 \x01(\bR\x0erevokesEarlier\"\x9d\x03\n" +
+	"\x0frevokes_earlier\x18\x04 \x01(\bR\x0erevokesEarlier\"\xc9\x03\n" +
 	"\x0fDirectoryChange\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x15.ringtalk.GroupChangeH\x00R\x05group\x123\n" +
 	"\ahandset\x18\x02 \x01(\v2\x17.ringtalk.HandsetChangeH\x00R\ahandset\x12<\n" +
@@ -5367,7 +5437,8 @@ const file_directory_proto_rawDesc = "" +
 	"redemption\x18\x05 \x01(\v2\x18.ringtalk.CodeRedemptionH\x00R\n" +
 	"redemption\x128\n" +
 	"\arenewal\x18\x06 \x01(\v2\x1c.ringtalk.CertificateRenewalH\x00R\arenewal\x120\n" +
-	"\x05lapse\x18\a \x01(\v2\x18.ringtalk.SelectionLapseH\x00R\x05lapseB\b\n" +
+	"\x05lapse\x18\a \x01(\v2\x18.ringtalk.SelectionLapseH\x00R\x05lapse\x12*\n" +
+	"\x04call\x18< \x01(\v2\x14.ringtalk.CallChangeH\x00R\x04callB\b\n" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
@@ -5505,7 +5576,7 @@ const file_directory_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_incident\x18\f \x01(\bR\n" +
 	"isIncident\x12F\n" +
-	"\x11former_retentions\x18\r \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\"\xe5\x06\n" +
+	"\x11former_retentions\x18\r \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\"\xb5\a\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -5526,7 +5597,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\x12.\n" +
 	"\brollback\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\brollback\x12\x1b\n" +
 	"\tis_import\x18\x1f \x01(\bR\bisImport\x120\n" +
-	"\arestore\x18  \x01(\v2\x16.ringtalk.RestoreStateR\arestore\"M\n" +
+	"\arestore\x18  \x01(\v2\x16.ringtalk.RestoreStateR\arestore\x12*\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.CallRecordR\x05calls\x12\"\n" +
+	"\rhas_had_calls\x18= \x01(\bR\vhasHadCalls\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -5552,7 +5625,7 @@ const file_directory_proto_rawDesc = "" +
 	"\binterval\x18\x03 \x01(\v2\x19.ringtalk.QualityIntervalR\binterval\"<\n" +
 	"\x10RegistrarAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xbf\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xeb\x02\n" +
 	"\x0eHandsetProfile\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x126\n" +
@@ -5560,7 +5633,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x11ended_assignments\x18\x04 \x03(\v2\x14.ringtalk.AssignmentR\x10endedAssignments\x12\x1c\n" +
 	"\n" +
 	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12G\n" +
-	"\x11selection_profile\x18\x06 \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\"\xe2\x01\n" +
+	"\x11selection_profile\x18\x06 \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\x12*\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\xe2\x01\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
@@ -5670,13 +5744,16 @@ var file_directory_proto_goTypes = []any{
 	(*DirectoryQuery_Groups)(nil),   // 57: ringtalk.DirectoryQuery.Groups
 	(*DirectoryQuery_Handsets)(nil), // 58: ringtalk.DirectoryQuery.Handsets
 	(*DirectoryQuery_Outbox)(nil),   // 59: ringtalk.DirectoryQuery.Outbox
-	(*ImportPlan)(nil),              // 60: ringtalk.ImportPlan
-	(*RestoreCommand)(nil),          // 61: ringtalk.RestoreCommand
-	(*SearchQuery)(nil),             // 62: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 63: ringtalk.SearchAnswer
-	(*RestoreState)(nil),            // 64: ringtalk.RestoreState
-	(*UserReport)(nil),              // 65: ringtalk.UserReport
-	(*PresenceEvidence)(nil),        // 66: ringtalk.PresenceEvidence
+	(*RecentCall)(nil),              // 60: ringtalk.RecentCall
+	(*ImportPlan)(nil),              // 61: ringtalk.ImportPlan
+	(*CallChange)(nil),              // 62: ringtalk.CallChange
+	(*RestoreCommand)(nil),          // 63: ringtalk.RestoreCommand
+	(*SearchQuery)(nil),             // 64: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 65: ringtalk.SearchAnswer
+	(*RestoreState)(nil),            // 66: ringtalk.RestoreState
+	(*CallRecord)(nil),              // 67: ringtalk.CallRecord
+	(*UserReport)(nil),              // 68: ringtalk.UserReport
+	(*PresenceEvidence)(nil),        // 69: ringtalk.PresenceEvidence
 }
 var file_directory_proto_depIdxs = []int32{
 	3,   // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
@@ -5699,96 +5776,100 @@ var file_directory_proto_depIdxs = []int32{
 	14,  // 17: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
 	10,  // 18: ringtalk.HandsetRecord.privilege_versions:type_name -> ringtalk.PrivilegeVersions
 	8,   // 19: ringtalk.HandsetRecord.selection_profile:type_name -> ringtalk.SelectionProfile
-	13,  // 20: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
-	12,  // 21: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	14,  // 22: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	53,  // 23: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	54,  // 24: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	60,  // 25: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
-	0,   // 26: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	6,   // 27: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	56,  // 28: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,   // 29: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	8,   // 30: ringtalk.HandsetChange.selection_profile:type_name -> ringtalk.SelectionProfile
-	7,   // 31: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	7,   // 32: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	3,   // 33: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
-	19,  // 34: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
-	16,  // 35: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	17,  // 36: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	18,  // 37: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	14,  // 38: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	21,  // 39: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	22,  // 40: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	19,  // 41: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	23,  // 42: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	24,  // 43: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	14,  // 44: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	12,  // 45: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	39,  // 46: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	20,  // 47: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
-	15,  // 48: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	61,  // 49: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
-	27,  // 50: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	28,  // 51: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	14,  // 52: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	20,  // 53: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
-	31,  // 54: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,   // 55: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,   // 56: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,   // 57: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	57,  // 58: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	58,  // 59: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	59,  // 60: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
-	25,  // 61: ringtalk.DirectoryQuery.check:type_name -> ringtalk.DirectoryCommand
-	36,  // 62: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	34,  // 63: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	62,  // 64: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	6,   // 65: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	9,   // 66: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	14,  // 67: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	37,  // 68: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	63,  // 69: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	35,  // 70: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	15,  // 71: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	18,  // 72: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	18,  // 73: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	64,  // 74: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
-	37,  // 75: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	13,  // 76: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
-	6,   // 77: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	9,   // 78: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	14,  // 79: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	23,  // 80: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	30,  // 81: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	29,  // 82: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	6,   // 83: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	26,  // 84: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	6,   // 85: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	15,  // 86: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	64,  // 87: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
-	39,  // 88: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	41,  // 89: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	65,  // 90: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
-	42,  // 91: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	42,  // 92: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	39,  // 93: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	7,   // 94: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	7,   // 95: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	8,   // 96: ringtalk.HandsetProfile.selection_profile:type_name -> ringtalk.SelectionProfile
-	44,  // 97: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	45,  // 98: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	66,  // 99: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
-	39,  // 100: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	39,  // 101: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	14,  // 102: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,   // 103: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	55,  // 104: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	60,  // 20: ringtalk.HandsetRecord.calls:type_name -> ringtalk.RecentCall
+	13,  // 21: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
+	12,  // 22: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	14,  // 23: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	53,  // 24: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	54,  // 25: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	61,  // 26: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
+	0,   // 27: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	6,   // 28: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	56,  // 29: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,   // 30: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	8,   // 31: ringtalk.HandsetChange.selection_profile:type_name -> ringtalk.SelectionProfile
+	7,   // 32: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	7,   // 33: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	3,   // 34: ringtalk.SourceCheck.base:type_name -> ringtalk.MemberSelection
+	19,  // 35: ringtalk.SourceCheck.lapse:type_name -> ringtalk.SelectionLapse
+	16,  // 36: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	17,  // 37: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	18,  // 38: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	14,  // 39: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	21,  // 40: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	22,  // 41: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	19,  // 42: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	62,  // 43: ringtalk.DirectoryChange.call:type_name -> ringtalk.CallChange
+	23,  // 44: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	24,  // 45: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	14,  // 46: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	12,  // 47: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	39,  // 48: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	20,  // 49: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
+	15,  // 50: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	63,  // 51: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
+	27,  // 52: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	28,  // 53: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	14,  // 54: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	20,  // 55: ringtalk.DirectoryResult.failed_checks:type_name -> ringtalk.SourceCheck
+	31,  // 56: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,   // 57: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,   // 58: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,   // 59: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	57,  // 60: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	58,  // 61: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	59,  // 62: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	25,  // 63: ringtalk.DirectoryQuery.check:type_name -> ringtalk.DirectoryCommand
+	36,  // 64: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	34,  // 65: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	64,  // 66: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	6,   // 67: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	9,   // 68: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	14,  // 69: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	37,  // 70: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	65,  // 71: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	35,  // 72: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	15,  // 73: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	18,  // 74: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	18,  // 75: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	66,  // 76: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
+	37,  // 77: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	13,  // 78: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
+	6,   // 79: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	9,   // 80: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	14,  // 81: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	23,  // 82: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	30,  // 83: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	29,  // 84: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	6,   // 85: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	26,  // 86: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	6,   // 87: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	15,  // 88: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	66,  // 89: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
+	67,  // 90: ringtalk.DirectorySnapshot.calls:type_name -> ringtalk.CallRecord
+	39,  // 91: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	41,  // 92: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	68,  // 93: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
+	42,  // 94: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	42,  // 95: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	39,  // 96: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	7,   // 97: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	7,   // 98: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	8,   // 99: ringtalk.HandsetProfile.selection_profile:type_name -> ringtalk.SelectionProfile
+	60,  // 100: ringtalk.HandsetProfile.calls:type_name -> ringtalk.RecentCall
+	44,  // 101: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	45,  // 102: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	69,  // 103: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	39,  // 104: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	39,  // 105: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	14,  // 106: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,   // 107: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	55,  // 108: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -5798,6 +5879,7 @@ func file_directory_proto_init() {
 	}
 	file_restore_proto_init()
 	file_presence_proto_init()
+	file_private_call_proto_init()
 	file_search_proto_init()
 	file_directory_proto_msgTypes[4].OneofWrappers = []any{}
 	file_directory_proto_msgTypes[15].OneofWrappers = []any{}
@@ -5809,6 +5891,7 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Redemption)(nil),
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
+		(*DirectoryChange_Call)(nil),
 	}
 	file_directory_proto_msgTypes[30].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),

@@ -1139,7 +1139,9 @@ type FloorSnapshot struct {
 	Generation uint64        `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Floors     []*FloorState `protobuf:"bytes,3,rep,name=floors,proto3" json:"floors,omitempty"`
 	// From protocol version 3: the secrets from which floors derive their ticket keys. A new floor uses the last one.
-	RootKeys      [][]byte `protobuf:"bytes,4,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`
+	RootKeys [][]byte `protobuf:"bytes,4,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`
+	// From format version 2: the highest token of the floors that were removed with their private calls.
+	RemovedToken  uint64 `protobuf:"varint,60,opt,name=removed_token,json=removedToken,proto3" json:"removed_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,6 +1202,13 @@ func (x *FloorSnapshot) GetRootKeys() [][]byte {
 		return x.RootKeys
 	}
 	return nil
+}
+
+func (x *FloorSnapshot) GetRemovedToken() uint64 {
+	if x != nil {
+		return x.RemovedToken
+	}
+	return 0
 }
 
 // FloorDescription is a group's floor as an operator sees it.
@@ -1395,14 +1404,15 @@ const file_floor_proto_rawDesc = "" +
 	"firstToken\x12\x1d\n" +
 	"\n" +
 	"last_token\x18\x02 \x01(\x04R\tlastToken\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xa1\x01\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xc6\x01\n" +
 	"\rFloorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12,\n" +
 	"\x06floors\x18\x03 \x03(\v2\x14.ringtalk.FloorStateR\x06floors\x12\x1b\n" +
-	"\troot_keys\x18\x04 \x03(\fR\brootKeys\"\xdc\x01\n" +
+	"\troot_keys\x18\x04 \x03(\fR\brootKeys\x12#\n" +
+	"\rremoved_token\x18< \x01(\x04R\fremovedToken\"\xdc\x01\n" +
 	"\x10FloorDescription\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +

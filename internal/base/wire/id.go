@@ -34,6 +34,9 @@ func GroupID(name string) ID {
 	if _, isFallback := ParseFallbackGroup(name); isFallback {
 		return getFallbackGroupID(name)
 	}
+	if IsCallGroup(name) {
+		return getCallID(name)
+	}
 	return HashID("group", name)
 }
 

@@ -33,6 +33,7 @@ const (
 	//   - orders: FloorEntry.is_order, BatchIsOrder, answers in receipts, and OrderStatusRequest.
 	//   - the consent to a suspension, FloorCommand.tracks_recordings, and the audit log's offers and packed transfers.
 	//   - pinned ranges, and the notices, queries and answers about fallback groups.
+	//   - private calls: their requests, CallChange, the policy, and FloorSnapshot.removed_token.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

@@ -24,6 +24,8 @@ type Profile struct {
 	EmergencyGroup string `json:"emergency_group,omitempty"`
 	// IsSelectionLocked limits the selection to HomeGroup, EmergencyGroup and the open incidents.
 	IsSelectionLocked bool `json:"is_selection_locked,omitempty"`
+	// Dispatcher is the handset that the user reaches with a private call to its dispatcher.
+	Dispatcher string `json:"dispatcher,omitempty"`
 }
 
 // IsZero reports whether p sets nothing.
@@ -32,7 +34,8 @@ func (p Profile) IsZero() bool { return p.Equal(Profile{}) }
 // Equal reports whether p and other have the same values.
 func (p Profile) Equal(other Profile) bool {
 	return p.HomeGroup == other.HomeGroup && slices.Equal(p.ScanGroups, other.ScanGroups) &&
-		p.EmergencyGroup == other.EmergencyGroup && p.IsSelectionLocked == other.IsSelectionLocked
+		p.EmergencyGroup == other.EmergencyGroup && p.IsSelectionLocked == other.IsSelectionLocked &&
+		p.Dispatcher == other.Dispatcher
 }
 
 // String returns the form of p in audit records and in the command line's output.
@@ -49,6 +52,9 @@ func (p Profile) String() string {
 	}
 	if p.IsSelectionLocked {
 		parts = append(parts, "locked")
+	}
+	if p.Dispatcher != "" {
+		parts = append(parts, "dispatcher "+p.Dispatcher)
 	}
 	return cmp.Or(strings.Join(parts, ", "), "none")
 }
@@ -80,6 +86,11 @@ func (p *Profile) Validate() error {
 			return apierror.New(apierror.CodeInvalid, "scan_groups has %q twice", group)
 		}
 	}
+	if p.Dispatcher != "" {
+		if err := ValidateName("dispatcher", p.Dispatcher); err != nil {
+			return err
+		}
+	}
 	return validateNames("group", p.ListGroups())
 }
 
@@ -106,7 +117,7 @@ func (p *Profile) Encode() *wire.SelectionProfile {
 	}
 	return &wire.SelectionProfile{
 		HomeGroup: p.HomeGroup, ScanGroups: p.ScanGroups,
-		EmergencyGroup: p.EmergencyGroup, IsSelectionLocked: p.IsSelectionLocked,
+		EmergencyGroup: p.EmergencyGroup, IsSelectionLocked: p.IsSelectionLocked, Dispatcher: p.Dispatcher,
 	}
 }
 
@@ -115,5 +126,6 @@ func DecodeProfile(stored *wire.SelectionProfile) Profile {
 	return Profile{
 		HomeGroup: stored.GetHomeGroup(), ScanGroups: stored.GetScanGroups(),
 		EmergencyGroup: stored.GetEmergencyGroup(), IsSelectionLocked: stored.GetIsSelectionLocked(),
+		Dispatcher: stored.GetDispatcher(),
 	}
 }

@@ -25,8 +25,11 @@ const (
 	maxExpiryYear     = 2999
 )
 
-// ValidateReference is ValidateName for a name that is only read, and so may be that of a fallback group.
+// ValidateReference is ValidateName for a name that is only read, and so may be that of a fallback group or a call.
 func ValidateReference(kind, name string) error {
+	if wire.IsCallGroup(name) && kind == "group" && identity.ValidateName(name) == nil {
+		return nil
+	}
 	if site, isFallback := wire.ParseFallbackGroup(name); isFallback && kind == "group" {
 		return ValidateName("site", site)
 	}
@@ -42,6 +45,8 @@ func ValidateName(kind, name string) error {
 	case isFallback:
 		return apierror.New(apierror.CodeInvalid, "%s name %q is reserved for a site's fallback group, which has "+
 			"every handset as a member and cannot be changed", kind, name)
+	case wire.IsCallGroup(name):
+		return apierror.New(apierror.CodeInvalid, "%s name %.140q is reserved for a private call, which cannot be changed", kind, name)
 	case name == "":
 		return apierror.New(apierror.CodeInvalid, "%s name is empty", kind)
 	case len(name) > identity.MaxNameLength:

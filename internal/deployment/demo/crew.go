@@ -35,6 +35,8 @@ type crew struct {
 	// heardOrders receives the token of each order that the crew has heard to its end, live or as a recording.
 	heardOrders chan uint64
 	orderToken  uint64
+	// callEvents receives the ends of the bursts, and the grants, of private calls.
+	callEvents chan client.Event
 }
 
 func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
@@ -48,6 +50,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	}
 	c.outcomes, c.missedTokens = make(chan bool, 1), make(chan uint64, maxMissedCount)
 	c.replayEnds, c.heardOrders = make(chan struct{}, 1), make(chan uint64, maxMissedCount)
+	c.callEvents = make(chan client.Event, maxMissedCount)
 	servers := cluster.Servers()
 	handset, err := client.Connect(client.Config{
 		Credentials: credentials, Servers: cluster.ListAddressStrings(), Site: servers[c.index%len(servers)].Site,
@@ -63,6 +66,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	}
 	go c.replayMissedBursts(ctx, handset)
 	go c.acknowledgeOrders(ctx, handset)
+	go c.answerCalls(ctx, handset, frames)
 	if c.index == absentCrewIndex {
 		go c.leaveRepeatedly(ctx, handset)
 	} else {
@@ -72,6 +76,9 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 }
 
 func (c *crew) handleEvent(event client.Event) {
+	if c.noteCall(event) {
+		return
+	}
 	c.noteOrder(event)
 	var text string
 	switch event.Type {
@@ -121,18 +128,18 @@ func (c *crew) talkRepeatedly(ctx context.Context, handset *client.Handset, fram
 			return
 		case isGranted := <-c.outcomes:
 			if isGranted {
-				c.sendBurst(handset, frames)
+				c.sendBurst(handset, c.group, frames)
 			}
 		}
 	}
 }
 
-func (c *crew) sendBurst(handset *client.Handset, frames [][]byte) {
-	defer handset.Release(c.group)
+func (c *crew) sendBurst(handset *client.Handset, group string, frames [][]byte) {
+	defer handset.Release(group)
 	ticker := time.NewTicker(client.FrameDuration)
 	defer ticker.Stop()
 	for _, frame := range frames {
-		if handset.SendFrame(c.group, frame) != nil {
+		if handset.SendFrame(group, frame) != nil {
 			return
 		}
 		<-ticker.C

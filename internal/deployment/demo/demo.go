@@ -105,7 +105,7 @@ func provisionSamples(ctx context.Context, cluster *localcluster.Cluster) (map[s
 	for _, user := range browserUsers {
 		handsets = append(handsets, directory.HandsetChange{
 			Name: user.name, Role: user.role.String(), IssueCode: true,
-			Profile: &directory.Profile{HomeGroup: sampleGroups[0].name},
+			Profile: &directory.Profile{HomeGroup: sampleGroups[0].name, Dispatcher: "dispatcher"},
 		})
 		userNames = append(userNames, user.name)
 	}
@@ -159,7 +159,8 @@ func printInstructions(output io.Writer, cluster *localcluster.Cluster, codes ma
 		fmt.Fprintf(output, "  %-10s %s/#code=%s\n", user.name, urls[index%len(urls)], codes[user.name])
 	}
 	fmt.Fprintf(output, "Everyone hears the dispatcher in %q. On the console, a click on a member edits its profile.\n"+
-		"Hold Order in %q: its simulated crews acknowledge, and their next bursts are the read-backs.\n",
+		"Hold Order in %q: its simulated crews acknowledge, and their next bursts are the read-backs.\n"+
+		"The telephone button beside a member starts a private call, which a simulated crew answers.\n",
 		allCallGroup, sampleGroups[1].name)
 	fmt.Fprintf(output, "\nAdminister from another terminal:\n  export RINGTALK_URL=%s RINGTALK_CREDENTIALS=%s\n  ringtalk status\n  ringtalk group show %s\n  ringtalk recording list\n  ringtalk alarm list\n",
 		strings.Join(urls[:min(len(urls), 3)], ","), cluster.Deployment.GetOperatorPath(), sampleGroups[1].name)

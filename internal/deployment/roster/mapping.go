@@ -26,7 +26,7 @@ func (m Mapping) Add(text string) error {
 		return nil
 	}
 	singleValueColumns := []string{
-		columnName, columnRole, columnExpiresAt, columnHomeGroup, columnEmergencyGroup, columnIsLocked,
+		columnName, columnRole, columnExpiresAt, columnHomeGroup, columnEmergencyGroup, columnIsLocked, columnDispatcher,
 	}
 	if len(m[column]) > 0 && slices.Contains(singleValueColumns, column) {
 		return fmt.Errorf("column %s takes only one heading", column)

@@ -14,12 +14,14 @@ type ProfileCells struct {
 	ScanGroups        []string `json:"scan_groups,omitempty"`
 	EmergencyGroup    *string  `json:"emergency_group,omitempty"`
 	IsSelectionLocked *bool    `json:"is_selection_locked,omitempty"`
+	Dispatcher        *string  `json:"dispatcher,omitempty"`
 }
 
 func newProfileCells(profile directory.Profile) ProfileCells {
 	return ProfileCells{
 		HomeGroup: &profile.HomeGroup, ScanGroups: append([]string{}, profile.ScanGroups...),
 		EmergencyGroup: &profile.EmergencyGroup, IsSelectionLocked: &profile.IsSelectionLocked,
+		Dispatcher: &profile.Dispatcher,
 	}
 }
 
@@ -28,6 +30,7 @@ func (c ProfileCells) mergeInto(profile directory.Profile) directory.Profile {
 	profile.HomeGroup = *cmp.Or(c.HomeGroup, &profile.HomeGroup)
 	profile.EmergencyGroup = *cmp.Or(c.EmergencyGroup, &profile.EmergencyGroup)
 	profile.IsSelectionLocked = *cmp.Or(c.IsSelectionLocked, &profile.IsSelectionLocked)
+	profile.Dispatcher = *cmp.Or(c.Dispatcher, &profile.Dispatcher)
 	if c.ScanGroups != nil {
 		profile.ScanGroups = c.ScanGroups
 	}
@@ -41,6 +44,9 @@ func (t table) parseProfileCells(cells []string) (ProfileCells, error) {
 	}
 	if cell, hasColumn := t.getCell(cells, columnEmergencyGroup); hasColumn {
 		parsed.EmergencyGroup = &cell
+	}
+	if cell, hasColumn := t.getCell(cells, columnDispatcher); hasColumn {
+		parsed.Dispatcher = &cell
 	}
 	if cell, hasColumn := t.getCell(cells, columnIsLocked); hasColumn {
 		switch strings.ToLower(cell) {

@@ -26,12 +26,13 @@ const (
 	columnScanGroups     = "scan_groups"
 	columnEmergencyGroup = "emergency_group"
 	columnIsLocked       = "is_selection_locked"
+	columnDispatcher     = "dispatcher"
 )
 
 var columns = []string{
 	columnName, columnRole, columnGroups, columnReceiveOnly,
 	columnTags, columnState, columnDisplayName, columnExpiresAt,
-	columnHomeGroup, columnScanGroups, columnEmergencyGroup, columnIsLocked,
+	columnHomeGroup, columnScanGroups, columnEmergencyGroup, columnIsLocked, columnDispatcher,
 }
 
 // byteOrderMark makes spreadsheets read a file as UTF-8.
@@ -53,8 +54,8 @@ type Row struct {
 	ProfileCells
 }
 
-// Write writes rows in the format that Parse reads. It omits the profile's columns if all their cells are empty, and
-// then the two before them if theirs are.
+// Write writes rows in the format that Parse reads. It omits the last column if all its cells are empty, then the
+// profile's other columns if theirs are, and then the two before them.
 func Write(output io.Writer, rows []Row) error {
 	records, columnCount := [][]string{columns}, slices.Index(columns, columnDisplayName)
 	for _, row := range rows {
@@ -70,6 +71,9 @@ func Write(output io.Writer, rows []Row) error {
 		}
 		profile := row.mergeInto(directory.Profile{})
 		if !profile.IsZero() {
+			columnCount = max(columnCount, slices.Index(columns, columnDispatcher))
+		}
+		if profile.Dispatcher != "" {
 			columnCount = len(columns)
 		}
 		records = append(records, []string{
@@ -77,6 +81,7 @@ func Write(output io.Writer, rows []Row) error {
 			joinList(row.ReceiveOnlyGroups), joinList(row.Tags), string(row.State),
 			displayName, expiresAt,
 			profile.HomeGroup, joinList(profile.ScanGroups), profile.EmergencyGroup, formatFlag(profile.IsSelectionLocked),
+			profile.Dispatcher,
 		})
 	}
 	for index := range records {

@@ -21,6 +21,8 @@ type rangeFloors struct {
 	// epoch is that of this server's leadership, or nil. A new leadership has a new pointer.
 	epoch       *wire.FloorEpoch
 	leaderSince clock.Time
+	// restoredAt is the time of the latest Restore, or zero.
+	restoredAt clock.Time
 	// earlierProxies has the proxy of each request that this replica has forwarded for another server.
 	earlierProxies recentMap[proxyKey, wire.ID]
 }
@@ -39,6 +41,9 @@ func (f *rangeFloors) getArbiter(group wire.ID) *arbiter {
 	if found == nil {
 		found = newArbiter(f, group)
 		f.arbiters[group] = found
+		if f.restoredAt != 0 && group.IsCall() { // The snapshot may lack a floor that has just been removed.
+			found.postponeNextHold(f.restoredAt, floor.MaxFrameLifetime)
+		}
 	}
 	return found
 }
@@ -86,6 +91,7 @@ func (f *rangeFloors) Restore(encoded []byte) error {
 		return err
 	}
 	f.removeArbiters()
+	f.restoredAt = f.service.env.Scheduler.Now()
 	for _, group := range f.table.ListGroups() {
 		restored := f.getArbiter(group)
 		// A snapshot does not show when the previous hold ended.

@@ -77,6 +77,9 @@ func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
 	if isUnknown {
 		refusal = cmp.Or(refusal, f.service.findRefusal(group, request.Entry))
 	}
+	if isUnknown && !request.Release && f.service.directory.IsClosedCall(group) {
+		refusal = cmp.Or(refusal, wire.Reason_REASON_NO_SUCH_GROUP)
+	}
 	switch {
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_ENDED:
 		f.sendStatus(request, status)

@@ -71,6 +71,7 @@ func New(
 		s.ranges[local.ID()] = floors
 		return floors
 	})
+	groups.OnCallExpiry(s.removeExpiredCalls)
 	transport.HandleProto(endpoint, wire.KindFloorRequest, transport.FromAnyone, s.handleRequest)
 	transport.HandleProto(endpoint, wire.KindFloorStatus, transport.FromServers, s.handleProxiedStatus)
 	return s

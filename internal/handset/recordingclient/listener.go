@@ -44,6 +44,8 @@ type listener struct {
 	assignedAt clock.Time
 	// unassignedAt is when the last profile before the latest new membership arrived, or zero.
 	unassignedAt clock.Time
+	// isCall is set by ObserveCall.
+	isCall bool
 	// lateProfileAt is when a first profile that took over slowJoinDuration named this incident, or zero.
 	lateProfileAt clock.Time
 	// The tokens up to assignmentToken precede the join that followed it.

@@ -37,10 +37,14 @@ func (c *Client) ObserveIncident(name string) {
 	}
 }
 
+// ObserveCall takes a private call that is about to be joined. All its bursts in this run are meant for the user. The
+// user of a gateway asks for them itself.
+func (c *Client) ObserveCall(name string) { c.getOrCreateGroup(name).isCall = !c.config.ReportsPlayout }
+
 // getTrackingStart returns from when the bursts of the present join count. The application could not join an incident
 // before the first profile, so the wait for that is part of the join.
 func (g *groupState) getTrackingStart() clock.Time {
-	if g.lateProfileAt != 0 && !g.hasLeft && g.joinedAt.Sub(g.lateProfileAt) < assignmentWindow {
+	if g.isCall || g.lateProfileAt != 0 && !g.hasLeft && g.joinedAt.Sub(g.lateProfileAt) < assignmentWindow {
 		return g.client.startedAt
 	}
 	return g.joinedAt

@@ -19,6 +19,8 @@ type Profile struct {
 	Incidents []Membership
 	// Selection is nil if the handset has no SelectionProfile.
 	Selection *wire.SelectionProfile
+	// Calls lists the latest private calls, oldest first.
+	Calls []RecentCall
 	// Ended is HandsetProfile.ended_assignments.
 	Ended []*wire.Assignment
 	// SentAtMillis is HandsetProfile.sent_at_ms.
@@ -38,10 +40,21 @@ type Membership struct {
 	PriorityLimit int
 }
 
+// RecentCall is a private call with Peer. Age is the time from OpenedAt to the profile.
+type RecentCall struct {
+	Peer     string
+	OpenedAt time.Time
+	Age      time.Duration
+}
+
 func decodeProfile(message *wire.HandsetProfile) Profile {
 	profile := Profile{
 		Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion(),
 		Ended: message.EndedAssignments, SentAtMillis: message.SentAtMs, Selection: message.SelectionProfile,
+	}
+	for _, call := range message.Calls {
+		age := time.Duration(call.AgeMs) * time.Millisecond
+		profile.Calls = append(profile.Calls, RecentCall{call.Peer, time.UnixMilli(call.OpenedAtMs).UTC(), age})
 	}
 	for _, assignment := range message.Assignments {
 		membership := Membership{

@@ -40,6 +40,8 @@ type Service struct {
 type publication struct {
 	rangeID   wire.RangeID
 	intervals map[wire.ID]*wire.StoreInterval
+	// callRecordedAt has the Unix time in milliseconds of the latest record of each private call in intervals.
+	callRecordedAt map[wire.ID]int64
 	// pending has the changes that no command has carried yet.
 	pending map[wire.ID]*wire.GroupLocation
 	// generation is that of the range when intervals was last published whole.
@@ -122,6 +124,9 @@ func (s *Service) AddIntervals(intervals map[wire.ID]*wire.StoreInterval) {
 // AddRecord publishes that the server stores a record of group. token is zero unless it concerns one burst.
 func (s *Service) AddRecord(group wire.ID, token uint64) {
 	p := s.getPublication(s.getRangeID(group))
+	if group.IsCall() {
+		p.callRecordedAt[group] = s.ring.GetRingTime().UnixMilli()
+	}
 	if p.intervals[group].Contains(token) {
 		return
 	}
@@ -165,6 +170,7 @@ func (s *Service) getPublication(rangeID wire.RangeID) *publication {
 		p = &publication{
 			rangeID: rangeID, generation: s.ring.LocateRange(rangeID).Generation,
 			intervals: map[wire.ID]*wire.StoreInterval{}, pending: map[wire.ID]*wire.GroupLocation{},
+			callRecordedAt: map[wire.ID]int64{},
 		}
 		p.timer, s.publications[rangeID] = s.env.Scheduler.NewTimer(func() { s.publishPending(p) }), p
 		s.checkTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(checkInterval))

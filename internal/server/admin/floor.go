@@ -29,6 +29,9 @@ func (h *Handler) addFloorRoutes() {
 	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
 	h.route("GET "+groupPath+"/status", role, h.getGroupStatus)
 	h.route("GET "+groupPath+"/tree", role, func(r *request) (any, error) {
+		if err := r.checkCallAccess(r.PathValue("name")); err != nil {
+			return nil, err
+		}
 		return awaitValue(r, func(done func(status.Group)) {
 			h.config.Node.Status.FetchGroupTree(r.PathValue("name"), done)
 		})

@@ -85,6 +85,7 @@ func NewHandler(config Config) *Handler {
 	h.addRecordingRoutes()
 	h.addRetentionRoutes()
 	h.addAlarmRoutes()
+	h.addCallRoutes()
 	return h
 }
 

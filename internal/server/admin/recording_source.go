@@ -16,10 +16,13 @@ import (
 	"ringtalk/internal/recording/receipt"
 )
 
-// awaitAudited is await for an access to recordings. It stores entry before the caller gets the result.
+// awaitAudited is await for an access to the recordings of entry.Target. It stores entry before the caller gets the result.
 func awaitAudited[T any](
 	r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error)),
-) (T, error) {
+) (result T, _ error) {
+	if err := r.checkCallAccess(entry.Target); err != nil {
+		return result, err
+	}
 	return awaitOperation(r, func(done func(T, error)) { start(r.handler.config.Node.Recordings, done) },
 		func(T) directory.AuditEntry { return entry })
 }
@@ -32,7 +35,7 @@ type exactSource struct{ recordingSource }
 
 // Search includes the incidents that opened under a substitute of query.Group.
 func (s recordingSource) Search(search query.Request) (query.Page, error) {
-	if search.Group == "" {
+	if search.Group == "" || wire.IsCallGroup(search.Group) {
 		return exactSource{s}.Search(search)
 	}
 	substitutes, err := s.request.fetchSubstitutes(search.Group)
@@ -63,7 +66,7 @@ func (s exactSource) Search(search query.Request) (query.Page, error) {
 	detail := encodeRecordingQuery(search).Encode()
 	entry := directory.AuditEntry{Action: "recording.search", Target: search.Group, Detail: detail}
 	page, err := awaitAudited(s.request, entry, func(service *recording.Service, done func(query.Page, error)) {
-		service.Queries.Search(search, done)
+		s.request.searchVisible(service.Queries, search, done)
 	})
 	if err != nil {
 		return page, err

@@ -26,7 +26,7 @@ func (h *Handler) addRetentionRoutes() {
 		return RetentionSetting{retention}, err
 	})
 	h.routeChange("PUT "+retentionPath, identity.RoleOperator,
-		withFixedScope(directoryservice.Scope{HasDefaultRetention: true}), withBody(h.setDefaultRetention))
+		withFixedScope(directoryservice.Scope{HasSetting: true}), withBody(h.setDefaultRetention))
 }
 
 func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any, error) {

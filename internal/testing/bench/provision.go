@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,10 +29,18 @@ func (h *host) waitForServers(ctx context.Context) error {
 	return h.admin.WaitUntilReady(ctx, maxRequestCount)
 }
 
-// provisionGroups creates the standing groups. The first is created last, so that its existence
+// provisionGroups creates the standing and broadcast groups. The first is created last, so that its existence
 // tells other hosts that all exist.
 func (h *host) provisionGroups(ctx context.Context) error {
-	groups := h.plan.Groups[:h.plan.Workload.Groups.Count]
+	groups := slices.DeleteFunc(slices.Clone(h.plan.Groups), func(group workload.Group) bool { return group.IsIncident })
+	if len(h.plan.Calls) > 0 {
+		err := h.admin.Call(ctx, putBatchTimeout, func(ctx context.Context, client *admin.Client) error {
+			return client.SetCallPolicy(ctx, admin.CallSetting{Policy: directory.CallsWithAnyone})
+		})
+		if err != nil {
+			return fmt.Errorf("permit private calls: %w", err)
+		}
+	}
 	h.logf("creating %d groups", len(groups))
 	if err := h.putGroups(ctx, groups[1:]...); err != nil {
 		return err

@@ -119,10 +119,11 @@ type analysis struct {
 
 	total, standing, incident, faultWindows tally
 	alarmDelays, alarmDelaysOutsideFaults   histogram
-	reconnections                           histogram
+	reconnections, callToEar                histogram
 }
 
 func (a *analysis) checkGroup(group *groupHistory) {
+	group.addCallMemberships()
 	group.sortRecords()
 	a.checkHolds(group)
 	a.checkQueueOrder(group)
@@ -142,4 +143,5 @@ func (a *analysis) checkGroup(group *groupHistory) {
 		a.checkListener(group, member)
 	}
 	a.checkOrders(group)
+	a.checkCalls(group)
 }

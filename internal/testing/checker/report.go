@@ -26,6 +26,7 @@ type Report struct {
 	// AlarmOutsideFaults omits the alarms that were raised or under way in a fault window.
 	AlarmOutsideFaults Distribution `json:"alarm_outside_faults_ms"`
 	Orders             OrderFigures `json:"orders,omitzero"`
+	Calls              CallFigures  `json:"private_calls,omitzero"`
 	// Reconnect is the time from a handset's restart until it receives all of its groups.
 	Reconnect Distribution `json:"reconnect_ms"`
 
@@ -131,6 +132,7 @@ func (a *analysis) finishReport(duration time.Duration) {
 	report.Alarm = a.alarmDelays.computeDistribution()
 	report.AlarmOutsideFaults = a.alarmDelaysOutsideFaults.computeDistribution()
 	report.Reconnect = a.reconnections.computeDistribution()
+	report.Calls.CallToEar = a.callToEar.computeDistribution()
 	report.Standing = a.standing.computeFigures(duration)
 	report.Incident = a.incident.computeFigures(duration)
 	periods, length := a.mergeFaultWindows()

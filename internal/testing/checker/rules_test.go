@@ -25,7 +25,7 @@ type ruleCase struct {
 	build    func(b *historyBuilder, violates bool)
 }
 
-var ruleCases = slices.Concat(floorCases, lossCases, reasonCases, serviceCases, orderCases)
+var ruleCases = slices.Concat(floorCases, lossCases, reasonCases, serviceCases, orderCases, callCases)
 
 var floorCases = []ruleCase{
 	{"holds overlap", ruleOverlappingHolds, func(b *historyBuilder, violates bool) {

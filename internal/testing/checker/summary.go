@@ -61,6 +61,10 @@ func (r *Report) FormatSummary() string {
 	if r.Orders.Count > 0 {
 		addLine("orders", "%v", r.Orders)
 	}
+	if r.Calls.Count > 0 {
+		addLine("private calls", "%d, failed: %s", r.Calls.Count, FormatCounts(r.Calls.Failures))
+		addDistribution("  call to ear", r.Calls.CallToEar)
+	}
 	addDistribution("alarm", r.Alarm)
 	if r.AlarmCount > 0 {
 		addDistribution("  outside faults", r.AlarmOutsideFaults)

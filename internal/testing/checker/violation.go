@@ -40,6 +40,7 @@ var (
 	ruleAudioLoss             = rule{"P3", "audio_loss"}
 	ruleLossWithoutFailure    = rule{"P3", "loss_without_failure"}
 	ruleCallEnded             = rule{"P3", "call_ended"}
+	ruleFailedCall            = rule{"P3", "failed_call"}
 	rulePlannedGap            = rule{"P4", "planned_gap"}
 	ruleLateAnswer            = rule{"P5", "late_answer"}
 	ruleAcceptedWithoutQuorum = rule{"P5", "accepted_without_quorum"}

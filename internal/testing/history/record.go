@@ -51,6 +51,10 @@ const (
 	TypeOrderAnswerStored Type = "order_answer_stored" // Handset, Group, Token; the acknowledgement is confirmed
 	TypeOrderStatus       Type = "order_status"        // Handset, Group, Token, Status; asked at Time, and answered at EndTime
 
+	TypeCall Type = "call" // Handset, Peer, Group; started at Time, and answered at EndTime with Reason unless Peer is reached
+	// TypeMemberQuorumLoss is like TypeQuorumLoss for the record of a member of each private call in Groups.
+	TypeMemberQuorumLoss Type = "member_quorum_loss"
+
 	TypeConnected Type = "connected" // Handset; it receives all of its groups, for the first time since its restart
 	TypeOverload  Type = "overload"  // EndTime; the workload may exceed the servers' capacity
 
@@ -97,6 +101,7 @@ type Record struct {
 	EndTime    Time   `json:"end_t,omitzero"`
 	Handset    string `json:"handset,omitzero"`
 	Group      string `json:"group,omitzero"`
+	Peer       string `json:"peer,omitzero"`
 	Request    string `json:"request,omitzero"`
 	Reason     string `json:"reason,omitzero"`
 	Priority   int    `json:"priority,omitzero"`
@@ -196,7 +201,11 @@ func (r *Record) Validate() error {
 	var isValid bool
 	var requirement string
 	switch r.Type {
-	case TypeJoin, TypeLeave, TypeRecovered:
+	case TypeOrderStatus:
+		isValid, requirement = r.Handset != "" && r.Group != "" && r.Status != nil, "handset, group and status"
+	case TypeCall:
+		isValid, requirement = r.Handset != "" && r.Group != "" && r.Peer != "", "handset, group and peer"
+	case TypeJoin, TypeLeave, TypeRecovered, TypeOrderAcknowledged, TypeOrderAnswerStored:
 		isValid, requirement = r.Handset != "" && r.Group != "", "handset and group"
 	case TypeOffline, TypeOnline, TypeConnected, TypeAlarmRaised, TypeAlarmStored, TypeSiteCut, TypeFallback:
 		isValid, requirement = r.Handset != "", "handset"
@@ -213,7 +222,7 @@ func (r *Record) Validate() error {
 		isValid, requirement = r.Action != "", "action"
 	case TypeAlarmSeen:
 		isValid, requirement = r.Handset != "" && r.Dispatcher != "", "handset and dispatcher"
-	case TypeQuorumLoss:
+	case TypeQuorumLoss, TypeMemberQuorumLoss:
 		isValid, requirement = len(r.Groups) > 0, "groups"
 	case TypeRestriction:
 		isValid = slices.Contains([]string{

@@ -50,6 +50,8 @@ type Handset struct {
 	// storedBursts has each EventBurstStored.
 	storedBursts []handset.Event
 	playedCounts map[burstID]int
+	// calledPeers has the argument of each CallPeer.
+	calledPeers []string
 }
 
 // membership is a group that the user has asked to join.
@@ -76,7 +78,7 @@ func (c *Cluster) createHandset(config HandsetConfig, role identity.Role) *Hands
 	}
 	created.user = user.New(device{created}, history.NewRecorder(config.Name, &c.sink), c.config.FrameBytes)
 	created.user.CatchUp, created.user.RecordsAlarms = c.config.CatchUp, c.recordsAlarms
-	created.user.Orders = device{created}
+	created.user.Orders, created.user.Calls = device{created}, device{created}
 	return created
 }
 

@@ -202,6 +202,7 @@ func (t *quorumTracker) recordLosses() {
 			groupsByRange[rangeID][joined.group] = true
 		}
 	}
+	t.recordCallLosses()
 	for _, rangeID := range slices.Sorted(maps.Keys(groupsByRange)) {
 		possible := t.losses[quorumLossKey{rangeID, false}]
 		certain := t.losses[quorumLossKey{rangeID, true}]

@@ -81,6 +81,11 @@ func runScenario(result *Result, options SeedOptions) error {
 	if err := run.createGroups(); err != nil {
 		return err
 	}
+	if result.Seed >= FirstCallSeed && result.Seed < FirstLinkSeed {
+		if err := run.scheduleCalls(); err != nil {
+			return err
+		}
+	}
 	run.runFaultPhase()
 	progressErr := run.verifyProgress()
 	progressErr = cmp.Or(run.resumptionErr, progressErr)

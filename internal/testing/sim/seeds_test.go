@@ -51,6 +51,17 @@ func TestLinkSeedsPassAndCoverTheirFaults(t *testing.T) {
 	}
 }
 
+func TestCallSeedsPass(t *testing.T) {
+	const seedCount = 14
+	var totals Totals
+	require.NoError(t, RunSeeds(t.Context(), FirstCallSeed+1, seedCount, runtime.GOMAXPROCS(0), SeedOptions{StubsCryptography: true},
+		func(result Result) {
+			assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
+			totals.AddResult(result)
+		}))
+	assert.Greater(t, totals.Coverage["private_call"], seedCount)
+}
+
 func TestOutageSeedsPassAndCoverTheirFaults(t *testing.T) {
 	const seedCount = 12
 	var totals Totals

@@ -36,6 +36,12 @@ type User struct {
 	// Orders is nil if the device has none.
 	Orders OrderDevice
 
+	// Calls is nil if the device takes no private calls.
+	Calls CallDevice
+	// PlanAnswer, unless it is nil, says how the user answers the first burst of a peer's call. It may return nil.
+	PlanAnswer func(peer string) *PressConfig
+
+	calls   callState
 	device  Device
 	payload []byte
 	// presses holds the open ones. A group has at most one.
@@ -74,6 +80,7 @@ func (u *User) ReleaseAll() {
 // DiscardState records that the handset is killed or removed, and ends its presses.
 func (u *User) DiscardState() {
 	u.RecordOffline(u.readTime())
+	u.calls = callState{}
 	for len(u.presses) > 0 {
 		u.presses[0].finish(handset.ReasonOffline)
 	}
@@ -91,6 +98,7 @@ func (u *User) RecordAlarm() {
 func (u *User) HandleEvent(now history.Time, event handset.Event) {
 	u.RecordEvent(now, event)
 	u.followOrders(event)
+	u.followCalls(event)
 	if u.RecordsAlarms && event.Type == handset.EventAlarmChanged && event.Alarm.State == alarm.StateStored {
 		u.RecordAlarmStored(now, event.Alarm.Sequence)
 	}

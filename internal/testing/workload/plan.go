@@ -27,6 +27,8 @@ type Plan struct {
 	// Presses and Departures are ordered by time.
 	Presses    []Press
 	Departures []Departure
+	// Calls is ordered by time.
+	Calls []Call
 }
 
 // Server is one server of the plan.
@@ -82,6 +84,7 @@ const (
 	// These follow the streams of all faults.
 	broadcastStream = 1 << 32
 	orderStream     = broadcastStream + 1
+	callStream      = broadcastStream + 2
 )
 
 // NewPlan expands a workload that Parse returned.
@@ -94,6 +97,7 @@ func NewPlan(workload *Workload) *Plan {
 	plan.planBroadcasts()
 	plan.planChurn()
 	plan.planPresses()
+	plan.planCalls()
 	return plan
 }
 

@@ -75,6 +75,8 @@ func (w *Workload) Validate() error {
 			checkRange(prefix+"requests_per_s", broadcast.RequestsPerSecond, 0, 1000),
 			checkRange(prefix+"order_fraction", broadcast.OrderFraction, 0, 1))
 	}
+	failures = append(failures, checkRange("private_calls.calls_per_s", w.PrivateCalls.CallsPerSecond, 0, 10_000),
+		checkRange("private_calls.answer_fraction", w.PrivateCalls.AnswerFraction, 0, 1))
 	for index, fault := range w.Faults {
 		failures = append(failures, w.validateFault(fault, fmt.Sprintf("faults[%d].", index)))
 	}
@@ -183,6 +185,7 @@ func (w *Workload) validateTotals() error {
 		pressCount += incident.RequestsPerSecond * float64(w.Duration)
 		membershipCount += incident.InitialMembers + incident.Members
 	}
+	pressCount += w.PrivateCalls.CallsPerSecond * float64(w.Duration)
 	for _, broadcast := range w.Broadcasts {
 		pressCount += broadcast.RequestsPerSecond * float64(w.Duration)
 		membershipCount += broadcast.Members

@@ -238,6 +238,7 @@ export interface Profile {
   scan_groups?: string[];
   emergency_group?: string;
   is_selection_locked?: boolean;
+  dispatcher?: string;
 }
 
 export interface RangeStatus {

@@ -26,8 +26,8 @@ type Scope struct {
 	Handsets []directory.HandsetChange
 	// Incident, unless empty, is the requested name of an incident.
 	Incident string
-	// HasDefaultRetention selects the overlay's retention, and HasAllRanges the deletion of any handsets.
-	HasDefaultRetention, HasAllRanges bool
+	// HasSetting selects the overlay's settings, and HasAllRanges the deletion of any handsets.
+	HasSetting, HasAllRanges bool
 	// IsBatch means that each change succeeds or fails by itself, so that a range without a majority is no error.
 	IsBatch bool
 }
@@ -84,7 +84,7 @@ func (s *Service) findScopeRanges(scope Scope) map[wire.RangeID]bool {
 		addRange(s.FindRange(wire.HandsetID(change.Name)), change.Mode != directory.ModeDelete)
 		scope.HasAllRanges = scope.HasAllRanges || change.Mode == directory.ModeDelete
 	}
-	if scope.HasDefaultRetention {
+	if scope.HasSetting {
 		addRange(state.RevocationRange, true)
 	}
 	if scope.HasAllRanges {

@@ -10,24 +10,29 @@ import (
 // SetDefaultRetention sets the retention of the groups without their own. It needs a majority of range 0.
 func (s *Service) SetDefaultRetention(actor string, retention directory.Retention, done func(error)) {
 	s.FetchDefaultRetention(func(_ directory.Retention, err error) {
-		current := s.GetRetentionVersion()
-		if err == nil && s.limitBaseVersion(current) < current {
-			err = directory.ErrSuperseded
-		}
+		store := func(done func(error)) { s.StoreDefaultRetention(retention, s.storeSetting, done) }
+		s.replaceSetting(err, s.GetRetentionVersion(), store, actor, "retention "+retention.String(), done)
+	})
+}
+
+// replaceSetting runs store and audits it, unless the read of the setting has failed or its version is later than the
+// request's base.
+func (s *Service) replaceSetting(
+	readErr error, version uint64, store func(done func(error)), actor, detail string, done func(error),
+) {
+	if readErr == nil && s.limitBaseVersion(version) < version {
+		readErr = directory.ErrSuperseded
+	}
+	if readErr != nil {
+		done(readErr)
+		return
+	}
+	store(func(err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		s.StoreDefaultRetention(retention, s.storeSetting, func(err error) {
-			if err != nil {
-				done(err)
-				return
-			}
-			s.CommitAudit(
-				directory.AuditEntry{Actor: actor, Action: "overlay.update", Detail: "retention " + retention.String()},
-				done,
-			)
-		})
+		s.CommitAudit(directory.AuditEntry{Actor: actor, Action: "overlay.update", Detail: detail}, done)
 	})
 }
 

@@ -39,6 +39,8 @@ type serverState struct {
 	writeAudit      func(*wire.AuditRecord, func(error))
 	auditObservers  []func(*wire.AuditRecord)
 	outboxSender    *shard.OutboxSender
+	calls           callRequests
+	callExpiry      callExpiry
 }
 
 // Stats is a snapshot of a Service's gauges.
@@ -46,7 +48,9 @@ type Stats struct {
 	// Groups and OutboxEntries count the ranges that this server leads.
 	Groups, OutboxEntries int
 	RegisteredHandsets    int
-	Revocations           int
+	// Calls counts the private calls of those ranges that have not expired.
+	Calls       int
+	Revocations int
 }
 
 // New returns a Service and registers its state machine. It must be called before host.Start.
@@ -62,6 +66,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	s.List, s.Manager = revocation.NewList(s.Client), incident.NewManager(s.Client, s)
 	s.Repairer = restore.NewRepairer(s.Client, s.List,
 		func(filter audit.Filter, done func(audit.Page, error)) { s.auditReader(filter, done) })
+	s.serveCalls()
 	host.SetLostState(state.EncodeLostState)
 	host.Register(wire.ModuleDirectory, s.createStateMachine)
 	return s
@@ -70,7 +75,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 // GetGroup returns the group from the local replica, or nil if there is no such group or replica.
 func (s *Service) GetGroup(groupID wire.ID) *state.Group {
 	if local := s.Shards[s.FindRange(groupID)]; local != nil {
-		return local.Groups[groupID]
+		return local.FindGroup(groupID)
 	}
 	return nil
 }
@@ -119,6 +124,7 @@ func (s *Service) Stats() Stats {
 	for _, local := range s.Shards {
 		if local.Replica.IsLeader() && !local.Replica.ID().IsPinned() {
 			stats.Groups += len(local.Groups)
+			stats.Calls += len(local.Calls)
 			stats.OutboxEntries += local.Outbox.CountEntries()
 		}
 	}

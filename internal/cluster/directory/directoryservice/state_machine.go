@@ -26,6 +26,12 @@ func (s *Service) createStateMachine(r *replica.Range) replica.StateMachine {
 func (s *stateMachine) Apply(command []byte) []byte {
 	s.SetGeneration(s.Replica.Generation())
 	t := s.State.Apply(command)
+	for _, call := range t.OpenedCalls {
+		call.AppliedAt = s.service.Env.Scheduler.Now()
+	}
+	if t.HasExpiredCalls {
+		s.notifyCallExpiry()
+	}
 	s.service.publishAudit(t.AuditRecords)
 	s.service.notifyGroupObservers(slices.Compact(t.ChangedGroups))
 	s.service.PushProfiles(wire.SortedIDs(t.ChangedProfiles))
@@ -65,6 +71,9 @@ func (s *stateMachine) Restore(snapshot []byte) error {
 	}
 	affectedGroups := s.Groups
 	maps.Copy(affectedGroups, restored.Groups)
+	for id, call := range restored.Calls {
+		affectedGroups[id], call.AppliedAt = call.Group, s.service.Env.Scheduler.Now()
+	}
 	s.State = restored
 	s.service.publishAudit(s.Audit)
 	s.service.notifyGroupObservers(wire.SortedIDs(affectedGroups))

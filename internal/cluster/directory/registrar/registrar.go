@@ -223,6 +223,10 @@ func (r *Registrar) findUnacknowledgedProfile(b *binding) *wire.HandsetProfile {
 		EndedAssignments: listEndedAssignments(record),
 		SelectionProfile: record.GetSelectionProfile(),
 	}
+	for _, call := range record.GetCalls() {
+		age := max(r.Overlay.GetRingTime().UnixMilli()-call.OpenedAtMs, 0)
+		profile.Calls = append(profile.Calls, &wire.RecentCall{Peer: call.Peer, OpenedAtMs: call.OpenedAtMs, AgeMs: age})
+	}
 	if len(profile.EndedAssignments) > 0 {
 		profile.SentAtMs = r.Env.WallClock().UnixMilli()
 	}
@@ -293,6 +297,14 @@ func (r *Registrar) selectHandsets(isSelected func(wire.ID) bool) (handsetIDs []
 	}
 	slices.SortFunc(handsetIDs, wire.ID.Compare)
 	return handsetIDs
+}
+
+// ListRegisteredSessions returns the sessions with which a handset is registered here.
+func (r *Registrar) ListRegisteredSessions(handsetID wire.ID) (sessions []*transport.Session) {
+	for _, b := range r.bindings[handsetID] {
+		sessions = append(sessions, b.session)
+	}
+	return sessions
 }
 
 // CountHandsets returns the number of registered handsets.

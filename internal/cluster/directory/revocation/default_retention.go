@@ -66,13 +66,18 @@ func (l *List) GetRetentionVersion() uint64 {
 }
 
 // StoreDefaultRetention replaces the overlay's retention through store. It must follow FetchDefaultRetention.
-func (l *List) StoreDefaultRetention(
-	retention directory.Retention, store func([]*wire.Revocation, func(error)), done func(error),
-) {
+func (l *List) StoreDefaultRetention(retention directory.Retention, store SettingStore, done func(error)) {
 	version := max(l.GetRetentionVersion()+1, uint64(l.Env.WallClock().UnixMicro()))
 	entries := l.newRetentionEntries(retention, version)
 	entries[0].DefaultRetention.Former = directory.RetentionHistory(l.GetDefaultRetention().GetFormer()).
 		AddRetention(l.ResolveRetention(directory.RetentionDefault), l.Overlay.GetRingTime().UnixMilli())
+	l.storeSetting(entries, store, done)
+}
+
+// SettingStore commits the entries of one of the overlay's settings.
+type SettingStore func(entries []*wire.Revocation, done func(error))
+
+func (l *List) storeSetting(entries []*wire.Revocation, store SettingStore, done func(error)) {
 	store(entries, func(err error) {
 		if err == nil {
 			l.announceRevocations(entries)

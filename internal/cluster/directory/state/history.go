@@ -34,7 +34,7 @@ func (s *State) addClosedGroup(closed *Group) {
 
 // ListIncarnations returns the groups that have had an ID, oldest first.
 func (s *State) ListIncarnations(groupID wire.ID) []*Group {
-	if open := s.Groups[groupID]; open != nil {
+	if open := s.FindGroup(groupID); open != nil {
 		return append(slices.Clip(s.closedGroups[groupID]), open)
 	}
 	return s.closedGroups[groupID]

@@ -60,5 +60,5 @@ func (s *State) RequiresVersion4() bool {
 			return true
 		}
 	}
-	return false
+	return s.hasHadCalls
 }

@@ -12,7 +12,7 @@ func (s *State) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.Re
 	for _, group := range s.ListIncarnations(groupID) {
 		answer := &wire.RecordingAccessAnswer{RetentionS: int64(group.Retention), CreatedAtMs: group.createdAtMillis}
 		answer.FormerRetentions = group.FormerRetentions
-		isOpen := group == s.Groups[groupID]
+		isOpen := group == s.FindGroup(groupID)
 		if !isOpen {
 			answer.LastVersion = group.Version
 		}

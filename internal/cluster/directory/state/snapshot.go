@@ -27,6 +27,8 @@ func (s *State) EncodeSnapshot() []byte {
 		Rollback:           s.Rollback,
 		Restore:            s.RestoreState,
 		IsImport:           s.IsImport,
+		Calls:              sliceutil.ConvertAll(ListByID(s.Calls), func(call *Call) *wire.CallRecord { return call.record }),
+		HasHadCalls:        s.hasHadCalls,
 
 		Writes:                s.writes,
 		DiscardedWriteVersion: s.discardedWriteVersion,
@@ -72,6 +74,10 @@ func DecodeSnapshot(encoded []byte, rangeCount int) (*State, error) {
 	for _, record := range slices.Concat(snapshot.ClosedIncidents, snapshot.DeletedGroups) {
 		s.addClosedGroup(DecodeGroup(record))
 	}
+	s.hasHadCalls = snapshot.HasHadCalls
+	for _, record := range snapshot.Calls {
+		s.storeCall(record)
+	}
 	for _, record := range snapshot.Handsets {
 		s.Handsets[wire.HandsetID(record.Name)] = record
 		s.indexCode(record)
@@ -103,6 +109,7 @@ func (s *State) DecodeSuccessor(
 	}
 	if restored.IsImport || startsGeneration {
 		restored.keepLaterHistory(s, int64(generation+1)*1000)
+		restored.keepLaterCalls(s)
 	}
 	if restored.IsImport {
 		if err := restored.keepRestoreState(s, generation); err != nil {

@@ -41,6 +41,9 @@ type State struct {
 	Version  uint64
 	Groups   map[wire.ID]*Group
 	Handsets map[wire.ID]*wire.HandsetRecord
+	Calls    map[wire.ID]*Call
+	// hasHadCalls stays set after their expiry, because the floors then keep the highest token.
+	hasHadCalls bool
 	// handsetsByCode indexes handsets by the hash of their enrollment code.
 	handsetsByCode map[string]*wire.HandsetRecord
 	// Revocations is empty except in RevocationRange.
@@ -67,6 +70,7 @@ func New(rangeCount int) *State {
 	return &State{
 		rangeCount:     rangeCount,
 		Groups:         map[wire.ID]*Group{},
+		Calls:          map[wire.ID]*Call{},
 		closedGroups:   map[wire.ID][]*Group{},
 		Handsets:       map[wire.ID]*wire.HandsetRecord{},
 		handsetsByCode: map[string]*wire.HandsetRecord{},
@@ -86,6 +90,8 @@ type Transaction struct {
 	Result           *wire.DirectoryResult
 	ChangedGroups    []wire.ID
 	ChangedProfiles  map[wire.ID]struct{}
+	OpenedCalls      []*Call
+	HasExpiredCalls  bool
 	// mayLackRecords means that a handset can have a valid certificate of which its record does not know.
 	mayLackRecords bool
 	// isUnchecked has the members whose SourceCheck has failed.
@@ -181,6 +187,8 @@ func (t *Transaction) applyChange(change *wire.DirectoryChange) *apierror.Error 
 		return t.renewCertificate(change.Renewal)
 	case *wire.DirectoryChange_Lapse:
 		return t.applyLapse(change.Lapse)
+	case *wire.DirectoryChange_Call:
+		return t.changeCall(change.Call)
 	case *wire.DirectoryChange_Assignment:
 		t.storeAssignment(change.Assignment)
 		return nil

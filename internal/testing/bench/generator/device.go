@@ -54,7 +54,7 @@ func (h *simulatedHandset) startUDPDevice(config client.Config) (*udpDevice, err
 func (h *simulatedHandset) startDevice() (_ device, err error) {
 	if !h.plan.IsPage {
 		h.udp, err = h.startUDPDevice(h.buildConfig())
-		h.user.Orders = orderDevice{h}
+		h.user.Orders, h.user.Calls = orderDevice{h}, callDevice{h}
 		return h.udp, err
 	}
 	config := &h.shard.generator.config

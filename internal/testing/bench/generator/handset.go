@@ -5,6 +5,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/user"
@@ -55,6 +56,7 @@ func newSimulatedHandset(
 	}
 	h.user = user.New(h, history.NewRecorder(plan.Name, config.History), config.Plan.Workload.Talk.FrameBytes)
 	h.user.CatchUp, h.user.RecordsAlarms = config.Plan.Workload.CatchUp, true
+	h.user.PlanAnswer = user.PlanAnswers(config.Plan, index)
 	for _, planned := range plan.Memberships {
 		h.memberships = append(h.memberships, newMembership(h, planned))
 	}
@@ -128,7 +130,8 @@ func (h *simulatedHandset) handleEvent(event client.Event) {
 	if event.Type == client.EventAlarmChanged && event.Alarm.State == client.AlarmStored && h.user.RecordsAlarms {
 		h.user.RecordAlarmStored(h.readArrivalTime(), event.Alarm.Sequence)
 	}
-	if membership := h.findMembership(event.Group); membership != nil && h.state == stateOnline {
+	membership, isOfCall := h.findMembership(event.Group), event.Type == client.EventCallsChanged || wire.IsCallGroup(event.Group)
+	if (membership != nil || isOfCall) && h.state == stateOnline {
 		eventTime := h.readArrivalTime()
 		if event.Type == client.EventFloorEnded { // The handset accepts no frame after its decision.
 			eventTime = h.readTime()
@@ -138,7 +141,11 @@ func (h *simulatedHandset) handleEvent(event client.Event) {
 			Reason: handset.Reason(event.Reason), Lease: event.Lease, FrameCount: event.FrameCount,
 			IsOrder: event.IsOrder,
 		})
-		membership.handleEvent(event)
+		if membership != nil {
+			membership.handleEvent(event)
+		} else if event.Type == client.EventBurstMissed {
+			h.catchUp(event)
+		}
 	}
 }
 

@@ -46,6 +46,10 @@ func (g *Generator) planLoad() map[*shard][]step {
 		handset := g.handsets[press.Handset]
 		addStep(handset, press.At, func() { handset.executePress(press) })
 	}
+	for _, call := range plan.Calls {
+		handset := g.handsets[call.Caller]
+		addStep(handset, call.At, func() { handset.executeCall(call) })
+	}
 	for _, departure := range plan.Departures {
 		handset := g.handsets[departure.Handset]
 		addStep(handset, departure.At, func() { handset.depart(departure.Action) })
