@@ -80,7 +80,9 @@ func (n gatewayNode) AddLocalOutput(key uint64, deliver feed.Output) {
 
 func (n gatewayNode) RemoveLocalOutput(key uint64) { n.Forwarder.RemoveLocalOutput(key) }
 
-func (n gatewayNode) GetLoad() float64 { return n.Admission.Stats().Load }
+func (n gatewayNode) GetLoad() (own, typical float64) {
+	return n.Admission.Stats().Load, n.Admission.GetTypicalLoad()
+}
 
 func (n gatewayNode) GetCredentials() *identity.Credentials { return n.Endpoint.Credentials() }
 

@@ -144,6 +144,24 @@ func (s *Service) getKnownLoad(server wire.ID) loadEstimate {
 	return loadEstimate{capacity: float64(member.Capacity)}
 }
 
+// GetTypicalLoad returns the median load of the other live servers. One that sends no reports counts as idle.
+func (s *Service) GetTypicalLoad() float64 {
+	if len(s.reports) == 0 {
+		return 0
+	}
+	var loads []float64
+	for _, server := range s.ring.ListPeers() {
+		if s.ring.IsAlive(server) {
+			loads = append(loads, s.getLoadEstimate(server).load)
+		}
+	}
+	if len(loads) == 0 {
+		return 0
+	}
+	slices.Sort(loads)
+	return loads[(len(loads)-1)/2]
+}
+
 // isShedding reports whether the weight of server is below 1. Its load report can precede its record.
 func (s *Service) isShedding(server wire.ID) bool {
 	member, _ := s.ring.GetMember(server)

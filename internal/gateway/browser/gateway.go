@@ -51,8 +51,8 @@ type Node interface {
 	// AddLocalOutput and RemoveLocalOutput are those of the server's forwarder.
 	AddLocalOutput(key uint64, deliver feed.Output)
 	RemoveLocalOutput(key uint64)
-	// GetLoad returns the share of the server's capacity that admission regards as used.
-	GetLoad() float64
+	// GetLoad returns the share of the server's capacity that admission regards as used, and the median of the others'.
+	GetLoad() (own, typical float64)
 	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
 	GetCredentials() *identity.Credentials
 	// IsDispatcher reports whether peer has a trusted issuer, is not revoked, and has the role of a dispatcher or operator.
@@ -202,7 +202,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.isDraining.Load():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
-	case isSpare && g.Utilization() >= fullUtilization, isMoving && g.getLoad() >= acceptingLoad:
+	case isSpare && g.Utilization() >= fullUtilization, isMoving && g.getExcessLoad() >= 0:
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
 	case isSpare && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)

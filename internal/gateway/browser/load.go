@@ -13,11 +13,11 @@ const (
 	loadSampleInterval = 250 * time.Millisecond
 	// sampleWeight is that of the newest sample in the average. One collection or stall then makes no gateway busy.
 	sampleWeight = 0.2
-	// A gateway asks pages to move from sheddingLoad until it is below recoveredLoad, and takes those of others below
-	// acceptingLoad. Admission refuses presses from a load of 0.8, so one slow server would silence every large group.
-	sheddingLoad  = 0.65
-	recoveredLoad = 0.55
-	acceptingLoad = 0.5
+	// A gateway's excess is its load above the ring's typical one, or above moderateLoad if that is more. It asks pages to
+	// move from sheddingExcess until it is below recoveredExcess, and takes those of others while it has no excess.
+	moderateLoad    = 0.5
+	sheddingExcess  = 0.15
+	recoveredExcess = 0.05
 	// From fullUtilization on, it accepts only pages that have no other gateway, and its load counts as 1.
 	fullUtilization = 0.9
 	// A gateway is congested for congestionDuration after a sample of saturatedUtilization, or after its pages have
@@ -30,7 +30,7 @@ const (
 	minSignificantSocketCount = 100
 	// A host counts as full from maxHostBusyShare on. A frame passes several of its threads, and waits for each.
 	maxHostBusyShare = 0.8
-	// Above sheddingLoad, one in sheddingDivisor pages is asked to move at each sample.
+	// From sheddingExcess on, one in sheddingDivisor pages is asked to move at each sample.
 	sheddingDivisor = 100
 	// At most one in maxMovingDivisor is trying to, because each attempt costs a server a TLS handshake.
 	maxMovingDivisor = 20
@@ -47,12 +47,12 @@ type loadMeter struct {
 	loopShare float64
 	// latest is the server's utilization with the gateway's reserve, and average its moving average.
 	latest, average float64
-	// averageLoad is the moving average of Node.GetLoad.
-	averageLoad     float64
-	sampledAt       time.Time
-	sampledWrites   uint64
-	keepaliveExcess float64
-	congestedUntil  time.Time
+	// averageLoad and typicalLoad are the moving averages of the results of Node.GetLoad.
+	averageLoad, typicalLoad float64
+	sampledAt                time.Time
+	sampledWrites            uint64
+	keepaliveExcess          float64
+	congestedUntil           time.Time
 
 	// While isCongested, neither the gateway nor its pages react to late audio, since that would add to the load.
 	isShedding, isCongested atomic.Bool
@@ -77,6 +77,13 @@ func (g *Gateway) getLoad() float64 {
 		return 1
 	}
 	return g.load.averageLoad
+}
+
+func (g *Gateway) getExcessLoad() float64 {
+	load := g.getLoad()
+	g.load.mutex.Lock()
+	defer g.load.mutex.Unlock()
+	return load - max(g.load.typicalLoad, moderateLoad)
 }
 
 // AddLoad returns the load of the server with its pages and tunnels, given that of its node and process.
@@ -120,18 +127,19 @@ func (m *loadMeter) addLoad(
 }
 
 func (g *Gateway) sampleLoad() {
-	var nodeLoad float64
-	if g.config.CallNode(func() { nodeLoad = g.config.Node.GetLoad() }) == nil {
-		g.applyLoadSample(g.loops.sampleUtilization(), nodeLoad)
+	var nodeLoad, typicalLoad float64
+	if g.config.CallNode(func() { nodeLoad, typicalLoad = g.config.Node.GetLoad() }) == nil {
+		g.applyLoadSample(g.loops.sampleUtilization(), nodeLoad, typicalLoad)
 	}
 }
 
 // applyLoadSample asks pages to move, or to stay after all. A page leaves only once another gateway serves it.
-func (g *Gateway) applyLoadSample(loopShare, nodeLoad float64) {
+func (g *Gateway) applyLoadSample(loopShare, nodeLoad, typicalLoad float64) {
 	m := &g.load
 	m.mutex.Lock()
 	m.loopShare, m.average = loopShare, m.average+sampleWeight*(m.latest-m.average)
 	m.averageLoad += sampleWeight * (min(nodeLoad, 1) - m.averageLoad)
+	m.typicalLoad += sampleWeight * (min(typicalLoad, 1) - m.typicalLoad)
 	isCongested := time.Now().Before(m.congestedUntil)
 	m.mutex.Unlock()
 	if m.isCongested.Swap(isCongested) != isCongested {
@@ -139,11 +147,11 @@ func (g *Gateway) applyLoadSample(loopShare, nodeLoad float64) {
 			s.reportCongestion(isCongested)
 		}
 	}
-	if load := g.getLoad(); load < recoveredLoad && m.isShedding.Swap(false) {
+	if excess := g.getExcessLoad(); excess < recoveredExcess && m.isShedding.Swap(false) {
 		for _, s := range g.listSessions() {
 			s.reportBusy(false)
 		}
-	} else if load >= sheddingLoad {
+	} else if excess >= sheddingExcess {
 		m.isShedding.Store(true)
 		shedSessions(g.listSessions())
 	}

@@ -20,10 +20,11 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 		gateway.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/browser/socket"+query, nil))
 		return response.Code == http.StatusServiceUnavailable
 	}
+	var typicalLoad float64
 	applySamples := func(utilization, nodeLoad float64, count int) {
 		for range count {
 			gateway.AddLoad(machine.Load{Utilization: utilization})
-			gateway.applyLoadSample(0, nodeLoad)
+			gateway.applyLoadSample(0, nodeLoad, typicalLoad)
 		}
 	}
 	applySamples(0.3, 0.3, 20)
@@ -43,15 +44,22 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 	require.True(t, gateway.load.isShedding.Load(), "before admission refuses presses")
 	require.True(t, isRefused("?spare&moving"))
 	require.False(t, isRefused("?spare"))
+
+	typicalLoad = 0.75
+	applySamples(0.4, 0.7, 20)
+	require.False(t, gateway.load.isShedding.Load(), "the other servers are busier")
+	require.False(t, isRefused("?spare&moving"))
+	applySamples(0.4, 0.95, 20)
+	require.True(t, gateway.load.isShedding.Load())
 }
 
 func TestOneBusyLoopFillsAServerWithIdleCores(t *testing.T) {
 	gateway := New(Config{Acceptor: wsconn.NewAcceptor(100)})
 	nodeLoad := machine.Load{Utilization: 0.1, NominalDatagramRate: 100_000}
 	require.Equal(t, nodeLoad, gateway.AddLoad(nodeLoad))
-	gateway.applyLoadSample(0.9, 0)
+	gateway.applyLoadSample(0.9, 0, 0)
 	require.Greater(t, gateway.AddLoad(nodeLoad).Utilization, 0.8)
-	gateway.applyLoadSample(0.9, 0)
+	gateway.applyLoadSample(0.9, 0, 0)
 	require.True(t, gateway.load.isCongested.Load())
 }
 

@@ -98,7 +98,7 @@ func (s *session) isStandby() bool {
 
 // steerPages does nothing under load, to which the handshakes would add.
 func (g *Gateway) steerPages(now time.Time) {
-	if len(*g.servers.Load()) <= maxUnsteeredServerCount || g.getLoad() >= acceptingLoad || g.load.isCongested.Load() {
+	if len(*g.servers.Load()) <= maxUnsteeredServerCount || g.getLoad() >= moderateLoad || g.load.isCongested.Load() {
 		return
 	}
 	sessions := g.listSessions()
