@@ -150,8 +150,11 @@ func (s *scanner) noteHeardFrame(frame Frame) {
 	switch {
 	case group == nil || group.burst == nil || !group.burst.IsOrder:
 	case group.heardOrderToken != frame.Token:
-		group.heardOrderToken = frame.Token
 		s.awaitReadBack(frame.Group, frame.Token)
+		// The profile that permits the reply can arrive after the first frame.
+		if s.readBack.group == frame.Group && s.readBack.token == frame.Token {
+			group.heardOrderToken = frame.Token
+		}
 	case s.readBack.group == frame.Group:
 		s.readBack.restartTimeout()
 	}

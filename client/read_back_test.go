@@ -69,3 +69,16 @@ func TestOrderDoesNotMoveTalk(t *testing.T) {
 		require.Equal(t, "north", f.selection.GetTalkGroup(), name)
 	}
 }
+
+func TestOrderThatPrecedesTheProfileAwaitsItsReadBack(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "north", Scanned: []string{"south"}})
+	f.readBack.restartTimeout, f.readBack.report = func() {}, func(OrderAnswer) {}
+	f.handleEvent(Event{Type: EventBurstStarted, Group: "south", Token: 1, Priority: PriorityHigh, IsOrder: true})
+	f.noteHeardFrame(Frame{Group: "south", Token: 1})
+	require.Empty(t, f.readBack.group)
+
+	f.profile.Groups = []Membership{{Name: "north"}, {Name: "south"}}
+	f.handleEvent(Event{Type: EventProfileChanged})
+	f.noteHeardFrame(Frame{Group: "south", Token: 1})
+	require.Equal(t, "south", f.readBack.group)
+}

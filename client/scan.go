@@ -39,7 +39,7 @@ type scannedGroup struct {
 	hasOpenPress bool
 	// burst is the EventBurstStarted of the burst in progress, or nil.
 	burst *Event
-	// heardOrderToken is that of the latest order of which a frame was delivered.
+	// heardOrderToken is that of the latest order whose frames have started the wait for a read-back.
 	heardOrderToken uint64
 	// activeAt is when that burst started or last had a frame, plus the handset's outages since then.
 	activeAt time.Time

@@ -8,12 +8,11 @@ Real processes and Chromium at 4f858a84, and at a764cce6 where the table says so
 
 - A page of dcdc0b6 that stays open through the upgrade does not hear a broadcast group or its fallback group. It says "A dispatcher
   opened an incident" when a profile sets its home group, and offers the new version only after a reload.
-- If an order's first frame precedes the profile that lists its group, a Go handset awaits no read-back (`noteHeardFrame`).
 - `ringtalk fallback add` against a server of dcdc0b6 says only "404 Not Found".
 - An order in a fallback group always has `IsPartial`, because the group has no member list. The page now says so; Go's comment blames silent servers.
 - A radio's speech from the first 3 s of a cut stays queued for its own group, and went out live after the healing, 30 s later.
 - A console whose only group is a broadcast group selects nothing, so Order does nothing until its tile is selected.
-- Each order keeps a notice until it is dismissed; five took half of a desktop console's height.
+- Each order keeps a notice until it is dismissed; five took over a third of a desktop console's height.
 - K24's test searches seeds 1 to 4 at 9,000 packets/s, but only seed 1 was shown to isolate the bug (table below).
 - With five browser files in parallel, "Release and press during a stall" once left its recording incomplete for 20 s. The cause is unknown; it passed alone.
 - Untried: a SIP caller in fallback beyond its own tests, Firefox, and pages under load from thousands of others.
@@ -22,6 +21,7 @@ Real processes and Chromium at 4f858a84, and at a764cce6 where the table says so
 
 - A revoked radio pressed every 2 s and logged `no_quorum`, and its pipe never exited. The first version of the test queued its speech behind
   a holder, where the old code made no further press either, so half of it could not fail.
+- If an order's first frame preceded the profile that lists its group, a Go handset awaited no read-back. Each further frame now checks again.
 - **Listen** on an alarm from a fallback group failed once the cut was over ("is reserved"). It now leads to the sender's groups.
 - The page said "Some servers do not answer" of every order in a fallback group, called that group a broadcast group, and showed its internal name in most notices.
 
@@ -40,6 +40,7 @@ Real processes and Chromium at 4f858a84, and at a764cce6 where the table says so
 | Test | Result |
 |---|---|
 | `test/audit/local_run.sh` | 0 violations in 1.35 million played frames |
+| `test/upgrade/run.sh` (near 023634b8) | 0 violations, and every later step passed |
 | Two pages alternate, and a third listens, with 5% loss by nftables. The controller is killed, paused, isolated or restarted six times | 50 bursts, and all 2,977 frames arrived and were stored. No superseded or repeated frame. At least 217 ms between two microphones |
 | The same at 15% (a764cce6), with four faults, dead zones and revoked holds | 29 bursts, no superseded or repeated frame, at least 228 ms. The four incomplete ones were listed as missed, and `heard` had their exact counts. 1,792 of 1,794 captured frames were stored; revoked talkers were told that an end is missing |
 | A member is removed or revoked in mid-burst, while another page on its gateway listens | No frame after the commands returned, also with its gateway paused. With the gateway isolated, 0.9 s |
