@@ -63,6 +63,8 @@ type leaderState struct {
 	notice            notice
 	// imminentToken is one more than the latest token at the last report of an imminent grant.
 	imminentToken uint64
+	// isImminentReportPending lasts from that report until its observer runs.
+	isImminentReportPending bool
 	// reservedReplica has reserved capacity for the latest admitted burst. It may be zero.
 	reservedReplica wire.ID
 	// ticket is that of the burst with ticketToken.
@@ -165,6 +167,7 @@ func (a *arbiter) evaluate() {
 		return
 	}
 	a.advanceInquiry()
+	a.sendImminentReport()
 	a.notifyHolder()
 	a.removeEndedContacts()
 	if !a.checkOrArmDeadline(a.nextProposalAt) {
@@ -197,11 +200,10 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 		return a.selectHolderCommand(state)
 	}
 	a.isGrantDue = false
-	isGrantForeseeable := len(state.GetQueue()) > 0 && !a.isWaitingForCapacity
-	if isGrantForeseeable && a.checkOrArmDeadline(a.getEarliestHold().Add(-imminentGrantLead)) {
+	if len(state.GetQueue()) > 0 && !a.isWaitingForCapacity {
 		a.reportImminentGrant()
 	}
-	if len(state.GetQueue()) == 0 || !a.checkOrArmDeadline(a.getGrantProposalTime(state.Queue[0])) {
+	if len(state.GetQueue()) == 0 || !a.checkOrArmDeadline(a.getGrantProposalTime()) {
 		return nil
 	}
 	_, reason := a.floors.checkPermission(a.group, state.Queue[0])

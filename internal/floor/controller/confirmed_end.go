@@ -5,7 +5,6 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor"
 )
 
 // The next hold need not wait for the expiry of frames that nobody will play. The talker's seal lists the servers that
@@ -104,12 +103,12 @@ func (a *arbiter) advanceInquiry() {
 	}
 }
 
-// getGrantProposalTime returns when the grant to head should be proposed. A request that outranks it cannot overtake it
-// afterwards, so that is as late as possible. Nothing outranks an emergency, whose grant commits while the listeners play.
-// The replicas accept no earlier frame after a grant, so it waits for the seal.
-func (a *arbiter) getGrantProposalTime(head *wire.FloorEntry) clock.Time {
+// getGrantProposalTime returns when the next grant should be proposed. It commits while the listeners play the last
+// frames, and is withheld until getEarliestHold. The replicas accept no earlier frame after a grant, so it waits for the
+// seal or for the expiry.
+func (a *arbiter) getGrantProposalTime() clock.Time {
 	isSealed := a.inquiry.token == a.getState().Token && a.inquiry.hasReported != nil
-	if isSealed && head.Priority >= floor.EmergencyPriority && a.getEarliestHold() == a.nextHoldAt {
+	if isSealed && a.getEarliestHold() == a.nextHoldAt {
 		return a.getTime()
 	}
 	return a.getEarliestHold().Add(-grantLeadTime)

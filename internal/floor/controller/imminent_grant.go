@@ -14,9 +14,17 @@ const imminentGrantLead = 150 * time.Millisecond
 func (s *Service) OnGrantImminent(observer func(group wire.ID)) { s.imminentGrantObserver = observer }
 
 func (a *arbiter) reportImminentGrant() {
-	nextToken, observer := a.getState().GetToken()+1, a.floors.service.imminentGrantObserver
-	if a.imminentToken != nextToken && observer != nil {
-		a.imminentToken, a.isWaitingForCapacity = nextToken, false
+	if nextToken := a.getState().GetToken() + 1; a.imminentToken != nextToken {
+		a.imminentToken, a.isWaitingForCapacity, a.isImminentReportPending = nextToken, false, true
+		a.sendImminentReport()
+	}
+}
+
+// sendImminentReport runs the observer imminentGrantLead before the hold can start, which may follow its commit.
+func (a *arbiter) sendImminentReport() {
+	observer := a.floors.service.imminentGrantObserver
+	if a.isImminentReportPending && observer != nil && a.checkOrArmDeadline(a.getEarliestHold().Add(-imminentGrantLead)) {
+		a.isImminentReportPending = false
 		observer(a.group)
 	}
 }
