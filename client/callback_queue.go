@@ -2,9 +2,7 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"sync/atomic"
-	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/media/subscription"
@@ -26,8 +24,6 @@ type pendingCallback struct {
 	// frame has only the group and the token if isEnd is set.
 	frame Frame
 	isEnd bool
-	// maxLifetime limits Frame.Lifetime at delivery, unless it is zero.
-	maxLifetime time.Duration
 }
 
 // callbackQueue carries events and frames from the loop to the goroutine that runs the callbacks.
@@ -36,10 +32,8 @@ type callbackQueue struct {
 	onEvent       func(Event)
 	onFrame       func(Frame)
 	onReplayFrame func(ReplayFrame)
-	// confirmEnd gets the time after which no delivered frame of a burst may play.
-	confirmEnd func(group string, token uint64, playableUntil Time)
-	// playableUntil has that time for each group with a burst in progress.
-	playableUntil map[string]Time
+	// confirmEnd runs after the callbacks of a complete burst.
+	confirmEnd func(group string, token uint64)
 	// deliveredAt is when the latest callback started.
 	deliveredAt Time
 	// latestQueuedAt is the queuedAt of that callback.
@@ -48,7 +42,7 @@ type callbackQueue struct {
 
 func newCallbackQueue(config Config) *callbackQueue {
 	return &callbackQueue{
-		pending: make(chan *pendingCallback, maxPendingCallbacks), playableUntil: map[string]Time{},
+		pending: make(chan *pendingCallback, maxPendingCallbacks),
 		onEvent: config.OnEvent, onFrame: config.OnFrame, onReplayFrame: config.OnReplayFrame,
 	}
 }
@@ -64,12 +58,12 @@ func (q *callbackQueue) pushEvent(now Time, event Event) bool {
 }
 
 // pushFrame returns false if the queue has no capacity for frames.
-func (q *callbackQueue) pushFrame(now Time, frame Frame, maxLifetime time.Duration) bool {
+func (q *callbackQueue) pushFrame(now Time, frame Frame) bool {
 	frame.Payload = bytes.Clone(frame.Payload)
-	return q.pushAudio(&pendingCallback{queuedAt: now, frame: frame, maxLifetime: maxLifetime})
+	return q.pushAudio(&pendingCallback{queuedAt: now, frame: frame})
 }
 
-// pushEnd follows the last frame of a burst. If the queue is full, the end stays unconfirmed.
+// pushEnd follows the EventBurstEnded of a complete burst. If the queue is full, the end stays unconfirmed.
 func (q *callbackQueue) pushEnd(now Time, group string, token uint64) {
 	q.pushAudio(&pendingCallback{queuedAt: now, frame: Frame{Group: group, Token: token}, isEnd: true})
 }
@@ -110,15 +104,13 @@ func (q *callbackQueue) deliver(now Time, callback *pendingCallback) (isDropped 
 	}
 	frame := callback.frame
 	if callback.isEnd {
-		q.confirmEnd(frame.Group, frame.Token, max(q.playableUntil[frame.Group], now))
-		delete(q.playableUntil, frame.Group)
+		q.confirmEnd(frame.Group, frame.Token)
 		return false
 	}
 	frame.Delay += queueDelay
-	frame.Lifetime = min(frame.Lifetime-queueDelay, cmp.Or(callback.maxLifetime, frame.Lifetime))
+	frame.Lifetime -= queueDelay
 	isTimely := frame.Lifetime > 0 && frame.Delay < subscription.PlayoutDeadline
 	if isTimely {
-		q.playableUntil[frame.Group] = max(q.playableUntil[frame.Group], now.Add(frame.Lifetime))
 		q.onFrame(frame)
 	}
 	return !isTimely

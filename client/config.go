@@ -38,10 +38,10 @@ type Config struct {
 	// ImmediatePlayout delivers frames in order as soon as possible, for an application that has
 	// its own jitter buffer.
 	ImmediatePlayout bool
-	// PlaysAtOnce lets the next talker start as soon as this handset has played a burst, instead of when its frames
-	// expire. It is off because it shortens Frame.Lifetime to as little as 10 ms, so that a queue in front of the audio
-	// device would lose the end of each burst. Turn it on if OnFrame itself hands each frame to the device. It has no
-	// effect with ImmediatePlayout. See journal/playout.md.
+	// PlaysAtOnce promises that every frame of a group has been handed to the audio device when OnEvent returns from the
+	// group's EventBurstEnded. The next talker then starts about 200 ms sooner, instead of when the frames expire. It is
+	// off because an application that still queues frames then would play them during the next hold. It has no effect
+	// with ImmediatePlayout. See journal/playout.md.
 	PlaysAtOnce bool
 	// PrefetchMissed downloads the start of each missed burst before EventBurstMissed, which saves a
 	// round trip and the stalls in it. It is off because it uses data for bursts that nobody replays.

@@ -231,13 +231,13 @@ func (h *Handset) queueEvent(event Event) {
 
 func (h *Handset) queueFrame(frame Frame) {
 	h.replayer.lastLiveFrame = h.inline.Now()
-	if !h.callbacks.pushFrame(h.inline.Now(), frame, h.inline.core.GetOutputLifetime(frame.Group)) {
+	if !h.callbacks.pushFrame(h.inline.Now(), frame) {
 		h.inline.ReportUnheard(frame.Group, frame.Token, ReasonFramesLost)
 	}
 }
 
-func (h *Handset) confirmEnd(group string, token uint64, playableUntil Time) {
-	h.Post(func(inline *InlineHandset) { inline.core.ConfirmEnd(group, token, playableUntil.Sub(inline.Now())) })
+func (h *Handset) confirmEnd(group string, token uint64) {
+	h.Post(func(inline *InlineHandset) { inline.core.ConfirmDelivery(group, token) })
 }
 
 // runOnLoop runs operation unless the handset is closed.

@@ -99,9 +99,7 @@ func (h *Handset) Leave(group string) {
 func (h *Handset) addCall(name string) *call {
 	c := &call{handset: h, name: name, group: wire.GroupID(name)}
 	// The output may have an earlier call's frames.
-	if c.output.playableUntil = c.getTime().Add(floor.MaxFrameLifetime); h.config.PlaysAtOnce {
-		c.output.playableUntil = c.getTime().Add(playout.MaxOutputLifetime)
-	}
+	c.output.playableUntil = c.getTime().Add(floor.MaxFrameLifetime)
 	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
 	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
 	c.subscription = subscription.NewSubscription(h.env, subscription.Config{
@@ -230,9 +228,10 @@ func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 	c.handset.recordings.ObservePlayout(c.group, token)
 	if onFrame := c.handset.config.OnFrame; onFrame != nil {
 		now := c.getTime()
+		c.output.playableUntil = max(c.output.playableUntil, frame.Expiry)
 		onFrame(Frame{
 			Group: c.name, Token: token, Sequence: frame.Sequence, Payload: frame.Payload,
-			Delay: now.Sub(frame.Capture), Lifetime: c.issueLifetime(now, frame),
+			Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now),
 			Relayed: frame.Origin == subscription.FromRelay,
 		})
 	}
@@ -240,6 +239,10 @@ func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 
 // EndBurst implements playout.Output.
 func (c *call) EndBurst(token uint64, frameCount int) {
-	c.confirmPlayedBurst(token)
+	isComplete := c.player.IsClosedThrough(token)
 	c.emitEvent(Event{Type: EventBurstEnded, Token: token, FrameCount: frameCount})
+	c.handset.deliverEvents()
+	if isComplete {
+		c.confirmPlayedBurst(token)
+	}
 }

@@ -6,8 +6,6 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor"
-	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -26,23 +24,19 @@ type outputState struct {
 	confirmedUntil clock.Time
 }
 
-// SetOutputQueue is for an owner that queues frames before it delivers them. Frame.Lifetime is then the whole lifetime,
-// which the owner must limit to GetOutputLifetime at delivery. handleEnd follows the last frame of a burst, and the
-// owner calls ConfirmEnd when it has delivered that frame.
+// SetOutputQueue is for an owner that queues frames and events before it delivers them. handleEnd follows the
+// EventBurstEnded of a complete burst, and the owner calls ConfirmDelivery when it has delivered that event.
 func (h *Handset) SetOutputQueue(handleEnd func(group string, token uint64)) {
 	h.handleOutputEnd = handleEnd
 }
 
-// GetOutputLifetime returns for how long an output may hold the frame of group that Config.OnFrame is delivering.
-func (h *Handset) GetOutputLifetime(group string) time.Duration {
-	return h.findCall(wire.GroupID(group)).getOutputLifetime()
-}
-
-func (c *call) getOutputLifetime() time.Duration {
-	if !c.handset.config.PlaysAtOnce {
-		return floor.MaxFrameLifetime
+// ConfirmDelivery confirms the end of the burst of token, whose frames and EventBurstEnded the application has handled.
+func (h *Handset) ConfirmDelivery(group string, token uint64) {
+	if c := h.findCall(wire.GroupID(group)); c != nil && h.config.PlaysAtOnce {
+		h.ConfirmEnd(group, token, 0)
+	} else if c != nil {
+		h.ConfirmEnd(group, token, c.output.playableUntil.Sub(c.getTime()))
 	}
-	return c.player.GetOutputLifetime()
 }
 
 // ConfirmEnd promises that the user hears no frame of group up to token later than remaining from now. A handset with
@@ -61,24 +55,14 @@ func (c *call) buildEndReport() *wire.EndReport {
 	}
 }
 
-// issueLifetime returns the Frame.Lifetime of a frame that plays now.
-func (c *call) issueLifetime(now clock.Time, frame *subscription.Slot) time.Duration {
-	lifetime := frame.Expiry.Sub(now)
-	if c.handset.handleOutputEnd == nil {
-		lifetime = min(lifetime, c.getOutputLifetime())
-	}
-	c.output.playableUntil = max(c.output.playableUntil, now.Add(lifetime))
-	return lifetime
-}
-
-// confirmPlayedBurst runs when the player has ended the burst of token.
+// confirmPlayedBurst runs when the EventBurstEnded of a complete burst has been passed to Config.OnEvent.
 func (c *call) confirmPlayedBurst(token uint64) {
 	switch h := c.handset; {
-	case h.config.ImmediatePlayout || !c.player.IsClosedThrough(token):
+	case h.config.ImmediatePlayout:
 	case h.handleOutputEnd != nil:
 		h.handleOutputEnd(c.name, token)
 	default:
-		h.ConfirmEnd(c.name, token, c.output.playableUntil.Sub(c.getTime()))
+		h.ConfirmDelivery(c.name, token)
 	}
 }
 

@@ -114,7 +114,6 @@ type Frame struct {
 	Delay time.Duration
 	// Lifetime is how long from now the frame may still be played. An application that buffers
 	// frames must discard it afterwards, because another handset may hold the floor by then.
-	// Config.PlaysAtOnce shortens it, to at most one frame at the end of a burst.
 	Lifetime time.Duration
 	// Relayed reports that a relay handset delivered the frame.
 	Relayed bool

@@ -2,7 +2,6 @@
 package playout
 
 import (
-	"math"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -38,11 +37,6 @@ const (
 	tailStep    = 8 * time.Millisecond
 	// reorderAllowance lets the first datagram of a long retransmission arrive after the second.
 	reorderAllowance = 15 * time.Millisecond
-	// MaxOutputLifetime is how long an output may hold a frame. The end of a burst arrives about that long before its
-	// last frame plays, so this does not delay the confirmation of the end.
-	MaxOutputLifetime = 80 * time.Millisecond
-	// lastOutputLifetime applies to that last frame. A pre-emption waits for it.
-	lastOutputLifetime = 10 * time.Millisecond
 )
 
 // Path describes the network path of a burst.
@@ -293,19 +287,6 @@ func (p *Player) hasRemainingFrames() bool {
 		}
 	}
 	return p.buffer.HasEnded()
-}
-
-// GetOutputLifetime returns for how long the output may hold the frame that it has just been given. Toward the end of a
-// burst, that is until the last frame has played.
-func (p *Player) GetOutputLifetime() time.Duration {
-	switch {
-	case p.path == nil:
-		return math.MaxInt64
-	case !p.buffer.HasEnded():
-		return MaxOutputLifetime
-	}
-	remainingCount := p.buffer.NextSequence() - min(p.nextSequence, p.buffer.NextSequence())
-	return min(lastOutputLifetime+time.Duration(remainingCount)*(wire.FrameDuration-tailStep), MaxOutputLifetime)
 }
 
 // IsClosedThrough reports whether neither this player nor one with its History plays a further frame up to token.
