@@ -27,6 +27,11 @@ const (
 	// earlyPause is how long the frame before a held one waits. An output bridges that much by stretching, and the
 	// pause is shorter by it.
 	earlyPause = 24 * time.Millisecond
+	// The first unheldFrameCount frames of a burst with start redundancy do not wait for their successors. The delay has
+	// grown by about one frame after them.
+	unheldFrameCount = 3
+	// startAdvance is how much of the allowance for jitter the first frame omits. The delay grows anyway.
+	startAdvance = 8 * time.Millisecond
 	// latenessFactor allows for a timer that is later than the recent ones.
 	latenessFactor = 3
 	// The delay changes by at most these steps per frame. Speech that is 15% shorter keeps its pitch and its spectrum.
@@ -45,6 +50,8 @@ type Path interface {
 	ArrivalDelay() time.Duration
 	// RepairTime returns how long one retransmission takes.
 	RepairTime() time.Duration
+	// HasStartRedundancy reports whether the first datagrams of the burst repeat the frames before them.
+	HasStartRedundancy() bool
 }
 
 // Output receives what a Player plays. Its methods may call Player.Close.
@@ -217,7 +224,8 @@ func (p *Player) mayPauseTooLong(now clock.Time, frame *subscription.Slot) bool 
 	if p.path == nil || p.path.RepairTime() < wire.FrameDuration || isLastFrame {
 		return false
 	}
-	if p.pauseEnd == clock.Never && 3*p.path.RepairTime() < maxPause {
+	if frame.Sequence < unheldFrameCount && p.path.HasStartRedundancy() ||
+		p.pauseEnd == clock.Never && 3*p.path.RepairTime() < maxPause {
 		return false // The wait would delay the start of every burst.
 	}
 	successor := p.buffer.FindPlayable(now, frame.Sequence+1)
@@ -247,7 +255,7 @@ func (p *Player) computeHoldEnd(frame *subscription.Slot) clock.Time {
 func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {
 	p.isPlaying, p.pauseEnd = true, clock.Never
 	if p.path != nil {
-		p.delay = min(p.path.ArrivalDelay(), maxTargetDelay)
+		p.delay = min(p.path.ArrivalDelay()-startAdvance, maxTargetDelay)
 	}
 	// A late entrant neither waits for earlier frames nor starts with ones that are about to expire.
 	burstStart := first.Capture.Add(-time.Duration(first.Sequence) * wire.FrameDuration)

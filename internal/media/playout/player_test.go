@@ -18,13 +18,14 @@ const (
 )
 
 type fixture struct {
-	scheduler       *clock.Scheduler
-	buffer          subscription.Buffer
-	player          *Player
-	sequences       []uint32
-	delays          []time.Duration
-	endCount        int
-	extraRepairTime time.Duration
+	scheduler          *clock.Scheduler
+	buffer             subscription.Buffer
+	player             *Player
+	sequences          []uint32
+	delays             []time.Duration
+	endCount           int
+	extraRepairTime    time.Duration
+	hasStartRedundancy bool
 }
 
 func newFixture() *fixture {
@@ -35,6 +36,7 @@ func newFixture() *fixture {
 
 func (f *fixture) ArrivalDelay() time.Duration { return arrivalDelay }
 func (f *fixture) RepairTime() time.Duration   { return repairTime + f.extraRepairTime }
+func (f *fixture) HasStartRedundancy() bool    { return f.hasStartRedundancy }
 func (f *fixture) StartBurst(*wire.FrameBatch) {}
 func (f *fixture) EndBurst(uint64, int)        { f.endCount++ }
 func (f *fixture) PlayFrame(_ uint64, frame *subscription.Slot) {
@@ -72,11 +74,23 @@ func (f *fixture) playBurst(frameCount, lateInterval uint32) {
 
 func TestDelayStartsLowAndGrowsByASmallReserve(t *testing.T) {
 	f := newFixture()
+	f.hasStartRedundancy = true
 	f.playBurst(100, 1000)
-	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + growthStep}, f.delays[:2])
+	require.Equal(t, []time.Duration{arrivalDelay - startAdvance, arrivalDelay - startAdvance + growthStep}, f.delays[:2])
 	require.Equal(t, arrivalDelay+minReserve, f.delays[90])
 	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
 	require.False(t, f.player.IsClosedThrough(1), "its talker may return")
+}
+
+func TestFirstFrameWaitsForItsSuccessorOnlyWithoutStartRedundancy(t *testing.T) {
+	for hasStartRedundancy, expected := range map[bool]time.Duration{true: 45 * time.Millisecond, false: 65 * time.Millisecond} {
+		f := newFixture()
+		f.extraRepairTime, f.hasStartRedundancy = 25*time.Millisecond, hasStartRedundancy
+		f.scheduleFrame(0, 45*time.Millisecond, time.Second)
+		f.scheduleFrame(1, 45*time.Millisecond, time.Second)
+		f.runTimers()
+		require.Equal(t, expected, f.delays[0])
+	}
 }
 
 func TestDelayFallsAgainAfterARepair(t *testing.T) {

@@ -17,7 +17,7 @@ const (
 	repairAllowance = 25 * time.Millisecond
 	// uncoveredRepairTime is how much of a repair the reserve omits on a link that rarely needs one. The pause then
 	// stays below 100 ms.
-	uncoveredRepairTime = 65 * time.Millisecond
+	uncoveredRepairTime = 80 * time.Millisecond
 	// minReserve lets a frame arrive before its predecessor plays, which would otherwise wait for it.
 	minReserve = 25 * time.Millisecond
 	// lateWindowFrames is the time constant of lateCount, in played frames.

@@ -19,6 +19,8 @@ const (
 	maxRoundTime = 50 * time.Millisecond
 	// maxPostponement keeps a short delay at the talker or a server from making every listener ask.
 	maxPostponement = 25 * time.Millisecond
+	// maxSourcePostponement applies to the parent that delivers the burst. It adds to the pause of every repair.
+	maxSourcePostponement = 10 * time.Millisecond
 	// minInitialSlack is the slack with which the first attempt still starts a whole final phase.
 	minInitialSlack = 50 * time.Millisecond
 	// standbyLead is how long before the final phase a standby is first asked, because the frames may expire
@@ -207,7 +209,7 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		dueAt = episode.NextAttempt
 	case isSource && (situation.Intensity == repair.Full || missing.hasSuccessor):
 		// The first answer must still be able to prevent the final phase.
-		dueAt = min(dueAt.Add(-computeRoundTime(roundTrip)), missing.overdueAt.Add(maxPostponement))
+		dueAt = min(dueAt.Add(-computeRoundTime(roundTrip)), missing.overdueAt.Add(maxSourcePostponement))
 	case isStandby && r.isSpare(target):
 		dueAt = missing.deadline // The answers of the other two are overdue by then.
 	case isStandby:
