@@ -43,3 +43,23 @@ func TestLiveAudioFollowsTheDelayWithoutAGapOrAnotherPitch(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuedSpeechReachesTheDeviceBeforeTheEndOfItsBurstIsConfirmed(t *testing.T) {
+	r := &radio{ctx: t.Context(), operations: make(chan func(), 2), playbackFrames: make(chan []int16, playbackBufferFrames)}
+	r.output.speech, r.output.liveGroups = slices.Repeat([]int16{1}, 5*frameSampleCount/2), []string{"north"}
+	r.replay.Latest.Group = "north"
+	endBurst := func(group string) {
+		go func() {
+			<-r.operations // The event's other effects need a handset.
+			(<-r.operations)()
+		}()
+		r.postEvent(client.Event{Type: client.EventBurstEnded, Group: group})
+	}
+	endBurst("south")
+	require.Empty(t, r.playbackFrames, "the end of an inaudible burst must not affect the speech")
+	startedAt := time.Now()
+	endBurst("north")
+	require.Empty(t, r.output.speech)
+	require.Len(t, r.playbackFrames, jitterFrames+3)
+	require.GreaterOrEqual(t, r.output.dueAt.Sub(startedAt), (jitterFrames+3)*client.FrameDuration, "the next frame must wait for them")
+}

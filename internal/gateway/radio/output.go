@@ -34,6 +34,8 @@ type output struct {
 	remainingLead, remainingHang int
 	// dueAt is the time of the next frame.
 	dueAt time.Time
+	// liveGroups have had frames queued since the end of their last burst.
+	liveGroups []string
 }
 
 func (o *output) isActive() bool { return o.remainingHang > 0 }
@@ -127,5 +129,29 @@ func (r *radio) handleLiveFrame(frame client.Frame) {
 		r.handset.ReportUnheard(frame.Group, frame.Token, client.ReasonFramesLost)
 	default:
 		r.output.queueLiveFrame(samples, r.countLeadFrames())
+		if !slices.Contains(r.output.liveGroups, frame.Group) {
+			r.output.liveGroups = append(r.output.liveGroups, frame.Group)
+		}
+	}
+}
+
+// flushLiveSpeech hands the queued speech of group to the device ahead of time, or discards it if the output is blocked.
+func (r *radio) flushLiveSpeech(group string) {
+	o := &r.output
+	index := slices.Index(o.liveGroups, group)
+	if index < 0 {
+		return
+	}
+	if o.liveGroups = slices.Delete(o.liveGroups, index, index+1); !o.isActive() {
+		o.dueAt = time.Now()
+	}
+	// The speech of another group may follow, whose incomplete frame must not be padded with silence.
+	for len(o.speech) >= frameSampleCount || len(o.speech) > 0 && r.replay.Latest.Group == group {
+		if r.isOutputBlocked() {
+			o.speech = nil
+			return
+		}
+		r.playbackFrames <- o.generateFrame(jitterFrames)
+		o.dueAt = o.dueAt.Add(client.FrameDuration)
 	}
 }

@@ -119,12 +119,30 @@ func (r *radio) buildHandsetConfig(credentials *client.Credentials) client.Confi
 		Relay:             client.RelayConfig{UplinkBitsPerSecond: r.config.RelayBitsPerSecond},
 		DefersAlarmWrites: true,
 		BeforeBurstSave:   r.proxies.SaveBacklogs,
-		OnEvent:           func(event client.Event) { r.post(func() { r.handleEvent(event) }) },
+		OnEvent:           r.postEvent,
+		// The speech for a transmitter waits for Config.LeadTime in the radio's own queue.
+		PlaysAtOnce: r.config.Transmitter == nil,
 		OnFrame: func(frame client.Frame) {
 			frame.Payload = slices.Clone(frame.Payload)
 			r.post(func() { r.handleLiveFrame(frame) })
 		},
 		OnReplayFrame: func(frame client.ReplayFrame) { r.post(func() { r.handleReplayFrame(frame) }) },
+	}
+}
+
+// postEvent keeps the promise of client.Config.PlaysAtOnce before it returns.
+func (r *radio) postEvent(event client.Event) {
+	r.post(func() { r.handleEvent(event) })
+	if event.Type == client.EventBurstEnded && r.config.Transmitter == nil {
+		flushed := make(chan struct{})
+		r.post(func() {
+			r.flushLiveSpeech(event.Group)
+			close(flushed)
+		})
+		select {
+		case <-flushed:
+		case <-r.ctx.Done():
+		}
 	}
 }
 

@@ -45,6 +45,22 @@ func TestConfirmedEndShortensTheTurnoverOfASmallGroup(t *testing.T) {
 	})
 }
 
+// The next talker is selected when the previous burst is sealed, so an emergency can meet a grant that is still withheld.
+func TestEmergencyDuringATurnoverPrecedesOrPreemptsTheNextHold(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		f := startSmallGroupWithSeed(t, seed)
+		hold := f.startTalking(f.members[0])
+		next := f.enqueuePress(f.members[1])
+		f.RunFor(time.Second)
+		hold.ReleaseButton()
+		f.RunFor(time.Duration(seed) * 30 * time.Millisecond)
+		emergency := f.members[2].PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency, Duration: time.Second})
+		f.requireWithin(600*time.Millisecond, emergency.IsGranted)
+		f.requireWithin(2*time.Second, next.IsGranted)
+		f.requirePromises()
+	})
+}
+
 func TestConfirmationsOfFanoutServersAndRelaysChildrenAreAggregated(t *testing.T) {
 	f := startCluster(t, 9)
 	relay := handset.RelayConfig{UplinkBitsPerSecond: 500_000}
