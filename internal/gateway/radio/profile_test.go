@@ -43,6 +43,7 @@ func TestReadsBackAndAcknowledgesAnOrderInAScannedGroup(t *testing.T) {
 	playInRealTime(f.speech[:25], func([]int16) { require.NoError(t, f.crew.SendFrame("south", []byte{0xf8})) })
 	f.crew.Release("south")
 	f.waitForEvent(client.EventBurstStored)
+	f.waitForText(f.log, `"burst_ended","group":"south"`) // Earlier speech is no read-back.
 	f.speakIntoRadio(f.speech)
 	f.waitForRecordedSpeech("south", 1)
 	f.writeLine("commands", "acknowledge")

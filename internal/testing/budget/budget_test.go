@@ -52,7 +52,9 @@ var (
 		"in EndReport":          1.25,
 		"between FloorStatus":   0.8,
 		"out WakeUp":            1.3,
-		rowUnlisted:             5.8,
+		"in ReceiptsRequest":    1.0,
+		"out ReceiptsReply":     1.0,
+		rowUnlisted:             4.2,
 		rowTotal:                128,
 	}
 	raftMessagesPerGrant = budget{
