@@ -27,9 +27,6 @@ const (
 	// earlyPause is how long the frame before a held one waits. An output bridges that much by stretching, and the
 	// pause is shorter by it.
 	earlyPause = 24 * time.Millisecond
-	// The first unheldFrameCount frames of a burst with start redundancy do not wait for their successors. The delay has
-	// grown by about one frame after them.
-	unheldFrameCount = 3
 	// startAdvance is how much of the allowance for jitter the first frame omits. The delay grows anyway.
 	startAdvance = 8 * time.Millisecond
 	// latenessFactor allows for a timer that is later than the recent ones.
@@ -224,8 +221,7 @@ func (p *Player) mayPauseTooLong(now clock.Time, frame *subscription.Slot) bool 
 	if p.path == nil || p.path.RepairTime() < wire.FrameDuration || isLastFrame {
 		return false
 	}
-	if frame.Sequence < unheldFrameCount && p.path.HasStartRedundancy() ||
-		p.pauseEnd == clock.Never && 3*p.path.RepairTime() < maxPause {
+	if p.pauseEnd == clock.Never && (3*p.path.RepairTime() < maxPause || frame.Sequence == 0 && p.path.HasStartRedundancy()) {
 		return false // The wait would delay the start of every burst.
 	}
 	successor := p.buffer.FindPlayable(now, frame.Sequence+1)

@@ -74,9 +74,9 @@ func (f *fixture) playBurst(frameCount, lateInterval uint32) {
 
 func TestDelayStartsLowAndGrowsByASmallReserve(t *testing.T) {
 	f := newFixture()
-	f.hasStartRedundancy = true
 	f.playBurst(100, 1000)
-	require.Equal(t, []time.Duration{arrivalDelay - startAdvance, arrivalDelay - startAdvance + growthStep}, f.delays[:2])
+	require.Equal(t, []time.Duration{arrivalDelay - startAdvance, arrivalDelay, arrivalDelay + growthStep}, f.delays[:3],
+		"frame 1 waits for frame 2")
 	require.Equal(t, arrivalDelay+minReserve, f.delays[90])
 	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
 	require.False(t, f.player.IsClosedThrough(1), "its talker may return")
