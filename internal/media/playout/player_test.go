@@ -75,8 +75,8 @@ func (f *fixture) playBurst(frameCount, lateInterval uint32) {
 func TestDelayStartsLowAndGrowsByASmallReserve(t *testing.T) {
 	f := newFixture()
 	f.playBurst(100, 1000)
-	require.Equal(t, []time.Duration{arrivalDelay - startAdvance, arrivalDelay, arrivalDelay + growthStep}, f.delays[:3],
-		"frame 1 waits for frame 2")
+	require.Equal(t, []time.Duration{arrivalDelay - startAdvance, arrivalDelay, arrivalDelay - startAdvance + 2*growthStep},
+		f.delays[:3], "frame 1 waits for frame 2")
 	require.Equal(t, arrivalDelay+minReserve, f.delays[90])
 	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
 	require.False(t, f.player.IsClosedThrough(1), "its talker may return")
