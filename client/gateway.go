@@ -139,8 +139,13 @@ func (h *Handset) SetReception(reception Reception) {
 
 func (h *InlineHandset) setReception(reception Reception) {
 	h.core.SetPassive(reception == ReceptionStandby)
-	h.core.Recordings().SetTracking(reception == ReceptionFull)
+	if h.core.Recordings().SetTracking(reception == ReceptionFull); reception == ReceptionFull {
+		h.core.SetRegistrationPostponed(false)
+	}
 }
+
+// PostponeRegistration makes a new handset wait some seconds for its profile, or until it gets ReceptionFull.
+func (h *InlineHandset) PostponeRegistration() { h.core.SetRegistrationPostponed(true) }
 
 // FrameSink receives frames on the loop's goroutine, without a queue or a copy. Its methods must not block or
 // use the handset. It requires Loop.AttachFeed.

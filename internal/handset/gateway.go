@@ -103,3 +103,13 @@ func (h *Handset) SetPassive(isPassive bool) {
 		joined.receiver.SetPassive(isPassive)
 	}
 }
+
+// SetRegistrationPostponed spares a mass connection the registrar's handshake for a user whose other gateway has
+// registered. The postponement ends by itself within seconds.
+func (h *Handset) SetRegistrationPostponed(isPostponed bool) {
+	if isPostponed {
+		h.registration.Postpone()
+	} else {
+		h.registration.Resume()
+	}
+}

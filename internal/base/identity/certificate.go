@@ -121,7 +121,7 @@ func (c Certificate) verifyIssuer(authorityKeys []ed25519.PublicKey) error {
 	signedSize := len(c.encoded) - ed25519.SignatureSize
 	for _, key := range authorityKeys {
 		if signedSize > 0 && c.namesIssuer(key) &&
-			ed25519.Verify(key, c.encoded[:signedSize], c.encoded[signedSize:]) {
+			verifyCached(key, c.encoded[:signedSize], c.encoded[signedSize:]) {
 			return nil
 		}
 	}

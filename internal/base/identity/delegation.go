@@ -83,7 +83,7 @@ func parseDelegation(encoded []byte) (Certificate, error) {
 
 func (c Certificate) verifyDelegation(authorityKeys []ed25519.PublicKey) error {
 	message := append([]byte(delegationPrefix), c.encoded[:delegationFieldsSize]...)
-	if !c.delegator.VerifySignature(message, c.encoded[delegationFieldsSize:delegatorOffset]) {
+	if !verifyCached(c.delegator.PublicKey[keySize:], message, c.encoded[delegationFieldsSize:delegatorOffset]) {
 		return fmt.Errorf("%w: the delegation is not signed by the key of handset %q", ErrUntrusted, c.Name)
 	}
 	return c.delegator.verifyIssuer(authorityKeys)

@@ -92,6 +92,10 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		gateway.loops.releaseLoop(loop)
 		return nil, err
 	}
+	// Without a group, only the registration shows that a server accepts the credentials.
+	if hello.Selection.Selected != "" || len(hello.Selection.Scanned) > 0 {
+		s.handset.Post((*client.InlineHandset).PostponeRegistration)
+	}
 	s.applyOtherTabs(hello)
 	s.applyOutput(hello)
 	s.handset.DeferIncidents()

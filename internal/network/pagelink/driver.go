@@ -24,9 +24,10 @@ type Driver struct {
 	sender *eventloop.RemoteSender
 	// runCall is run. It is kept to save an allocation.
 	runCall func()
-	// repairBudget is in datagrams. It and taken belong to the loop.
+	// repairBudget is in datagrams. It, taken and the buffer packet belong to the loop.
 	repairBudget int
 	taken        driverInput
+	packet       []byte
 
 	mutex       sync.Mutex
 	pending     driverInput

@@ -318,7 +318,8 @@ func (o *linkOutput) WriteSocket(message Message) {
 func (o *linkOutput) SendDatagram(datagram []byte) {
 	o.server.stats.sentCount.Add(1)
 	o.socket.CountWrite()
-	o.driver.sender.SendDatagram(o.route, o.channel.Seal(datagram))
+	o.driver.packet = o.channel.Seal(o.driver.packet[:0], datagram)
+	o.driver.sender.SendDatagram(o.route, o.driver.packet)
 }
 
 func (o *linkOutput) Deliver(message Message) {

@@ -149,11 +149,11 @@ func TestOnlyAuthenticDatagramsReachTheGatewayAndAbortUsesTheSocket(t *testing.T
 	require.NoError(t, err)
 	for !p.link.UsesDatagrams() {
 		if test, _, err := parseHeader(channel.Open(p.readDatagram())); err == nil {
-			p.writeDatagram(channel.Seal(header{flags: flagHasEcho | flagNeedsAck, echo: test.sentAt}.appendTo(nil)))
+			p.writeDatagram(channel.Seal(nil, header{flags: flagHasEcho | flagNeedsAck, echo: test.sentAt}.appendTo(nil)))
 		}
 	}
 	sealMessage := func(text string) []byte {
-		return channel.Seal(appendMessage(header{firstIndex: 1}.appendTo(nil), Message{Content: []byte(text)}))
+		return channel.Seal(nil, appendMessage(header{firstIndex: 1}.appendTo(nil), Message{Content: []byte(text)}))
 	}
 	altered := sealMessage("altered")
 	altered[len(altered)-1] ^= 1

@@ -9,6 +9,7 @@ package pagelink
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -79,6 +80,9 @@ var (
 	PageRole    = Role{peerAckDelay: 30, redundancyWindow: 90, cleanFlushCount: math.MaxInt, repeatsTail: true, reportsOverdue: true}
 )
 
+// datagramBuffers are in the cache, unlike a buffer per stream.
+var datagramBuffers = sync.Pool{New: func() any { return new([MaxDatagramSize]byte) }}
+
 // Output receives the effects of a Stream. Its methods must not call the stream, nor retain their arguments.
 type Output interface {
 	WriteSocket(message Message)
@@ -136,7 +140,6 @@ type Stream struct {
 	testAt, testInterval Millis
 	receiver             receiver
 	ackAt, echoOffset    Millis
-	datagram             []byte
 }
 
 // NewStream returns a stream that uses only the WebSocket until OpenPath.
@@ -438,6 +441,7 @@ func (s *Stream) sendDatagram(now Millis, flags byte, start, end int) {
 	if start < end {
 		messages = s.buffer[len(s.buffer)-s.countBytes(start, len(s.entries)):][:s.countBytes(start, end)]
 	}
-	s.datagram = append(sent.appendTo(s.datagram[:0]), messages...)
-	s.output.SendDatagram(s.datagram)
+	buffer := datagramBuffers.Get().(*[MaxDatagramSize]byte)
+	s.output.SendDatagram(append(sent.appendTo(buffer[:0]), messages...))
+	datagramBuffers.Put(buffer)
 }

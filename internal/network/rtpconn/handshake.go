@@ -3,7 +3,6 @@ package rtpconn
 import (
 	"context"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -26,9 +25,8 @@ const (
 	// lingerTime lets the DTLS server repeat its last flight, which nothing acknowledges.
 	lingerTime = 5 * time.Second
 	// maxWaitingBytes holds several flights.
-	maxWaitingBytes  = 16 << 10
-	maxRecordSize    = 1100
-	replayWindowSize = 128
+	maxWaitingBytes = 16 << 10
+	maxRecordSize   = 1100
 )
 
 // silentLogger keeps the library from writing what a peer can trigger to standard error.
@@ -129,11 +127,7 @@ func deriveChannel(connection *dtls.Conn, isClient bool) (*Channel, error) {
 	if err := config.ExtractSessionKeysFromDTLS(&state, isClient); err != nil {
 		return nil, err
 	}
-	keys := config.Keys
-	local, localErr := srtp.CreateContext(keys.LocalMasterKey, keys.LocalMasterSalt, config.Profile)
-	remote, remoteErr := srtp.CreateContext(keys.RemoteMasterKey, keys.RemoteMasterSalt, config.Profile,
-		srtp.SRTPReplayProtection(replayWindowSize))
-	return &Channel{local: local, remote: remote}, errors.Join(localErr, remoteErr)
+	return newChannel(config.Keys)
 }
 
 // handshakeConn is the net.PacketConn under a handshake.

@@ -36,13 +36,14 @@ type acceptor struct {
 	// unconfirmed holds, by local index, the elements of answered that await their confirmation.
 	unconfirmed map[uint32]*inboundHandshake
 	// The queues, in order of precedence.
-	urgent, queued []*inboundHandshake
-	answered       []*inboundHandshake
+	urgent, inProcess, queued []*inboundHandshake
+	answered                  []*inboundHandshake
 
 	admissionTimer     *clock.Timer
 	expiryTimer        *clock.Timer
 	nextAdmissionAt    clock.Time
 	nextInvitationAt   clock.Time
+	nextInProcessAt    clock.Time
 	nextOrdinaryAt     clock.Time
 	nextRejectionLogAt clock.Time
 	cookieKey          [32]byte

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 	admissionBurst = 16
 	// MaxHandshakeRate is that limit, per second.
 	MaxHandshakeRate = float64(time.Second / admissionInterval)
+	// inProcessInterval separates the handshakes of the gateway's own handsets. They use no link, so its rate does not
+	// apply, and each has a page that has already paid for TLS.
+	inProcessInterval = 2 * admissionInterval
 	// maxQueuedInitiations bounds each queue of initiations that wait for admission.
 	maxQueuedInitiations = 8192
 	// maxQueuedSilence is how long an initiation keeps its position without being repeated.
@@ -65,6 +69,8 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 	queue, isLong := &a.queued, e.hasHandshakeBacklog(1)
 	if isUrgent {
 		queue, isLong = &a.urgent, len(a.urgent) >= cookieThreshold
+	} else if machine.IsInProcess(remote.address) {
+		queue, isLong = &a.inProcess, len(a.inProcess) >= cookieThreshold
 	}
 	if isLong && !a.requireCookie(remote, datagram) || len(*queue) >= maxQueuedInitiations {
 		e.CountDrop(DropOverloaded)
@@ -137,13 +143,17 @@ func (e *Endpoint) tryInviteHandshake() bool {
 
 // getAdmissionTime returns when the next queued initiation may be answered.
 func (a *acceptor) getAdmissionTime() clock.Time {
-	switch {
-	case len(a.urgent) > 0:
+	if len(a.urgent) > 0 {
 		return a.nextAdmissionAt
-	case len(a.queued) > 0:
-		return max(a.nextAdmissionAt, a.nextOrdinaryAt)
 	}
-	return clock.Never
+	dueAt := clock.Never
+	if len(a.queued) > 0 {
+		dueAt = a.nextOrdinaryAt
+	}
+	if len(a.inProcess) > 0 {
+		dueAt = min(dueAt, a.nextInProcessAt)
+	}
+	return max(a.nextAdmissionAt, dueAt)
 }
 
 // admitInitiations answers as many queued initiations as the rate limits permit, the urgent ones first.
@@ -151,10 +161,13 @@ func (a *acceptor) admitInitiations() {
 	now, ordinaryInterval := a.endpoint.now(), a.endpoint.ordinaryInterval
 	a.nextAdmissionAt = max(a.nextAdmissionAt, now.Add(-(admissionBurst-1)*admissionInterval))
 	a.nextOrdinaryAt = max(a.nextOrdinaryAt, now.Add(-(admissionBurst-1)*ordinaryInterval))
+	a.nextInProcessAt = max(a.nextInProcessAt, now.Add(-(admissionBurst-1)*inProcessInterval))
 	for a.getAdmissionTime() <= now {
-		queue := &a.queued
+		queue, nextAt, interval := &a.queued, &a.nextOrdinaryAt, ordinaryInterval
 		if len(a.urgent) > 0 {
 			queue = &a.urgent
+		} else if len(a.inProcess) > 0 && a.nextInProcessAt <= now {
+			queue, nextAt, interval = &a.inProcess, &a.nextInProcessAt, inProcessInterval
 		}
 		switch h := popFirst(queue); {
 		case !h.isQueued: // It became urgent, and was in both queues.
@@ -164,7 +177,7 @@ func (a *acceptor) admitInitiations() {
 		default:
 			h.isQueued = false
 			a.answerInitiation(h)
-			a.nextAdmissionAt, a.nextOrdinaryAt = a.nextAdmissionAt.Add(admissionInterval), min(a.nextOrdinaryAt, now).Add(ordinaryInterval)
+			a.nextAdmissionAt, *nextAt = a.nextAdmissionAt.Add(admissionInterval), min(*nextAt, now).Add(interval)
 		}
 	}
 	if admissionAt := a.getAdmissionTime(); admissionAt != clock.Never {

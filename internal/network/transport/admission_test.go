@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/machine"
 	"ringtalk/internal/testing/simnet"
 )
 
@@ -41,6 +43,21 @@ func TestUrgentHandshakeOvertakesTheQueue(t *testing.T) {
 	f.handset.host.Call(f.handset.ExpediteHandshakes)
 	require.True(t, f.RunUntil(session.IsEstablished, 10*time.Millisecond))
 	require.Less(t, queued.Stats().HandshakesCompleted, uint64(50))
+}
+
+func TestInProcessHandshakesHaveARateOfTheirOwn(t *testing.T) {
+	f := newFixture(t, 1)
+	f.queueHandshakes()
+	queued := f.handset
+	previousCount := queued.Stats().HandshakesCompleted
+	f.handset = f.addNode(simnet.HostConfig{Name: "page"}, identity.KindHandset)
+	f.handset.host.SetAddress(netip.AddrPortFrom(machine.InProcessPrefix.Addr(), 1))
+	for range 1000 {
+		f.dialServer()
+	}
+	f.RunFor(time.Second)
+	require.InDelta(t, int(time.Second/inProcessInterval), f.handset.Stats().HandshakesCompleted, 2*admissionBurst)
+	require.InDelta(t, 10, queued.Stats().HandshakesCompleted-previousCount, 1)
 }
 
 func TestQueuedHandsetsCountAsWaiting(t *testing.T) {

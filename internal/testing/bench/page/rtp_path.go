@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pion/rtcp"
+	"github.com/pion/srtp/v3"
 	"github.com/pion/stun/v4"
 
 	"ringtalk/client"
@@ -39,8 +40,9 @@ type rtpPath struct {
 	port      *eventloop.Port
 	handler   pathHandler
 	handshake *rtpconn.Handshake
-	// channel is nil until the handshake is complete.
+	// channel and reportContext are nil until the handshake is complete.
 	channel                            *rtpconn.Channel
+	reportContext                      *srtp.Context
 	slots                              pagelink.SlotQueue
 	slotPhase                          time.Duration
 	slotTimer, checkTimer, reportTimer *client.Timer
@@ -85,6 +87,10 @@ func openRTPPath(page *Page, offer rtpconn.Offer, handler pathHandler) (*rtpPath
 }
 
 func (p *rtpPath) finishHandshake(channel *rtpconn.Channel, err error) {
+	if err == nil {
+		keys := channel.Keys
+		p.reportContext, err = srtp.CreateContext(keys.LocalMasterKey, keys.LocalMasterSalt, srtp.ProtectionProfileAeadAes128Gcm)
+	}
 	if err != nil || p.isClosed {
 		p.close()
 		return
@@ -119,7 +125,7 @@ func (p *rtpPath) sendCheck() {
 
 func (p *rtpPath) sendReport() {
 	report, _ := (&rtcp.SenderReport{SSRC: rtpconn.SourceID}).Marshal() // It has no part that could be too long.
-	if sealed, err := p.channel.SealReport(report); err == nil {
+	if sealed, err := p.reportContext.EncryptRTCP(nil, report, nil); err == nil {
 		p.port.SendDatagram(p.gateway, sealed)
 	}
 	p.reportTimer.ResetAfter(meanReportInterval/2 + rand.N(meanReportInterval))
@@ -138,7 +144,7 @@ func (p *rtpPath) awaitSlot() {
 }
 
 func (p *rtpPath) sendSlot() {
-	if p.port.SendDatagram(p.gateway, p.channel.Seal(p.slots.Take())); !p.slots.IsEmpty() {
+	if p.port.SendDatagram(p.gateway, p.channel.Seal(nil, p.slots.Take())); !p.slots.IsEmpty() {
 		p.awaitSlot()
 	}
 }
