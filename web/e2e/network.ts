@@ -24,6 +24,8 @@ declare global {
 
 /** Defines the functions above. It runs in the page before its own scripts, so it must not refer to anything outside itself. */
 export function installNetworkFaults(): void {
+  // The test host may have only loopback, which a browser reports as offline.
+  Object.defineProperty(navigator, "onLine", { value: true });
   let heldDeliveries: (() => void)[] | undefined;
   let holdsDatagrams = false;
   let isDatagramLost = () => false;
