@@ -3,21 +3,23 @@
 import { SAMPLES_PER_MS } from "./format";
 
 /** Covers a batch of four frames and ordinary jitter. */
-const MIN_SPREAD = 70 * SAMPLES_PER_MS;
+const INITIAL_SPREAD = 70 * SAMPLES_PER_MS;
+/** Covers a batch of three. */
+const MIN_SPREAD = 50 * SAMPLES_PER_MS;
 /** The ratio of these steps makes the spread cover 99% of the frames. */
 const SPREAD_INCREASE = 10 * SAMPLES_PER_MS;
 const SPREAD_DECREASE = 0.1 * SAMPLES_PER_MS;
 /** How fast, per frame, the estimate follows a path that has become longer. */
 const PATH_SLACK_DECREASE = SAMPLES_PER_MS;
 /** Lets a frame arrive before its predecessor starts, which would otherwise wait for it. */
-const RESERVE = 35 * SAMPLES_PER_MS;
+const RESERVE = 30 * SAMPLES_PER_MS;
 /** Leaves time for a stall of the audio thread. */
 const MIN_TARGET_SLACK = 100 * SAMPLES_PER_MS;
 
 /** What all bursts of a page have in common. */
 export class LinkSpread {
   /** By how much frames arrive later than the fastest ones of their burst. */
-  value = MIN_SPREAD;
+  value = INITIAL_SPREAD;
 
   addSample(lateness: number): void {
     const step = lateness > this.value ? Math.min(lateness - this.value, SPREAD_INCREASE) : -SPREAD_DECREASE;

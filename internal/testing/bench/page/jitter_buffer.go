@@ -8,11 +8,12 @@ import (
 
 // The constants of web/src/audio/playout_delay.ts and jitter_buffer.ts, which have the reasons.
 const (
-	minSpread         = 70 * time.Millisecond
+	initialSpread     = 70 * time.Millisecond
+	minSpread         = 50 * time.Millisecond
 	spreadIncrease    = 10 * time.Millisecond
 	spreadDecrease    = 100 * time.Microsecond
 	pathSlackDecrease = time.Millisecond
-	reserve           = 35 * time.Millisecond
+	reserve           = 30 * time.Millisecond
 	minTargetSlack    = 100 * time.Millisecond
 	maxStartSlack     = 270 * time.Millisecond
 	safeSlack         = 170 * time.Millisecond
@@ -21,15 +22,15 @@ const (
 	scalingStep = 5 * time.Millisecond
 )
 
-// linkSpread is by how much frames arrive later than the fastest ones of their burst, less minSpread.
+// linkSpread is by how much frames arrive later than the fastest ones of their burst.
 type linkSpread time.Duration
 
 func (s *linkSpread) addSample(lateness time.Duration) {
-	step := min(lateness-minSpread-time.Duration(*s), spreadIncrease)
+	step := min(lateness-time.Duration(*s), spreadIncrease)
 	if step <= 0 {
 		step = -spreadDecrease
 	}
-	*s = max(*s+linkSpread(step), 0)
+	*s = max(*s+linkSpread(step), linkSpread(minSpread))
 }
 
 type bufferedFrame struct {
@@ -89,7 +90,7 @@ func (b *jitterBuffer) startFrame(start client.Time) (frame bufferedFrame, isPla
 		return frame, false
 	}
 	b.outputEnd = start.Add(client.FrameDuration)
-	switch excessSlack := slack - max(b.pathSlack-minSpread-time.Duration(*b.spread)-reserve, minTargetSlack); {
+	switch excessSlack := slack - max(b.pathSlack-time.Duration(*b.spread)-reserve, minTargetSlack); {
 	case b.endedAt != 0, excessSlack < -delayTolerance && len(b.queue) > 1 && frame.Sequence%2 == 1:
 		b.outputEnd = b.outputEnd.Add(-scalingStep)
 	case excessSlack > 0:

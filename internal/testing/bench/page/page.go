@@ -72,7 +72,7 @@ type message map[string]any
 // Start loads a page, which connects by itself.
 func Start(config Config) *Page {
 	p := &Page{config: config, instance: rand.Uint64(), alarm: client.Alarm{Sequence: config.AlarmSequence}}
-	p.knownNames = map[string]bool{}
+	p.knownNames, p.spread = map[string]bool{}, linkSpread(initialSpread)
 	p.pool = pool{page: p, servers: config.Servers, dialedAt: map[string]client.Time{}, backoff: minBackoff}
 	p.spareDelay = minSpareDialDelay + rand.N(spareDialSpread)
 	p.lifetime, p.abort = context.WithCancel(context.Background())
