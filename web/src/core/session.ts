@@ -12,6 +12,7 @@ import type { Connection, ConnectionListener } from "./connection/connection";
 import { ConnectionPool } from "./connection/connection_pool";
 import { BurstOutcomes } from "./floor/burst_outcomes";
 import { BurstStore } from "./floor/burst_store";
+import { HeadsetButton } from "./floor/headset_button";
 import type { Press } from "./floor/press";
 import { Transmitter } from "./floor/transmitter";
 import { DisplayNames } from "./group/display_names";
@@ -42,6 +43,7 @@ export class Session implements ConnectionListener, MembershipListener {
   readonly pool: ConnectionPool;
   readonly membership: Membership;
   readonly transmitter: Transmitter;
+  readonly headsetButton: HeadsetButton;
   readonly reception: Reception;
   readonly alarms: AlarmCenter;
   readonly names: DisplayNames;
@@ -93,6 +95,7 @@ export class Session implements ConnectionListener, MembershipListener {
       (tone) => this.playTone(tone),
       (press) => this.handlePressChange(press),
     );
+    this.headsetButton = new HeadsetButton(this.transmitter, (control) => this.pressTalk(control), signal);
     this.transmitter.bursts.onOutcome = (outcome) => this.outcomes.applyOutcome(outcome);
     this.transmitter.bursts.attachStore(new BurstStore(getBurstOwnerId(account), signal));
     for (const type of ["online", "offline"])
@@ -274,6 +277,7 @@ export class Session implements ConnectionListener, MembershipListener {
   private handlePressChange(press: Press): void {
     if (press.phase === "requesting") this.updatePrimary();
     if (press.phase === "holding") this.reception.handleOwnHold(press.group, press.token);
+    if (press.reason) this.headsetButton.release();
     this.heardOrders.handlePress(press);
     this.givenOrders.handlePress(press);
     this.notifyChange();

@@ -52,7 +52,9 @@ export function Header({ session, onSignOut }: { session: Session; onSignOut: ()
         <LogOut />
       </button>
       <SoundButton isBlocked={session.speaker.isBlocked} />
-      {dialog === "settings" && <SettingsDialog onClose={closeDialog} />}
+      {dialog === "settings" && (
+        <SettingsDialog headsetButton={session.headsetButton} onClose={closeDialog} />
+      )}
       {dialog === "sign_out" && (
         <Confirmation
           title={`Sign out ${session.account.name}?`}

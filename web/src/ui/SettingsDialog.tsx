@@ -1,15 +1,23 @@
 import { useEffect, useState } from "preact/hooks";
 import { requestPersistentStorage } from "../core/base/storage";
+import { HeadsetButton } from "../core/floor/headset_button";
 import { identifyKey, loadTalkKey, saveTalkKey } from "../core/floor/talk_key";
 import { Dialog } from "./Dialog";
 
 /** These keys operate the page, and Space already talks. */
 const RESERVED_KEYS = ["Escape", "Tab", "Enter", "Space"];
 
-export function SettingsDialog({ onClose }: { onClose: () => void }) {
+export function SettingsDialog({
+  headsetButton,
+  onClose,
+}: {
+  headsetButton: HeadsetButton;
+  onClose: () => void;
+}) {
   return (
     <Dialog title="Settings" onClose={onClose}>
       <TalkKeySetting />
+      {HeadsetButton.isSupported() && <HeadsetSetting button={headsetButton} />}
       <PermissionSetting
         name="geolocation"
         label="Location in alarms"
@@ -71,6 +79,25 @@ function TalkKeySetting() {
       </div>
       <button class="button" onClick={() => (key ? bindKey(undefined) : setListening(true))}>
         {key ? "Unbind" : "Bind a key"}
+      </button>
+    </div>
+  );
+}
+
+function HeadsetSetting({ button }: { button: HeadsetButton }) {
+  const [isEnabled, setEnabled] = useState(button.isEnabled);
+  const toggleSetting = () => {
+    button.setEnabled(!isEnabled);
+    setEnabled(!isEnabled);
+  };
+  return (
+    <div class="row">
+      <div class="row-text">
+        <strong>Headset button</strong>
+        <small>{isEnabled ? "Click Play to talk, and again to stop" : "Off"}</small>
+      </div>
+      <button class="button" onClick={toggleSetting}>
+        {isEnabled ? "Turn off" : "Use for Talk"}
       </button>
     </div>
   );

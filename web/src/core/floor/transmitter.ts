@@ -13,6 +13,9 @@ const MAX_UNREACHABLE_MS = 400;
 /** Exceeds the buffer of any audio device. A longer time without a frame means that speech is missing. */
 const MAX_CAPTURE_INTERVAL_MS = 500;
 
+/** The only control that works without the focus. */
+export const HEADSET_CONTROL = "headset";
+
 /** Connects the talk controls to presses, the microphone and the floor tones. */
 export class Transmitter {
   /** The latest press, which may have ended. */
@@ -47,6 +50,10 @@ export class Transmitter {
       : undefined;
   }
 
+  isHeld(control: string): boolean {
+    return this.heldControls.has(control);
+  }
+
   pressButton(control: string, group: string, priority: Priority, requestsOrder = false): void {
     const wasButtonDown = this.isButtonDown;
     this.heldControls.add(control);
@@ -54,10 +61,10 @@ export class Transmitter {
     this.microphone.flushCapture(() => this.startPress(group, priority, requestsOrder));
   }
 
-  /** Releases control, or every control if it is undefined. eventTime is the readUptime() of the input. */
+  /** Releases control, or each that needs the focus if it is undefined. eventTime is the readUptime() of the input. */
   releaseButton(control?: string, eventTime = readUptime()): void {
-    if (control === undefined) this.heldControls.clear();
-    else this.heldControls.delete(control);
+    for (const held of this.heldControls)
+      if (control === undefined ? held !== HEADSET_CONTROL : held === control) this.heldControls.delete(held);
     if (this.isButtonDown || !this.press) return;
     const releasedAt = readClock() - Math.max(0, readUptime() - eventTime);
     this.press.releasedAt = Math.min(this.press.releasedAt, releasedAt);
