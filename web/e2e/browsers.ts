@@ -38,6 +38,23 @@ export function getChromiumOptions(cluster: Cluster, speechPath: string): Launch
   };
 }
 
+type HandsetNetwork = Record<`handset_${"delay_ms" | "jitter_ms" | "loss_percent" | "loss_burst"}`, number>;
+
+/** Returns a program that runs Chromium behind internal/testing/lossylink, with the impairments of a workload's network. */
+export function buildImpairedChromium(directory: string, network: HandsetNetwork): string {
+  const [programPath, scriptPath] = [path.join(directory, "lossylink"), path.join(directory, "chromium")];
+  execFileSync("go", ["build", "-buildvcs=false", "-o", programPath, "../internal/testing/lossylink"]);
+  const { handset_delay_ms, handset_jitter_ms, handset_loss_percent, handset_loss_burst } = network;
+  const commandLine = [
+    programPath,
+    `-delay=${handset_delay_ms}ms -jitter=${handset_jitter_ms}ms`,
+    `-loss-percent=${handset_loss_percent} -loss-burst=${handset_loss_burst}`,
+    findProgram("CHROMIUM_PATH", "chromium"),
+  ];
+  fs.writeFileSync(scriptPath, `#!/bin/sh\nexec ${commandLine.join(" ")} "$@"\n`, { mode: 0o700 });
+  return scriptPath;
+}
+
 /** Installs a CA for the Chromium whose home is homeDirectory, as an administrator would. */
 function trustAuthority(homeDirectory: string, certificatePath: string): void {
   const database = path.join(homeDirectory, ".pki", "nssdb");

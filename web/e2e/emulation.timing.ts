@@ -1,13 +1,12 @@
 // Compares the benchmark's emulated pages with real ones that listen to the same group, on links that lose packets.
 // It needs root, and a network namespace that has only the loopback interface.
-import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
-import { findProgram, launchChromium } from "./browsers";
+import { buildImpairedChromium, launchChromium } from "./browsers";
 import { Cluster } from "./cluster";
 import { User } from "./user";
 
@@ -40,27 +39,12 @@ function installCounter(): void {
     constructor(context: BaseAudioContext, name: string, options?: AudioWorkletNodeOptions) {
       super(context, name, options);
       if (name !== "playout") return;
-      this.port.addEventListener("message", ({ data }: MessageEvent<{ token: bigint }[]>) => {
-        for (const { token } of data)
+      this.port.addEventListener("message", ({ data }: MessageEvent<{ token: bigint }[] | object>) => {
+        for (const { token } of Array.isArray(data) ? (data as { token: bigint }[]) : [])
           window.playedCounts[String(token)] = (window.playedCounts[String(token)] ?? 0) + 1;
       });
     }
   };
-}
-
-/** Returns a program that runs Chromium behind internal/testing/lossylink, with the workload's impairments. */
-function buildImpairedChromium(directory: string): string {
-  const [programPath, scriptPath] = [path.join(directory, "lossylink"), path.join(directory, "chromium")];
-  execFileSync("go", ["build", "-buildvcs=false", "-o", programPath, "../internal/testing/lossylink"]);
-  const { handset_delay_ms, handset_jitter_ms, handset_loss_percent, handset_loss_burst } = WORKLOAD.network;
-  const commandLine = [
-    programPath,
-    `-delay=${handset_delay_ms}ms -jitter=${handset_jitter_ms}ms`,
-    `-loss-percent=${handset_loss_percent} -loss-burst=${handset_loss_burst}`,
-    findProgram("CHROMIUM_PATH", "chromium"),
-  ];
-  fs.writeFileSync(scriptPath, `#!/bin/sh\nexec ${commandLine.join(" ")} "$@"\n`, { mode: 0o700 });
-  return scriptPath;
 }
 
 /** Returns the packets that have crossed Chromium's link, in both directions. */
@@ -102,7 +86,7 @@ function readHistory(historyPath: string) {
 test("an emulated page has the traffic of a real one", { timeout: 300_000 }, async () => {
   const toolDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "ringtalk-lossylink-"));
   onTestFinished(() => fs.rmSync(toolDirectory, { recursive: true }));
-  const chromiumPath = buildImpairedChromium(toolDirectory);
+  const chromiumPath = buildImpairedChromium(toolDirectory, WORKLOAD.network);
   const reportPath = path.join(toolDirectory, "report.json");
   const cluster = new Cluster();
   onTestFinished(() => cluster.close());

@@ -63,6 +63,11 @@ test.each([
   await stallDuringInput(talker, () =>
     Promise.all([keyboard.up("Space"), pressesAgain && keyboard.down("Space")]),
   );
+  if (pressesAgain) {
+    // If the stall has moved the hold, an upload completes its recording, and that waits until the button is up.
+    await talker.keepTalking(25);
+    await talker.releaseTalkKey();
+  }
   const fetchRecording = async () => {
     type Listing = { recordings: { token: number; frame_count: number; is_complete: boolean }[] };
     const { recordings } = await cluster.runCommand<Listing>("recording", "list", "--group", group);

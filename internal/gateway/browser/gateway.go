@@ -35,7 +35,7 @@ const (
 	drainPollInterval = 20 * time.Millisecond
 
 	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; " +
-		"connect-src 'self' http: https: ws: wss:; frame-ancestors 'none'"
+		"connect-src 'self' http: https: ws: wss:; media-src blob:; frame-ancestors 'none'"
 )
 
 // Node is the gateway's own server. Its methods must be called through Config.CallNode.
