@@ -1,10 +1,20 @@
 import os from "node:os";
 import { defineConfig } from "vitest/config";
+import { BaseSequencer, type TestSpecification } from "vitest/node";
 
 /** Each file runs a cluster and a browser in real time. */
 const CORES_PER_FILE = 3;
-/** With more, the longest file would set the suite's duration. */
-const MAX_WORKERS = 10;
+const MAX_WORKERS = 8;
+/** These take 70 to 120 s each, mostly in waits for the product's timeouts. */
+const LONG_FILES =
+  /\/(slow_links|catch_up|reconnection|recordings|console|failover|interruptions|group_limit)\.test/;
+
+class LongFilesFirst extends BaseSequencer {
+  override async sort(files: TestSpecification[]): Promise<TestSpecification[]> {
+    const getRank = ({ moduleId }: TestSpecification) => (LONG_FILES.test(moduleId) ? 0 : 1);
+    return (await super.sort(files)).sort((a, b) => getRank(a) - getRank(b));
+  }
+}
 
 export default defineConfig(({ mode }) => ({
   test: {
@@ -12,6 +22,7 @@ export default defineConfig(({ mode }) => ({
     include: [mode === "timing" ? "*.timing.ts" : "*.test.ts"],
     globalSetup: "e2e/build_binary.ts",
     maxWorkers: Math.min(MAX_WORKERS, Math.ceil(os.availableParallelism() / CORES_PER_FILE)),
+    sequence: { sequencer: LongFilesFirst },
     reporters: "verbose",
     testTimeout: 120_000,
     hookTimeout: 600_000,
