@@ -69,6 +69,10 @@ func (n gatewayNode) FetchFloor(group string, done func(*wire.FloorDescription, 
 	n.Controller.FetchFloor(wire.GroupID(group), done)
 }
 
+func (n gatewayNode) FetchDisplayNames(handsets []string, done func(map[string]string)) {
+	n.Directory.FetchDisplayNames(handsets, done)
+}
+
 func (n gatewayNode) ReachesMajority(group string) bool {
 	voters := n.Overlay.LocateRange(wire.GroupID(group).Range(n.Overlay.RangeCount())).ListVoters()
 	return 2*len(slices.DeleteFunc(slices.Clone(voters), n.Overlay.IsAlive)) < len(voters)

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"ringtalk/client"
@@ -24,6 +23,10 @@ const (
 
 // startCall returns at once, and sends the page exactly one reply with the result of call.
 func (s *session) startCall(ctx context.Context, call pageMessage) {
+	if lookUp := s.prepareNameLookup(call); lookUp != nil && call.Type == "call" {
+		s.handset.Post(lookUp)
+		return
+	}
 	hasStarted := s.calls.TryGo(func() error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -57,9 +60,6 @@ func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error
 		}))
 	case "renew":
 		return s.admin.callAPI(ctx, http.MethodPost, httpapi.RenewalPath, call.BearerToken, []byte(call.Content))
-	}
-	if call.Method == http.MethodGet && strings.HasPrefix(call.Path, displayNamesPath) {
-		return s.fetchDisplayNames(ctx, call.Path)
 	}
 	// After an outage, TCP delivers a change that the page has abandoned, and the page's close frame only later.
 	if call.Method != http.MethodGet {

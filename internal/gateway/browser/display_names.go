@@ -1,11 +1,17 @@
 package browser
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
+
+	"ringtalk/client"
 )
+
+// Every listener asks for a new talker's name at once. Through the admin API, each call would cost a goroutine,
+// two signature operations and a read of a range, so the pages of one loop share a read of the directory.
 
 const (
 	displayNamesPath = "/v1/display-names?"
@@ -14,41 +20,54 @@ const (
 	displayNameRetention = 150 * time.Millisecond
 )
 
-// fetchDisplayNames joins a call for path that another page of this overlay has in progress. Every listener asks
-// for a new talker's name at once, and each call would cost four signature operations and a read of a range.
-func (s *session) fetchDisplayNames(ctx context.Context, path string) (any, error) {
-	gateway := s.page.gateway
-	fetch := func() (any, error) { return s.admin.callAPI(ctx, http.MethodGet, path, "", nil) }
-	if s.verifiedIdentity.Load() == nil {
-		s.verifyIdentity()
-	}
-	if !s.maySharePublicAnswers() {
-		return fetch()
-	}
-	answer, err, isShared := gateway.displayNameCalls.Do(path, func() (any, error) {
-		answer, err := fetch()
-		if err == nil {
-			gateway.recentNames.Store(path, answer)
-			time.AfterFunc(displayNameRetention, func() { gateway.recentNames.Delete(path) })
-		}
-		return answer, err
-	})
-	if err != nil && isShared {
-		return fetch() // The error may concern only the other page.
-	}
-	return answer, err
+// nameLookup is one read of display names. It belongs to a pageLoop's goroutine.
+type nameLookup struct {
+	// answer is nil during the read, which ends by calling the waiters.
+	answer  json.RawMessage
+	waiters []func()
 }
 
-func (s *session) maySharePublicAnswers() bool {
-	return s.verifiedIdentity.Load() != nil && s.isConnected.Load()
-}
-
-// findRecentNames returns the answer that another page has just got to call, or nil. It does not block.
-func (s *session) findRecentNames(call pageMessage) json.RawMessage {
-	stored, _ := s.page.gateway.recentNames.Load(call.Path)
-	names, _ := stored.(json.RawMessage)
-	if call.Method != http.MethodGet || len(names) > maxInlineTextBytes || !s.maySharePublicAnswers() {
+// prepareNameLookup returns the operation that answers call, or nil if the admin API must. It does not block.
+func (s *session) prepareNameLookup(call pageMessage) func(*client.InlineHandset) {
+	query, isLookup := strings.CutPrefix(call.Path, displayNamesPath)
+	isPermitted := s.verifiedIdentity.Load() != nil && s.isConnected.Load() && s.nameLookupCount.Load() < maxConcurrentCalls
+	if !isLookup || call.Method != http.MethodGet || len(query) > maxInlineTextBytes || !isPermitted {
 		return nil
 	}
-	return names
+	id := call.ID
+	return func(*client.InlineHandset) {
+		lookup := s.loop.nameLookups[query]
+		if lookup == nil {
+			lookup = s.loop.startNameLookup(&s.page.gateway.config, query)
+		}
+		sendAnswer := func() {
+			s.nameLookupCount.Add(-1)
+			s.page.sendReply(id, lookup.answer, nil)
+		}
+		if s.nameLookupCount.Add(1); lookup.answer == nil {
+			lookup.waiters = append(lookup.waiters, sendAnswer)
+		} else {
+			sendAnswer()
+		}
+	}
+}
+
+func (l *pageLoop) startNameLookup(config *Config, query string) *nameLookup {
+	lookup := &nameLookup{}
+	l.nameLookups[query] = lookup
+	finish := func(displayNames map[string]string) {
+		lookup.answer, _ = json.Marshal(displayNames) // Strings always encode.
+		for _, sendAnswer := range lookup.waiters {
+			sendAnswer()
+		}
+		l.NewTimer(func() { delete(l.nameLookups, query) }).ResetAfter(displayNameRetention)
+	}
+	parameters, _ := url.ParseQuery(query) // Like the admin API, it skips malformed ones.
+	fetch := func() {
+		config.Node.FetchDisplayNames(parameters["name"], func(displayNames map[string]string) {
+			l.GetEventLoop().PostAsync(func() { finish(displayNames) })
+		})
+	}
+	config.Port.Loop().PostAsync(func() { config.Port.Invoke(fetch) })
+	return lookup
 }

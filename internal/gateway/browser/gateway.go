@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"ringtalk/internal/alarm/distributor"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
@@ -46,6 +44,8 @@ type Node interface {
 	ListBetterGateways(group string) []Server
 	// FetchFloor reads a group's floor from its controller.
 	FetchFloor(group string, done func(*wire.FloorDescription, error))
+	// FetchDisplayNames reads the display names of those handsets that have one, and whose range answers.
+	FetchDisplayNames(handsets []string, done func(map[string]string))
 	// ReachesMajority reports whether this server regards a majority of the group's voters as alive.
 	ReachesMajority(group string) bool
 	// AddLocalOutput and RemoveLocalOutput are those of the server's forwarder.
@@ -83,14 +83,11 @@ type Gateway struct {
 	floors floorMonitor
 	alarms alarmBoard
 	// downloads has a prepared *http.Request of the admin API for each download ID, one per page at most.
-	downloads        sync.Map
-	displayNameCalls singleflight.Group
-	// recentNames has the answers of displayNameCalls by path.
-	recentNames sync.Map
-	servers     atomic.Pointer[[]Server]
-	load        loadMeter
-	host        hostMeter
-	isDraining  atomic.Bool
+	downloads  sync.Map
+	servers    atomic.Pointer[[]Server]
+	load       loadMeter
+	host       hostMeter
+	isDraining atomic.Bool
 
 	sessionMutex sync.Mutex
 	// sessions has those whose credentials a server has accepted.

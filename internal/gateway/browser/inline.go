@@ -42,10 +42,7 @@ func (s *session) prepareCommand(message pageMessage) func(*client.InlineHandset
 		sentAt, linkDelay, isLate := message.SentAt, message.LinkDelay, message.IsLate
 		return func(*client.InlineHandset) { s.answerPing(sentAt, linkDelay, isLate) }
 	case message.Type == "call":
-		if names := s.findRecentNames(message); names != nil {
-			id := message.ID
-			return func(*client.InlineHandset) { s.page.sendReply(id, names, nil) }
-		}
+		return s.prepareNameLookup(message)
 	}
 	return nil
 }

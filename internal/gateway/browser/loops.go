@@ -36,6 +36,7 @@ type pageLoop struct {
 	feedKey         uint64
 	serverAddress   string
 	encodedFrame    []byte
+	nameLookups     map[string]*nameLookup
 	pageCount       int
 	sampledBusyTime time.Duration
 }
@@ -74,7 +75,7 @@ func (p *loopPool) startLoop() (*pageLoop, error) {
 	}
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // It never returns an error.
-	loop := &pageLoop{Loop: started, feedKey: binary.BigEndian.Uint64(key[:]) | 1}
+	loop := &pageLoop{Loop: started, feedKey: binary.BigEndian.Uint64(key[:]) | 1, nameLookups: map[string]*nameLookup{}}
 	err = p.config.CallNode(func() {
 		self := p.config.Node.ListServers()[0]
 		loop.serverAddress, loop.links = self.Address.String(), p.config.Links.NewDriver(loop.GetEventLoop())

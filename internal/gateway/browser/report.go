@@ -14,6 +14,7 @@ func (s *session) markAuthenticated() {
 	if !s.authenticationTimer.Stop() {
 		return
 	}
+	s.verifyIdentity()
 	s.isAuthenticated.Store(true)
 	s.page.socket.MarkAuthenticated(s.loop.links)
 	s.page.socket.SetReadLimit(maxAuthenticatedMessageSize)

@@ -42,9 +42,12 @@ type session struct {
 	pressInputs map[string]*pressInput
 	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
 	authenticationTimer *time.Timer
-	// verifiedIdentity is nil unless the page has asked for the alarms, with credentials of this overlay.
+	// verifiedIdentity is nil until the credentials have proved to be of this overlay.
 	verifiedIdentity                            atomic.Pointer[identity.Identity]
 	isAuthenticated, isConnected, isAskedToMove atomic.Bool
+
+	// nameLookupCount is the number of the page's calls that wait for a nameLookup.
+	nameLookupCount atomic.Int32
 
 	// selectionMutex makes the handset's selection and selectionRevision change together.
 	selectionMutex    sync.Mutex
