@@ -17,6 +17,8 @@ type Cost struct {
 	Server wire.ID
 	// DatagramRate is in datagrams per second, sent plus received.
 	DatagramRate float64
+	// IsGateway says that the server carries the burst only for its pages.
+	IsGateway bool
 }
 
 // Burst describes one that asks for admission.
@@ -43,7 +45,7 @@ func (s *Service) TryStartBurst(burst Burst) (replica wire.ID, isAdmitted bool) 
 	demand, class := s.topology.EstimateDemand(burst), burst.Class
 	canFit := func(cost Cost) bool { return s.getLoadEstimate(cost.Server).canFit(cost.DatagramRate, class) }
 	costs := s.selectServers(demand, canFit)
-	lacking := slices.DeleteFunc(slices.Clone(costs), canFit)
+	lacking := listBlockingServers(costs, canFit)
 	mayShed := class == ClassPreferred && s.canRedistribute(demand, costs, lacking)
 	if len(lacking) > 0 && !mayShed {
 		for _, cost := range slices.Concat(lacking, slices.DeleteFunc(demand.Replicas, canFit)) {
@@ -84,8 +86,25 @@ func (s *Service) CanQueue(burst Burst) bool {
 	}
 	demand := s.topology.EstimateDemand(burst)
 	costs := s.selectServers(demand, isOpen)
-	lacking := slices.DeleteFunc(slices.Clone(costs), isOpen)
+	lacking := listBlockingServers(costs, isOpen)
 	return len(lacking) == 0 || class == ClassPreferred && s.canRedistribute(demand, costs, lacking)
+}
+
+// listBlockingServers returns the costs that lack room. Gateways block a burst only if the servers without room have
+// most of its cost: the pages of a group are spread over the ring, and leave a gateway that is busier than the others.
+func listBlockingServers(costs []Cost, hasRoom func(Cost) bool) []Cost {
+	lacking := slices.DeleteFunc(slices.Clone(costs), hasRoom)
+	if 2*sumRates(lacking) > sumRates(costs) {
+		return lacking
+	}
+	return slices.DeleteFunc(lacking, func(cost Cost) bool { return cost.IsGateway })
+}
+
+func sumRates(costs []Cost) (datagramRate float64) {
+	for _, cost := range costs {
+		datagramRate += cost.DatagramRate
+	}
+	return datagramRate
 }
 
 // canRedistribute reports whether the other fan-out servers in costs have room for the listeners of the lacking ones

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/media/subscription"
 )
@@ -28,6 +29,7 @@ func (s *Service) EstimateDemand(burst admission.Burst) (demand admission.Demand
 	listenerCounts := t.countListenersByServer()
 	for _, server := range wire.SortedIDs(listenerCounts) {
 		cost := admission.Cost{Server: server, DatagramRate: estimateFanoutRate(listenerCounts[server])}
+		cost.IsGateway = !slices.ContainsFunc(t.layout.fanoutServers, func(member overlay.Member) bool { return member.ID == server })
 		demand.FanoutServers = append(demand.FanoutServers, cost)
 	}
 	if len(t.layout.fanoutServers) > 0 {
