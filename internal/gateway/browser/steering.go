@@ -17,7 +17,8 @@ const (
 	// In a ring of at most maxUnsteeredServerCount, the pages of a typical group cover most servers wherever they
 	// connect, so a move would save less than its handshakes cost. journal/browser-gateway.md has the figures.
 	maxUnsteeredServerCount = 16
-	steeringInterval        = time.Second
+	// A gateway moves one page per steeringInterval. A move costs as much CPU time as it saves in about ten minutes.
+	steeringInterval = time.Second
 	// steeringDelay lets a mass connection end, and spares a user who only passes through a group.
 	steeringDelay = 20 * time.Second
 	// The standby of a page that moves becomes its primary, and is then asked too. In that order, the new primary is in
@@ -25,8 +26,6 @@ const (
 	standbySteeringDelay = 2 * steeringDelay
 	// A page that has just moved here may have been refused by those servers, or have left them for their load.
 	movedSteeringDelay = 10 * time.Minute
-	// Each round asks at most one in steeringDivisor pages.
-	steeringDivisor = 25
 )
 
 // steeringState says when a page may be asked to move. It is safe for concurrent use.
@@ -101,10 +100,8 @@ func (g *Gateway) steerPages(now time.Time) {
 	if len(*g.servers.Load()) <= maxUnsteeredServerCount || g.getLoad() >= moderateLoad || g.load.isCongested.Load() {
 		return
 	}
-	sessions := g.listSessions()
-	remainingCount := 1 + len(sessions)/steeringDivisor
-	for _, s := range sessions {
-		if remainingCount == 0 || s.page.isConsole || s.isAskedToMove.Load() {
+	for _, s := range g.listSessions() {
+		if s.page.isConsole || s.isAskedToMove.Load() {
 			continue
 		}
 		var candidates []Server
@@ -112,10 +109,10 @@ func (g *Gateway) steerPages(now time.Time) {
 			_ = g.config.CallNode(func() { candidates = g.config.Node.ListBetterGateways(group) }) // Or there are none.
 		}
 		if len(candidates) > 0 {
-			remainingCount--
 			s.page.steering.setTargets(candidates, g.config.Site)
 			s.queueServers()
 			s.reportBusy(true)
+			return
 		}
 	}
 }
