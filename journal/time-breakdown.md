@@ -2,3 +2,60 @@
 
 Session 3. The question for separate machines: where does the time of `target.json` go at full size (70,000 handsets, half of them pages,
 72 servers on 24 hosts), and what breaks first? One machine has a fifteenth of the cores that its servers and handsets need.
+
+## Method
+
+`bench host` ran on virtual machines of eight vCPUs (AMD EPYC, shared with other tenants): 24 with three servers each, and 30 or 36 with the handsets.
+Packets cross a user-space tunnel on the same vCPUs. Each host sampled `/proc/stat`, `/proc/diskstats`, its interfaces and each process's `stat` and `schedstat` once per second.
+Six servers gave CPU profiles, and a temporary patch counted the datagrams by kind. Each row is one run.
+
+## Before the speed work
+
+Commit 4f858a84, seed 5. **78% of the pairs were missed**, 96% of them through presses refused as `overloaded`. There were 153 violations of P2, 11,050 of P3, 2,231 of P4 and
+31 of P8, and none of P1. The run is invalid by a small margin: the generators' lag was 52 ms at p99 and 521 ms once, against 50 and 400.
+
+The job is paced by its users, so its phases are the events that all machines must finish. Host times are mean cores of a server host's eight, up to the 90%.
+*Compute* is the servers' user time. *Send* is their system time, the tunnel and soft interrupts. *Stolen* went to other tenants. About half a core is in no counter.
+
+| Phase | Limit | 50% | 90% | Last | Compute | Send | Disk | Stolen | Idle | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 70,000 handsets connect (36 generator hosts) | 20 s, the ramp | 31 s | 36 s | 41 s | 1.3 | 1.3 | 0.03 | 1.7 | 3.4 | Not traced. They are not the hosts with the most steal |
+| Idle, all connected | No work | | | | 0.85 | 1.0 | 0.02 | 1.05 | 4.7 | Pages were moving to their groups' servers |
+| Steady talk, 0.75 of 1.3 million listener-frames per second | | | | | 1.3 | 1.4 | 0.07 | 1.2 | 3.6 | |
+| A site is lost | | | | | 2.25 | 1.7 | 0.09 | 0.5 | 3.0 | |
+| 23,300 handsets return | 1.3 s | 2.5 s | 7.0 s | 25 s; p99 14.5 s | 2.2 | 1.7 | 0.09 | 0.9 | 2.6 | Waiting: UDP handsets for the handshake rate, pages for a gateway that accepts them |
+| A server drains | | | | 37 s | 1.5 | 1.5 | 0.06 | 1.0 | 3.5 | Not traced |
+
+| Request | Limit | p50 | p99 |
+|---|---|---|---|
+| Press to grant | 116 ms | 179 ms | 1,112 ms |
+| Press to ear | 217 ms | 382 ms | 1,048 ms |
+| Release to grant | 187 ms | 598 ms | 2,742 ms |
+| Capture to playout | 101 ms | 262 ms | 336 ms |
+| Server CPU time per listener-frame | 2.5 µs | 93 µs in the whole run, 60 in steady talk | |
+
+A handset's link takes 43 ms each way (33 and half of the jitter), and one between sites 15. A grant needs a round trip to the controller and one between sites. A frame needs two
+links and one site hop. A turnover needs the last frame's trip and a round trip. The return's limit is its handshakes on all 192 cores: 6.5 ms for each of a page's two
+connections, and 0.6 ms for each of a UDP handset's six sessions. A frame's limit is one datagram of about 10 µs, on these hosts, for four frames.
+
+### The machines are busy, although they look idle
+
+Our first guess was that admission refused too early, since every host had three idle cores. Two runs refuted that.
+
+| Run | Listener-frames per second in steady talk | Result |
+|---|---|---|
+| 4f858a84 | 0.75 million | 78% missed |
+| One gateway without room no longer refuses a burst | 0.8 million | 81% missed, on worse hosts (generator lag 245 ms at p99) |
+| No admission at all, and no steering | 1.05 million played; about 1.5 million sent | The tunnels dropped 2 to 10% of the packets, and repairs added more. The checker did not finish in ten minutes |
+
+A host's tunnel drops packets from about 50,000 sent per second, and a thread that wakes often finds its vCPU taken: the servers waited 1.6 cores' worth in run queues while 3.6 were idle.
+So the cure is less work per frame, and above all fewer datagrams. Without admission a server had these, per second, for 21,000 listener-frames:
+
+| Peer | Received | Sent | Of which |
+|---|---|---|---|
+| Pages | 6,600 | 6,300 | An acknowledgement for each datagram. Batches of three would need 3,500 |
+| Other servers | 8,000 | 8,600 | Frames 34%, repair requests and probes 20%, subscriptions 13%, Raft 9% |
+| UDP handsets | 3,900 | 7,400 | Frames 42%, repair requests and probes 25%, subscriptions 14% |
+| The same, idle | 2,500 | 1,900 | |
+
+With 72 servers, a gateway has about one page of a small group. So nearly each datagram to a page also costs one between servers, which the nine servers of `pages.json` hide.
