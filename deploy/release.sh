@@ -55,7 +55,7 @@ build_package() {
   gzip -9n "$documentation"/{changelog,CHANGELOG.md,third-party-notices.txt}
   mkdir -p "$root/usr/lib/systemd/system"
   # Debian policy reserves /usr/local for the administrator.
-  for unit in ringtalk{,-sip,-radio}.service; do
+  for unit in ringtalk{,-sip,-mumble,-radio}.service; do
     sed 's|/usr/local/bin/|/usr/bin/|' "deploy/$unit" >"$root/usr/lib/systemd/system/$unit"
   done
   (cd "$root" && find usr -type f | LC_ALL=C sort | xargs md5sum) >"$root/DEBIAN/md5sums"
@@ -70,7 +70,7 @@ Suggests: alsa-utils
 Section: net
 Priority: optional
 Description: push-to-talk network with replicated floor control
- The Ringtalk server, its SIP gateway, a headless handset,
+ The Ringtalk server, its SIP and Mumble gateways, a headless handset,
  its administration client and systemd units.
 CONTROL
   dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/$package" >/dev/null
@@ -86,7 +86,7 @@ for system in linux darwin; do
     install -m 644 deploy/{alerts.yml,dashboard.json} "$directory"
     CGO_ENABLED=0 GOOS=$system GOARCH=$architecture print_notices >"$directory/third-party-notices.txt"
     if [[ $system == linux ]]; then
-      install -m 644 deploy/{ringtalk{,-sip,-radio}.service,60-ringtalk.conf} "$directory"
+      install -m 644 deploy/{ringtalk{,-sip,-mumble,-radio}.service,60-ringtalk.conf} "$directory"
       build_package "$directory" "$architecture"
     fi
     tar -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" \

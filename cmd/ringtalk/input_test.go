@@ -57,7 +57,7 @@ func TestInputFilesAreBoundedAndMayHaveAByteOrderMark(t *testing.T) {
 	require.NoError(t, os.Truncate(largePath, 129<<20))
 	for _, command := range []string{
 		"roster import", "roster cards", "status --credentials", "status --tls-ca", "init --servers", "server --config",
-		"sip --config",
+		"sip --config", "mumble --config",
 	} {
 		assert.Contains(t, s.runCommand(2, command+" large"), "exceeds the limit")
 	}

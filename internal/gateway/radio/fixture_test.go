@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -24,31 +23,17 @@ import (
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/testing/clustertest"
+	"ringtalk/internal/testing/gatewaytest"
 )
 
 const (
-	testTimeout = 30 * time.Second
+	testTimeout = gatewaytest.Timeout
 	pipeConfig  = "pipe: true\ncommand_fifo: commands\n"
 )
 
-// syncBuffer is safe for concurrent use.
-type syncBuffer struct {
-	mutex   sync.Mutex
-	content []byte
-}
+type syncBuffer = gatewaytest.Buffer
 
-func (b *syncBuffer) Write(content []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.content = append(b.content, content...)
-	return len(content), nil
-}
-
-func (b *syncBuffer) String() string {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return string(b.content)
-}
+var splitFrames, playInRealTime = gatewaytest.SplitFrames, gatewaytest.PlayInRealTime[[]int16]
 
 // fixture has real servers, the radio's process and a Go handset. Both are members of north and south.
 type fixture struct {
@@ -73,7 +58,7 @@ type fixture struct {
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{T: t, directory: t.TempDir(), heard: &syncBuffer{}, events: make(chan client.Event, 1000)}
-	f.speech, f.voicedLevelDBFS, f.groups = synthesizeSpeech(t), -35, "north, south"
+	f.speech, f.voicedLevelDBFS, f.groups = gatewaytest.SynthesizeSpeech(t), gatewaytest.VoicedLevelDBFS, "north, south"
 	f.cluster = clustertest.Start(t, localcluster.Config{})
 	for _, group := range []string{"north", "south"} {
 		require.NoError(t, f.cluster.PutGroup(t.Context(), group, "truck", "crew"))
@@ -100,59 +85,14 @@ func startFixture(t *testing.T) *fixture {
 	return f
 }
 
-func requireProgram(t *testing.T, program, debianPackage string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("%s is not installed (Debian package %s)", program, debianPackage)
-	}
-}
-
-func splitFrames(encoded []byte) [][]int16 {
-	samples := make([]int16, len(encoded)/2/frameSampleCount*frameSampleCount)
-	_, _ = binary.Decode(encoded, binary.LittleEndian, samples)
-	return slices.Collect(slices.Chunk(samples, frameSampleCount))
-}
-
-// synthesizeSpeech takes espeak-ng's 22,050 Hz as 16,000 Hz, which only lowers and slows the voice.
-func synthesizeSpeech(t *testing.T) [][]int16 {
-	const wavHeaderSize = 44
-	requireProgram(t, "espeak-ng", "espeak-ng")
-	wav, err := exec.Command("espeak-ng", "--stdout", "-s", "230", "-z", "Open the breaker on line nine").Output()
-	require.NoError(t, err)
-	return splitFrames(wav[wavHeaderSize:])
-}
-
-func (f *fixture) countVoicedFrames(frames [][]int16) (count int) {
-	for _, frame := range frames {
-		if audio.MeasureLevel(frame) > f.voicedLevelDBFS {
-			count++
-		}
-	}
-	return count
+func (f *fixture) countVoicedFrames(frames [][]int16) int {
+	return gatewaytest.CountVoicedFrames(frames, f.voicedLevelDBFS)
 }
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
 
 func (f *fixture) createCommand(program string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(f.Context(), program, arguments...)
-	command.Dir = f.directory
-	command.Env = append(os.Environ(), "STATE_DIRECTORY="+f.directory, "HOME="+f.directory,
-		"XDG_RUNTIME_DIR="+f.directory, "PULSE_SERVER=unix:"+f.getPath("pulse.socket"))
-	return command
-}
-
-// startProcess returns the standard error of command, which a failed test prints.
-func (f *fixture) startProcess(command *exec.Cmd) *syncBuffer {
-	log := &syncBuffer{}
-	if command.Stderr, command.WaitDelay = log, time.Second; command.Stdout == nil {
-		command.Stdout = log
-	}
-	require.NoError(f, command.Start())
-	f.Cleanup(func() {
-		if _ = command.Wait(); f.Failed() {
-			f.Logf("%s:\n%s", command.Path, log)
-		}
-	})
-	return log
+	return gatewaytest.CreateCommand(f, f.directory, program, arguments...)
 }
 
 func (f *fixture) launchRadio(config string) {
@@ -162,7 +102,7 @@ func (f *fixture) launchRadio(config string) {
 	f.process, f.played = f.createCommand(clustertest.BuildBinary(f), "radio"), &syncBuffer{}
 	f.process.Stdout = f.played
 	f.microphone, _ = f.process.StdinPipe()
-	f.log = f.startProcess(f.process)
+	f.log = gatewaytest.StartProcess(f, f.process)
 }
 
 func (f *fixture) startRadio(config string) {
@@ -173,8 +113,7 @@ func (f *fixture) startRadio(config string) {
 
 func (f *fixture) waitForText(buffer *syncBuffer, text string) {
 	f.Helper()
-	require.Eventually(f, func() bool { return strings.Contains(buffer.String(), text) },
-		testTimeout, 10*time.Millisecond, "no %q", text)
+	buffer.WaitForText(f, text)
 }
 
 func (f *fixture) waitForEvent(expected client.EventType) client.Event {
@@ -209,14 +148,6 @@ func (f *fixture) writeLine(name, line string) {
 	require.NoError(f, os.WriteFile(f.getPath(name), []byte(line+"\n"), 0o600))
 }
 
-func playInRealTime(frames [][]int16, play func([]int16)) {
-	start := time.Now()
-	for index, frame := range frames {
-		time.Sleep(time.Until(start.Add(time.Duration(index) * client.FrameDuration)))
-		play(frame)
-	}
-}
-
 func (f *fixture) speakIntoRadio(frames [][]int16) {
 	playInRealTime(frames, func(frame []int16) {
 		require.NoError(f, binary.Write(f.microphone, binary.LittleEndian, frame))
@@ -233,31 +164,21 @@ func (f *fixture) speakAsCrew(group string) {
 }
 
 // fetchSpeech returns the complete recordings of the radio's bursts in group.
-func (f *fixture) fetchSpeech(group string) (frames [][]int16) {
-	page, _ := f.crew.ListRecordings(f.Context(), group, 0)
-	for _, info := range slices.Backward(page.Recordings) {
-		if info.Talker == "truck" && info.IsComplete {
-			recording, _ := f.crew.FetchRecording(f.Context(), group, info.Token)
-			codec := audio.NewCodec(opus.BandwidthWideband)
-			for _, packet := range recording.Frames {
-				frames = append(frames, codec.DecodePacket(packet))
-			}
-		}
-	}
-	return frames
+func (f *fixture) fetchSpeech(group string) [][]int16 {
+	return gatewaytest.DecodePackets(gatewaytest.FetchPackets(f.Context(), f.crew, group, "truck"))
 }
 
 // waitForVoicedFrames tolerates the frames that a codec moves across the threshold, which are fewer than a syllable.
 func (f *fixture) waitForVoicedFrames(sentenceCount, toneFrameCount int, getFrames func() [][]int16) {
 	f.Helper()
 	expected, deadline := sentenceCount*f.countVoicedFrames(f.speech)+toneFrameCount, time.Now().Add(testTimeout)
-	for f.countVoicedFrames(getFrames()) < expected-4*sentenceCount && time.Now().Before(deadline) {
+	for f.countVoicedFrames(getFrames()) < expected-gatewaytest.MaxMissingFrames*sentenceCount && time.Now().Before(deadline) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	actual := f.countVoicedFrames(getFrames())
 	f.Logf("%d of %d voiced frames", actual, expected)
-	require.GreaterOrEqual(f, actual, expected-4*sentenceCount,
-		"sentence: %s\nreceived: %s", formatEnvelope(f.speech), formatEnvelope(getFrames()))
+	require.GreaterOrEqual(f, actual, expected-gatewaytest.MaxMissingFrames*sentenceCount,
+		"sentence: %s\nreceived: %s", gatewaytest.FormatEnvelope(f.speech), gatewaytest.FormatEnvelope(getFrames()))
 }
 
 func (f *fixture) waitForRecordedSpeech(group string, sentenceCount int) {
@@ -272,14 +193,6 @@ func (f *fixture) waitForPlayedSpeech(sentenceCount int, tones ...floorproxy.Ton
 	f.waitForVoicedFrames(sentenceCount, toneFrameCount, func() [][]int16 {
 		return splitFrames([]byte(f.played.String()))
 	})
-}
-
-// formatEnvelope has one digit for each frame, which rises by one for every 6 dB above -60 dBFS.
-func formatEnvelope(frames [][]int16) (digits []byte) {
-	for _, frame := range frames {
-		digits = append(digits, '0'+byte(max(audio.MeasureLevel(frame)+60, 0)/6))
-	}
-	return digits
 }
 
 func encodeKeyEvent(code uint16, value int32) []byte {

@@ -2,11 +2,9 @@ package radio
 
 import (
 	"fmt"
-	"os"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/require"
+	"ringtalk/internal/testing/gatewaytest"
 )
 
 const svxlinkConfig = `[GLOBAL]
@@ -41,34 +39,22 @@ AUDIO_CHANNEL=0
 PTT_TYPE=PTY
 PTT_PTY=carrier`
 
-func (f *fixture) waitForFile(name string) {
-	require.Eventually(f, func() bool {
-		_, err := os.Stat(f.getPath(name))
-		return err == nil
-	}, testTimeout, 10*time.Millisecond, "no file %s", name)
-}
-
 // The parrot module stands in for a radio system: it repeats each transmission. PulseAudio provides the cables.
 func TestSvxLinkRepeatsSpeech(t *testing.T) {
-	requireProgram(t, "svxlink", "svxlink-server")
-	requireProgram(t, "arecord", "alsa-utils")
-	requireProgram(t, "pulseaudio", "pulseaudio")
+	gatewaytest.RequireProgram(t, "svxlink", "svxlink-server")
+	gatewaytest.RequireProgram(t, "arecord", "alsa-utils")
+	gatewaytest.RequireProgram(t, "pulseaudio", "pulseaudio")
 	f := startFixture(t)
 	f.voicedLevelDBFS = -54 // SvxLink attenuates parts of this low voice by more than 18 dB.
-	alsaConfig, arguments := "", []string{
-		"-n", "--exit-idle-time=-1", "--use-pid-file=no", "--disable-shm",
-	}
-	for _, sink := range []string{"to_radio", "from_radio"} {
-		arguments = append(arguments, "-L", "module-null-sink rate=16000 norewinds=1 sink_name="+sink)
+	alsaConfig, sinks := "", []string{"to_radio", "from_radio"}
+	for _, sink := range sinks {
 		alsaConfig += fmt.Sprintf("pcm.%[1]s { type pulse; device %[1]s }\n"+
 			"pcm.%[1]s_monitor { type pulse; device %[1]s.monitor }\n", sink)
 	}
-	arguments = append(arguments, "-L", "module-native-protocol-unix auth-anonymous=1 socket="+f.getPath("pulse.socket"))
 	f.writeLine(".asoundrc", alsaConfig)
-	f.startProcess(f.createCommand("pulseaudio", arguments...))
-	f.waitForFile("pulse.socket")
+	gatewaytest.StartPulseAudio(t, f.directory, sinks...)
 	f.writeLine("svxlink.conf", svxlinkConfig)
-	log := f.startProcess(f.createCommand("svxlink", "--config", "svxlink.conf"))
+	log := gatewaytest.StartProcess(t, f.createCommand("svxlink", "--config", "svxlink.conf"))
 	f.waitForText(log, "Event handler script successfully loaded")
 	f.writeLine("dtmf", "1#")
 	f.waitForText(log, "Activating module Parrot")

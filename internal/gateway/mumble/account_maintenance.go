@@ -1,0 +1,152 @@
+package mumble
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/gateway/idlerenewal"
+	"ringtalk/internal/gateway/proxyset"
+)
+
+const (
+	// maintenanceInterval bounds the queued speech that a crash loses.
+	maintenanceInterval = time.Second
+	// shutdownTimeout is how long queued speech is still sent. The rest is saved for the next run.
+	shutdownTimeout      = 5 * time.Second
+	selectionFileVersion = 1
+)
+
+// savedSelection is the JSON content of a selection file.
+type savedSelection struct {
+	Version   int              `json:"version"`
+	Selection client.Selection `json:"selection"`
+}
+
+// stateFiles belongs to account.run, which holds the account's mutex during no read or write.
+type stateFiles struct {
+	speech, selection   client.AlarmFile
+	selectionContent    []byte
+	isLoaded, hasFailed bool
+}
+
+// run maintains the account until its context ends, and then closes its handset.
+func (a *account) run() {
+	var renewal sync.WaitGroup
+	defer renewal.Wait()
+	renewal.Go(func() { idlerenewal.Run(a.ctx, a.credentialsFile, a.logger, a.stayConnected) })
+	files := &stateFiles{}
+	a.update(func() {
+		files.speech = client.GetStateFile(a.credentials, "-mumble.speech")
+		files.selection = client.GetStateFile(a.credentials, "-mumble.selection")
+	})
+	a.resumeSavedState()
+	a.syncStateFiles(files)
+	// The random phase spreads the work of all accounts over the interval.
+	for delay := rand.N(maintenanceInterval); clock.Sleep(a.ctx, delay); delay = maintenanceInterval {
+		a.update(a.maintainHandset)
+		a.syncStateFiles(files)
+	}
+	a.finishSpeech()
+	a.syncStateFiles(files)
+}
+
+func (a *account) stayConnected(ctx context.Context) error {
+	_, release, err := a.retainHandset()
+	if err == nil {
+		<-ctx.Done()
+		release()
+	}
+	return err
+}
+
+func (a *account) maintainHandset() {
+	switch {
+	case a.handset == nil:
+	case a.session != nil:
+		if a.session.announceMissedBursts(); !a.proxies.IsIdle() || len(a.selection.Scanned) > 0 {
+			a.proxies.UpdateScannedGroups(a.session.scannedGroups)
+		}
+	case a.retainCount == 0 && a.proxies.IsIdle() && !proxyset.HasUnfinishedWork(a.handset):
+		a.closeHandset()
+	default:
+		a.proxies.UpdateScannedGroups(nil)
+	}
+}
+
+func (a *account) finishSpeech() {
+	var cause error
+	if errors.Is(context.Cause(a.ctx), errAccountRemoved) {
+		cause = errAccountRemoved
+	}
+	a.update(func() { a.endSession(a.session, cause) })
+	for deadline, isBusy := time.Now().Add(shutdownTimeout), true; isBusy; time.Sleep(client.FrameDuration) {
+		a.update(func() {
+			isBusy = a.handset != nil && a.proxies.PrepareEnd() && time.Now().Before(deadline)
+			if !isBusy && a.handset != nil {
+				a.closeHandset()
+			}
+		})
+	}
+}
+
+// syncStateFiles overwrites no file before it has read both. It logs the first of consecutive errors.
+func (a *account) syncStateFiles(files *stateFiles) {
+	var err error
+	if !files.isLoaded {
+		err = a.loadStateFiles(files)
+	}
+	if files.isLoaded = err == nil; files.isLoaded {
+		err = a.saveStateFiles(files)
+	}
+	if err != nil && !files.hasFailed {
+		a.logger.Error("cannot use the account's state files", "error", err)
+	}
+	files.hasFailed = err != nil
+}
+
+// loadStateFiles ignores an invalid selection, which only costs the user the channel.
+func (a *account) loadStateFiles(files *stateFiles) (err error) {
+	if files.selectionContent, err = files.selection.Load(); err != nil {
+		return fmt.Errorf("read the selection: %w", err)
+	}
+	speech, err := a.proxies.LoadSpeech(files.speech)
+	a.update(func() {
+		var saved savedSelection
+		isValid := json.Unmarshal(files.selectionContent, &saved) == nil && saved.Version == selectionFileVersion
+		if isValid && a.selection.Selected == "" {
+			a.selection = saved.Selection
+		}
+		if len(speech) == 0 {
+			return
+		} else if err = a.connectHandset(); err == nil {
+			err = a.proxies.RestoreSpeech(speech)
+		}
+	})
+	return err
+}
+
+func (a *account) saveStateFiles(files *stateFiles) error {
+	var speech proxyset.Snapshot
+	saved := savedSelection{Version: selectionFileVersion}
+	a.update(func() { speech, saved.Selection = a.proxies.TakeSnapshot(), a.selection })
+	if err := a.proxies.SaveSnapshot(speech); err != nil {
+		return err
+	}
+	content, _ := json.Marshal(saved) // No field can fail.
+	if saved.Selection.Selected == "" || bytes.Equal(content, files.selectionContent) {
+		return nil
+	}
+	if err := files.selection.Save(content); err != nil {
+		return fmt.Errorf("save the selection: %w", err)
+	}
+	files.selectionContent = content
+	return nil
+}

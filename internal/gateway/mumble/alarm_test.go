@@ -1,0 +1,120 @@
+package mumble
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/testing/clustertest"
+	"ringtalk/internal/testing/gatewaytest"
+)
+
+func (f *fixture) waitForAlarm() (raised alarm.Info) {
+	gatewaytest.WaitUntil(f, "the servers list an alarm", func() bool {
+		alarms, _ := f.admin.ListAlarms(f.Context(), false)
+		if len(alarms) > 0 {
+			raised = alarms[0]
+		}
+		return len(alarms) == 1
+	})
+	return raised
+}
+
+func TestSenderLearnsEachStateOfAnAlarm(t *testing.T) {
+	f := startFixture(t)
+	app := f.connectApp()
+	app.sendText("withdraw")
+	app.waitForText("You have no alarm to withdraw")
+	app.sendText("no alarm <script>here</script>")
+	app.waitForText("Your text was not delivered")
+	assert.NotContains(t, app.texts.String(), "script")
+
+	clustertest.AcquireFloor(t, f.crew, "north", f.events)
+	app.sendText("<p>!ALARM</p>")
+	app.waitForText("Your alarm in north is not sent yet.\nYour alarm in north is stored, and no console shows it yet.")
+	app.waitForTone(floorproxy.AlarmTones[client.AlarmStored])
+	frames := createFrames(1, 20)
+	app.transmit(frames)
+	assert.Equal(t, client.ReasonPreempted, f.waitForEvent(client.EventFloorEnded).Reason)
+	f.waitForRecording("north", frames)
+
+	credentials, err := f.cluster.IssueHandset("desk", identity.RoleDispatcher)
+	require.NoError(t, err)
+	console, err := client.Connect(client.Config{
+		Credentials: credentials, Servers: f.cluster.ListAddressStrings(), AlarmStore: &client.MemoryAlarmStore{},
+	})
+	require.NoError(t, err)
+	defer console.Close()
+	require.NoError(t, console.WatchAlarms())
+	var shown client.Alarm
+	gatewaytest.WaitUntil(t, "the console has both presses", func() bool {
+		for _, changed := range console.TakeAlarmChanges().Alarms {
+			shown = changed
+		}
+		return shown.PressCount == 2
+	})
+	require.NoError(t, console.MarkAlarmShown(shown))
+	app.waitForText("Your alarm in north is shown on a console.")
+	require.NoError(t, console.AcknowledgeAlarm(shown))
+	app.waitForText("Your alarm in north is acknowledged by desk.")
+	app.sendText("withdraw")
+	app.waitForText("Your alarm in north is withdrawn.")
+}
+
+func TestAlarmWithoutServersSurvivesACrashOfTheGateway(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, localcluster.Config{})
+	f.password = f.addAccount("ann")
+	for _, server := range f.cluster.Servers() {
+		require.NoError(t, server.Pause())
+	}
+	f.startGateway()
+	app := f.startLogin("ann", f.password)
+	app.waitForText("The gateway reaches no server.")
+	app.sendText("sos, line down")
+	app.waitForText("Your alarm is not sent yet.\nThe rest of your text was not delivered.")
+	app.waitForTone(floorproxy.AlarmTones[client.AlarmNotSent])
+	gatewaytest.WaitUntil(t, "the alarm is saved", func() bool { return len(f.gateway.loadStateFile(".alarms")) > 0 })
+	require.NoError(t, f.gateway.Process.Kill())
+	_ = f.gateway.Wait()
+	for _, server := range f.cluster.Servers() {
+		require.NoError(t, server.Resume())
+	}
+	f.restartGateway()
+	assert.Equal(t, "ann", f.waitForAlarm().Handset)
+	f.connectApp().waitForText("Your alarm is stored")
+}
+
+func TestMovesToTheFallbackGroupAndReturns(t *testing.T) {
+	f := startFixture(t)
+	app, servers := f.connectApp(), f.cluster.Servers()
+	for _, server := range servers[1:] {
+		require.NoError(t, server.Pause())
+	}
+	group := wire.FormatServerFallbackGroup(servers[0].Name)
+	app.waitForChannel(group)
+	app.waitForTone(floorproxy.ToneFallback)
+	gatewaytest.WaitUntil(t, "crew is in the fallback group", func() bool { return f.crew.Selection().GetTalkGroup() == group })
+	app.transmit(createFrames(1, 50))
+	assert.Equal(t, group, f.waitForEvent(client.EventBurstStarted).Group)
+	for _, server := range servers[1:] {
+		require.NoError(t, server.Resume())
+	}
+	app.waitForChannel("north")
+}
+
+func TestParseCommand(t *testing.T) {
+	for message, expected := range map[string][]string{
+		"": nil, " Alarm! ": {"alarm"}, "&nbsp;/sos": {"sos"}, "<b>alarm</b><br/>now": {"alarm", "now"},
+		"<html><style>p { margin: 0 }</style><p>status</p>": {"status"}, "&lt;alarm&gt;": {"alarm"},
+	} {
+		assert.Equal(t, expected, parseCommand(message), message)
+	}
+}

@@ -1,0 +1,158 @@
+package mumble
+
+import (
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/gateway/mumble/protocol"
+)
+
+const (
+	// framesPerWrite adds up to 40 ms of delay, and saves two thirds of the writes. See journal/mumble-gateway.md.
+	framesPerWrite = 3
+	// maxPendingBytes may wait for the socket before the connection is aborted.
+	maxPendingBytes = 256 << 10
+	// flushTimeout bounds the last write before a connection closes.
+	flushTimeout = 2 * time.Second
+	// maxBacklogTime is how long written bytes may stay unacknowledged before further audio is dropped.
+	maxBacklogTime       = time.Second
+	backlogCheckInterval = 200 * time.Millisecond
+)
+
+// countingSocket counts the bytes that TLS writes.
+type countingSocket struct {
+	*net.TCPConn
+	writtenCount atomic.Int64
+}
+
+func (s *countingSocket) Write(content []byte) (int, error) {
+	size, err := s.TCPConn.Write(content)
+	s.writtenCount.Add(int64(size))
+	return size, err
+}
+
+// connection is the TLS stream to one client. Its methods for sending never block, and are safe for concurrent use.
+type connection struct {
+	source netip.AddrPort
+	socket *countingSocket
+	stream *tls.Conn
+
+	mutex             sync.Mutex
+	pending           []byte
+	pendingFrameCount int
+	isClosing         bool
+	// hasOutput wakes writePending.
+	hasOutput chan struct{}
+	// awaitedCount bytes had been written at awaitedAt, and were not all acknowledged at checkedAt.
+	awaitedCount         int64
+	awaitedAt, checkedAt time.Time
+}
+
+func getAddrPort(address net.Addr) netip.AddrPort {
+	parsed := address.(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port())
+}
+
+// newConnection starts a goroutine that ends after closeAfterFlush.
+func newConnection(socket *net.TCPConn, config *tls.Config) *connection {
+	c := &connection{
+		source: getAddrPort(socket.RemoteAddr()), socket: &countingSocket{TCPConn: socket}, hasOutput: make(chan struct{}, 1),
+	}
+	c.stream = tls.Server(c.socket, config)
+	go c.writePending()
+	return c
+}
+
+func (c *connection) shakeHands(deadline time.Time) error {
+	_ = c.socket.SetReadDeadline(deadline) // It fails only for a closed socket, as the read then does.
+	return c.stream.Handshake()
+}
+
+func (c *connection) readMessage(deadline time.Time) (any, error) {
+	_ = c.socket.SetReadDeadline(deadline) // It fails only for a closed socket, as the read then does.
+	return protocol.ReadMessage(c.stream)
+}
+
+func (c *connection) sendMessage(message proto.Message) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pending = protocol.AppendMessage(c.pending, message)
+	c.startWrite()
+}
+
+// queueVoice leaves a packet for the next write, and does not count it.
+func (c *connection) queueVoice(voice protocol.Voice) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pending = protocol.AppendVoice(c.pending, voice)
+}
+
+// sendVoice leaves a packet for the next write unless it completes framesPerWrite, or ends its transmission.
+func (c *connection) sendVoice(voice protocol.Voice) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pending = protocol.AppendVoice(c.pending, voice)
+	if c.pendingFrameCount++; c.pendingFrameCount >= framesPerWrite || voice.IsLast {
+		c.startWrite()
+	}
+}
+
+// startWrite requires c.mutex.
+func (c *connection) startWrite() {
+	if c.pendingFrameCount = 0; len(c.pending) > maxPendingBytes {
+		c.pending = nil
+		c.abort()
+	}
+	select {
+	case c.hasOutput <- struct{}{}:
+	default:
+	}
+}
+
+// isCongested reports whether audio that is sent now would arrive more than maxBacklogTime late.
+func (c *connection) isCongested(now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Sub(c.checkedAt) >= backlogCheckInterval {
+		writtenCount := c.socket.writtenCount.Load()
+		if c.checkedAt = now; writtenCount-countUnacknowledgedBytes(c.socket.TCPConn) >= c.awaitedCount {
+			c.awaitedCount, c.awaitedAt = writtenCount, now
+		}
+	}
+	return c.checkedAt.Sub(c.awaitedAt) >= maxBacklogTime
+}
+
+func (c *connection) writePending() {
+	defer c.abort()
+	var output []byte
+	for isClosing := false; !isClosing; {
+		<-c.hasOutput
+		c.mutex.Lock()
+		output, c.pending, isClosing = c.pending, output[:0], c.isClosing
+		c.mutex.Unlock()
+		if len(output) == 0 {
+			continue
+		}
+		if _, err := c.stream.Write(output); err != nil {
+			return
+		}
+	}
+	c.stream.Close()
+}
+
+// closeAfterFlush returns at once.
+func (c *connection) closeAfterFlush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosing = true
+	_ = c.socket.SetWriteDeadline(time.Now().Add(flushTimeout)) // It fails only for a closed socket.
+	c.startWrite()
+}
+
+func (c *connection) abort() { c.socket.Close() }

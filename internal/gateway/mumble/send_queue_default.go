@@ -1,0 +1,8 @@
+//go:build !linux
+
+package mumble
+
+import "net"
+
+// countUnacknowledgedBytes is unknown here, so only maxPendingBytes and the socket's buffer bound the backlog.
+func countUnacknowledgedBytes(*net.TCPConn) int64 { return 0 }
