@@ -287,13 +287,15 @@ func (p *press) isOutdatedRefusal(status *wire.FloorStatus) bool {
 }
 
 // isUndoneByRestore reports whether the first answer of a new generation lacks the request, which a controller reports
-// as an expired lease, or has returned its hold to the queue. The servers then no longer forward its frames.
+// as an expired lease, or has returned its hold to the queue or to an earlier grant. The servers then no longer forward
+// its frames.
 func (p *press) isUndoneByRestore(status *wire.FloorStatus) bool {
 	if !p.isOpen() || p.openEpoch == nil || status.Epoch.GetGeneration() <= p.openEpoch.GetGeneration() {
 		return false
 	}
+	isOtherGrant := status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED && status.Token != p.token
 	return status.Reason == wire.Reason_REASON_LEASE_EXPIRED ||
-		p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED
+		p.phase == phaseHolding && (status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED || isOtherGrant)
 }
 
 func (p *press) declineGrant(token uint64) {

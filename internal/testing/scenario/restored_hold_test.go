@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/sim"
 )
 
 // The first answers to the holder's next regular renewal are lost. The larger group has fan-out servers.
@@ -45,4 +46,19 @@ func TestRestoreEndsAHoldAndAQueuedPressWithItsOwnReason(t *testing.T) {
 	f.requireWithin(10*time.Second, func() bool { return holder.IsEnded() && queued.IsEnded() })
 	assert.Equal(t, handset.ReasonRestored, holder.Reason)
 	assert.Equal(t, handset.ReasonRestored, queued.Reason)
+}
+
+func TestRestoreOfAnEarlierGrantOfTheSamePressEndsItsHold(t *testing.T) {
+	f := startSmallGroup(t)
+	restoreIdleFloor, holder := f.backUpRange(), f.members[0]
+	holder.Downlink.Blocked = true
+	press := holder.PressButton(f.group, sim.PressConfig{})
+	f.RunFor(200 * time.Millisecond)
+	restoreFirstGrant := f.backUpRange()
+	restoreIdleFloor()
+	holder.Downlink.Blocked = false
+	f.requireWithin(10*time.Second, press.IsGranted)
+	restoreFirstGrant()
+	f.requireWithin(time.Second, press.IsEnded)
+	assert.Equal(t, handset.ReasonRestored, press.Reason)
 }
