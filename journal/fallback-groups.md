@@ -76,3 +76,10 @@ does not serve then, or B and C must not grant in the same group.
 
 An overlay of one server cannot use this design, because its groups must keep their names when it grows. dcdc0b6 has that limit too
 (`hasEnoughReports` waits 3 s for gossip).
+
+## Session 3: receive-only handsets
+
+Receive-only is a property of a membership, and the fact is in the handset's record. The controller now reads that from a replica in its own site, without
+a majority, and keeps the verdict for 5 s. A handset may talk if the site has no such replica or that is silent for 200 ms. A flag in the revocation list
+would cover rings of over three sites, but each change of a membership would then have to update that list. A check in the client would miss a page that
+starts during the cut.

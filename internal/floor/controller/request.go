@@ -59,7 +59,7 @@ func (f *rangeFloors) checkPermission(groupID wire.ID, entry *wire.FloorEntry) (
 	switch {
 	case !isMember:
 		return permission{}, wire.Reason_REASON_NOT_MEMBER
-	case member.ReceiveOnly:
+	case member.ReceiveOnly, groupID.IsFallbackGroup() && f.service.talkPolicy.IsReceiveOnly(entry.Handset):
 		return permission{}, wire.Reason_REASON_RECEIVE_ONLY
 	}
 	return permission{uint32(member.MaxPriority), group.MaxBurst, group.QueueLimit}, wire.Reason_REASON_UNSPECIFIED
@@ -72,6 +72,9 @@ func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
 		return
 	}
 	status := floor.GetStatus(f.table.GetFloor(group), request.Entry)
+	if group.IsFallbackGroup() && f.awaitsTalkPolicy(group, request) && status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN {
+		return
+	}
 	allowed, refusal := f.checkPermission(group, request.Entry)
 	isUnknown := status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN
 	if isUnknown {

@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory/directoryservice"
+	"ringtalk/internal/cluster/fallback"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/network/transport"
@@ -46,6 +47,7 @@ type Service struct {
 	// pendingRootKeys has the root keys that a backup may contain, until their ranges have stored one.
 	pendingRootKeys map[wire.RangeID][]byte
 
+	talkPolicy   *fallback.TalkPolicy
 	holdObserver HoldObserver
 	// proxied has the session of each forwarded request.
 	proxied recentMap[proxyKey, *transport.Session]

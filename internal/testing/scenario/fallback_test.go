@@ -248,6 +248,26 @@ func TestRevocationAppliesToTheFallbackGroup(t *testing.T) {
 	require.Greater(t, f.crews[1].PlayedFrames, otherCount)
 }
 
+func TestHandsetThatIsReceiveOnlyEverywhereOnlyListensInTheFallbackGroup(t *testing.T) {
+	for _, serverCount := range []int{3, 15} {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: serverCount, RangeCount: 16, HasFallbackGroups: true})
+			trainee, lineman := f.crews[1], f.crews[0]
+			f.changeGroup(directory.GroupChange{Members: []directory.MemberSpec{
+				{Name: trainee.Name(), ReceiveOnly: true}, {Name: lineman.Name(), ReceiveOnly: true},
+			}})
+			_, err := f.CreateGroup("second", false, []*sim.Handset{lineman})
+			require.NoError(t, err)
+			f.RunFor(2 * time.Second)
+			f.cutOffSite()
+			f.requireBurst(500 * time.Millisecond)
+			refused := trainee.PressButton(f.fallback, sim.PressConfig{})
+			f.requireWithin(500*time.Millisecond, refused.IsEnded)
+			require.Equal(t, handset.ReasonReceiveOnly, refused.Reason)
+		})
+	}
+}
+
 func TestRunningOverlayFoundsAFallbackGroupOnce(t *testing.T) {
 	f := startFallbackFixture(t, sim.Config{ServerCount: 9, RangeCount: 32})
 	var refusal handset.Reason
