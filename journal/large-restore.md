@@ -7,7 +7,6 @@
 - The command of dcdc0b6 sends no import plan, so with it the servers still resend the directory.
 - A repair pass is all or nothing: one scan that times out repeats all. Digests per pair of ranges would spare nearly all
   of its 2.4 million memberships. After `recover` at this size the command ends with the warning that the repair continues.
-- After `recover`, replay waits until the repair has read the last hour of the audit log. Right after an import of 400,000 handsets, fetches still timed out 90 s later.
 - Encoding one of 64 ranges at that size stops the event loop for 50 to 90 ms. More ranges, or an incremental snapshot, would shorten that.
 - Both remaining archivists send an erased server the same records. One sender, or two that start at different ends, would halve its 96 s.
 
@@ -73,3 +72,9 @@ whose load varied between 50 and 190, so the times are rough.
 - **Calls.** Each leader encoded the snapshots of its 32 ranges in a row: 2.9 s of its event loop. It now has 512 KiB in flight, or one snapshot.
 - **Readiness** was not stuck, as I had assumed. Each archivist sent its whole log to the others, and a received record counts as a new arrival,
   so the erased server's log was then sent back twice. Keys now go first, and only missing records follow.
+
+## Session 3: replay after `recover`
+
+A recovered range refused all recordings until it had read the last hour of the audit log, since a removed member may be back. After an import that
+is 460,000 entries. The first refused request now corrects its own group, from the archive's index by target. That omits the deletions of handsets,
+whose certificates stay revoked, and whose names' next holders get no burst from before their enrollment.

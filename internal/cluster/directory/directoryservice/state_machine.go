@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory/shard"
 	"ringtalk/internal/cluster/directory/state"
@@ -41,8 +43,13 @@ func (s *stateMachine) Apply(command []byte) []byte {
 
 func (s *stateMachine) Query(request []byte) []byte {
 	answer := s.AnswerQuery(request, s.service.FindEntry, s.Replica.Generation())
-	if len(answer.RecordingAccess.GetMemberVersions()) > 0 && s.AwaitsCorrection() {
-		answer.RecordingAccess = nil // A removed member may be back.
+	if len(answer.RecordingAccess.GetMemberVersions()) > 0 && s.NeedsRepair() {
+		query := &wire.DirectoryQuery{}
+		_ = proto.Unmarshal(request, query) // AnswerQuery has parsed it.
+		if group := wire.ParseID(query.GetRecordingAccess().GetGroup()); s.AwaitsCorrection(group) {
+			answer.RecordingAccess = nil // A removed member may be back.
+			s.service.CorrectGroup(s.Shard, group)
+		}
 	}
 	if s.RestoreState.GetAwaitsRestore() {
 		answer.AwaitedRange = new(uint32(s.Replica.ID()))

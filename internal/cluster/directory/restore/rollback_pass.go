@@ -32,6 +32,8 @@ type repairPass struct {
 	repairer *Repairer
 	ranges   map[wire.RangeID]*rangeRepair
 	history  AccessHistory
+	// target limits the history to the audit entries of one group, unless it is empty.
+	target string
 	// historySince is the time from which on history has the audit entries, or zero.
 	historySince time.Time
 	// expected and stored have the memberships of ranges, by the range of their other copy.
@@ -106,6 +108,7 @@ func (p *repairPass) correctAllGroups(done func()) {
 
 func (p *repairPass) permitRecordingAccess(r *rangeRepair, done func()) {
 	r.CorrectedGeneration, r.progress.hasRecentCorrections = r.progress.generation, p.err == nil
+	r.GroupCorrections = nil
 	done()
 }
 
@@ -150,7 +153,7 @@ func (p *repairPass) loadAudit(minTime time.Time, clockDifference time.Duration,
 		done()
 		return
 	}
-	filter := audit.Filter{Since: since}
+	filter := audit.Filter{Since: since, Target: p.target}
 	if !p.historySince.IsZero() {
 		filter.Before = audit.NewTimeID(p.historySince)
 	}

@@ -36,6 +36,8 @@ type Repairer struct {
 	progress  map[*shard.Shard]*repairProgress
 	timer     *clock.Timer
 	passCount int
+	// correctingGroups has the groups for which CorrectGroup is in progress.
+	correctingGroups map[wire.ID]bool
 }
 
 // repairProgress is what a leader knows about the repair of its range in one generation. It is not replicated.
@@ -62,6 +64,7 @@ func NewRepairer(
 ) *Repairer {
 	r := &Repairer{
 		Client: client, revocations: revocations, readAudit: readAudit, progress: map[*shard.Shard]*repairProgress{},
+		correctingGroups: map[wire.ID]bool{},
 	}
 	r.timer = r.Env.Scheduler.NewTimer(r.startPass)
 	return r

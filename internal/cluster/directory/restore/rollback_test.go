@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -244,4 +245,38 @@ func TestIncidentFollowsARecordThatWasRestoredBehindItsSource(t *testing.T) {
 	require.Contains(t, s.FetchStormRestrictions(), name)
 	restoreRange(directorytest.GetGroupRange("north"))
 	assert.Empty(t, s.FetchStormRestrictions())
+}
+
+func TestRecordingsOfARecoveredGroupDoNotWaitForTheAuditEntriesOfAnImport(t *testing.T) {
+	s := directorytest.StartSimulation(t, 1, 0)
+	s.PutGroup("north", directory.NewMembers("ann", "bob")...)
+	var imported []directory.HandsetChange
+	for index := range 15_000 {
+		imported = append(imported, directory.HandsetChange{Name: fmt.Sprint("truck-", index)})
+	}
+	require.NoError(t, s.ChangeHandsets(imported...))
+	rangeID := directorytest.GetGroupRange("north")
+	replicas, _ := s.ListVoters(rangeID)
+	outage := s.InjectServerFault(sim.ActionDisconnect, replicas[0])
+	s.RunFor(2 * time.Second)
+	s.RemoveGroupMember("north", "bob")
+	version := s.FetchVersion("north")
+	s.RunFor(3 * time.Second)
+	s.InjectServerFault(workload.ActionKill, replicas[1:]...)
+	outage.End()
+	s.RunFor(5 * time.Second)
+	_, err := directorytest.CallNode(s, func(n *node.Node, done func(replica.RecoveryReport, error)) {
+		n.Host.ForceRecovery(rangeID, false, done)
+	})
+	require.NoError(t, err)
+
+	var access directory.RecordingAccess
+	for err = errors.ErrUnsupported; err != nil; s.RunFor(10 * time.Millisecond) {
+		access, err = directorytest.CallNode(s, func(n *node.Node, done func(directory.RecordingAccess, error)) {
+			n.Directory.FetchAccessHistory(wire.GroupID("north"), []wire.ID{wire.HandsetID("ann"), wire.HandsetID("bob")}, done)
+		})
+	}
+	assert.True(t, access.Entitlements[0].Contains(version))
+	assert.False(t, access.Entitlements[1].Contains(version))
+	assert.Zero(t, replicas[0].Node.Directory.Shards[rangeID].CorrectedGeneration, "the whole pass is still reading")
 }

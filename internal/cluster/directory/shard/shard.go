@@ -15,6 +15,8 @@ type Shard struct {
 	PublishedGeneration uint64
 	// CorrectedGeneration is the latest one in which this server saw the first corrections of the groups.
 	CorrectedGeneration uint64
+	// GroupCorrections has that generation for the groups that were corrected earlier than the others.
+	GroupCorrections map[wire.ID]uint64
 
 	env machine.Environment
 	// isProposingReceipts is set while a proposal of outbox receipts is pending.
@@ -45,7 +47,7 @@ func (s *Shard) NeedsRepair() bool {
 	return s.Replica.IsLeader() && state.IsRepairPending(s.GetRollback())
 }
 
-// AwaitsCorrection reports whether the groups have not yet been compared with the recent audit entries.
-func (s *Shard) AwaitsCorrection() bool {
-	return s.Replica.Generation() > s.CorrectedGeneration && s.NeedsRepair()
+// AwaitsCorrection reports whether group has not yet been compared with the recent audit entries.
+func (s *Shard) AwaitsCorrection(group wire.ID) bool {
+	return s.Replica.Generation() > max(s.CorrectedGeneration, s.GroupCorrections[group]) && s.NeedsRepair()
 }

@@ -18,7 +18,7 @@ func (s *State) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.Re
 		}
 		answer.MemberVersions = make([]uint64, len(query.Handsets))
 		for index, handset := range query.Handsets {
-			if isOpen || group.IsIncident {
+			if isOpen || group.IsIncident || s.Groups[groupID].continuesMembership(group, wire.ParseID(handset)) {
 				answer.MemberVersions[index] = group.getMemberVersion(wire.ParseID(handset))
 			}
 		}

@@ -8,7 +8,6 @@ import (
 
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/testing/directorytest"
-	"ringtalk/internal/testing/knownissue"
 )
 
 func TestMembersKeepTheirBurstsIfTheGroupsNameWasUsedBetweenTwoRestores(t *testing.T) {
@@ -19,8 +18,12 @@ func TestMembersKeepTheirBurstsIfTheGroupsNameWasUsedBetweenTwoRestores(t *testi
 	firstVersion, restore := s.FetchVersion("north"), backUpForRestore(s, "north", true)
 	loseGroup()
 	s.PutGroup("north", directory.NewMembers("ann")...)
+	secondVersion := s.FetchVersion("north")
 	restore()
 	require.Len(t, s.FetchMembers("north"), 2)
-	entitled := s.ListEntitled("north", firstVersion)
-	knownissue.ExpectFailure(t, "substitute-2", func(t knownissue.T) { assert.Equal(t, []string{"ann", "bob"}, entitled) })
+	assert.Equal(t, []string{"ann", "bob"}, s.ListEntitled("north", firstVersion))
+	assert.NotContains(t, s.ListEntitled("north", secondVersion), "bob")
+	s.ChangeGroups(directory.GroupChange{Name: "north", RemovedMembers: []string{"bob"}})
+	s.PutGroup("north", directory.NewMembers("bob")...)
+	assert.Equal(t, []string{"ann"}, s.ListEntitled("north", firstVersion), "a new membership has no earlier bursts")
 }
