@@ -108,6 +108,9 @@ type RecordingPage struct {
 	NextToken uint64
 	// IsPartial says that a server which may have further recordings did not answer.
 	IsPartial bool
+	// LostBefore is zero unless recordings of this page's period may have been lost together with both of their
+	// servers. They began before that time.
+	LostBefore time.Time
 }
 
 func convertRecordingInfo(info *wire.BurstInfo) *RecordingInfo {
@@ -132,6 +135,9 @@ func (h *InlineHandset) ListRecordings(
 ) (cancel func()) {
 	return h.core.Recordings().List(group, beforeToken, func(reply *wire.ListReply, err error) {
 		page := RecordingPage{IsPartial: reply.GetIsPartial()}
+		if reply.GetLostBeforeMs() != 0 {
+			page.LostBefore = time.UnixMilli(reply.LostBeforeMs)
+		}
 		if reply.GetNextToken() != 0 {
 			page.NextToken = reply.NextToken + 1
 		}

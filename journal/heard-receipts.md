@@ -6,11 +6,11 @@ Session 1.
 
 - Audio does not wait for the receipt store. A crash between a burst's first frame and the end of that write, or with a store that refuses writes,
   gives `offline` for a burst of which some was played and never reported. Only blocking playout, or a lease that is written ahead, would close that.
-- Dates still select the joins that overlap a burst, so servers' clocks that are wrong by seconds can select the wrong ones (K16).
+- Dates still select the joins that overlap a burst. A step of the clocks gives `unknown`, unless it happened while every store was down (K16).
+- A join whose report no store has is invisible until its handset returns. See "Session 3" for why that is no `unknown`.
 - Two runs that each played a part of one burst give `unknown`. Their counts cannot be added, because two instances of a handset can run at once.
 - A gateway ends the join of a silent page when it drops the socket. The bursts that it forwarded until then are `unknown` unless the page reports them, which a removed member cannot.
 - A gateway notices a frozen page after up to 6 s, and the bursts until then are `unknown` until the page runs again. The page then compares the burst's date with its own clock to say `suspended`.
-- A burst whose two copies are lost is still reported like an expired one. Holds without frames leave gaps in the tokens, so saying "lost" needs a stored list of bursts outside the two stores.
 - `mayPrecedeRun` still guesses by dates, but now only whether a count is sent as exact or as a lower bound. Once no version 3 server remains,
   every count before the run's first live burst can be a bound, which the servers resolve.
 
@@ -77,4 +77,24 @@ Another 22 failed only because the simulator recorded no restriction for a force
 A handset that is revoked just after a burst cannot report its last join, so its silence proves nothing. That fixed three of four such seeds. In the fourth (7106073 at 02c61b46),
 a removed member played one buffered frame after its count. A run that starts during a burst now says `offline` of its start, not `other_group`.
 
-A `NOT_JOINED` and the next `JOINED` with the same millisecond tie in `explainAbsence`, and the leave wins. `>=` would get the opposite order wrong; it needs the receipts' order.
+## Session 3: facts in place of dates
+
+The two seeds that the last session attributed to an unreported join had other causes.
+
+| Seed or case | Cause | Change |
+|---|---|---|
+| 8213427 | The join was reported, but steps of the servers' and the handset's clocks dated every copy an hour or two away. The first run's lower bound then counted as exact | A run saves a `JOINED` with the token of each burst that it has not counted. The stores file that by token, so no clock can hide it |
+| 7106073 (at 02c61b46) | The talker had stalled, so the last frame of a batch expired 115 ms later than its first implied. The count left before that frame was played | The end of the playout follows from the last frame of each batch |
+| 7108090, 7303179 (at 02c61b46) | A revocation just after the burst, which session 2 fixed; only the first of two runs is among the states, as in 8213427 | |
+| K16 | A step of most clocks reorders the dates | Each store keeps the dates within a minute of its steps, and returns them. If the burst or a deciding state has such a date, the answer is `unknown` |
+| A leave and a join in one millisecond | Equal dates | Every state names the run's latest join, whose number decides |
+
+The random scenarios had excused every dated answer after a step of a clock. That exception is gone.
+
+**A join that no store has.** A handset sends its join to all parents with the first audio, and saves it. It is missing only if those
+datagrams are lost or those servers crash within 3 s, and the handset then stays away. The stores cannot tell that from a handset that is simply off.
+`unknown` for every absent handset would end the main use of `heard`, and a write before each subscription would add a commit in two sites to
+every join. Neither was built; the case stays a known issue.
+
+**K25** has no exact solution: a registrar that fails may or may not have counted its last report. Counting only after the handset's confirmation
+would lose that report instead. `handset_bursts_inherited_total` now bounds the excess.

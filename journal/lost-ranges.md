@@ -2,8 +2,6 @@
 
 ## Still open
 
-- substitute-2: if a restore of an older backup drops a group, its name is used again, and a newer backup is then restored, a
-  member that the second group lacked cannot fetch the bursts from before. No range was lost, so none waits.
 - A conflict is found only by the directory's version. A majority that only granted the floor leaves none.
 - A range that restarted empty and was restored counts every returning state as a conflict, even if the backup was current.
 - Only removals are merged. The other changes of the replaced side need `restore --overwrite`, which drops those of this side.
@@ -11,8 +9,8 @@
 - Nothing of the reconciliation could be deleted: stored logs need its apply rules, and two restores in a row still reach the rest.
 - While a server of protocol version 3 is a member, `recover` does not record the wait. Its fork is derived later, which fails if a second recovery
   comes first. A lost server that returns with dcdc0b6 deletes its state.
-- Searches, exports and a handset's history omit lost recordings without a warning. Empty holds have no record, so a gap in the tokens proves nothing.
-  For the same reason, a hold without speech that precedes a recovery, a restore or the removal of two partners is called lost.
+- Searches cannot name the lost recordings, and do not warn after two erased disks that needed neither `recover` nor a removal. They also warn
+  after a recovery or a restore that lost nothing. Empty holds have no record, so one that precedes such an event is called lost.
 - A recording that is lost in the last sixteenth of its retention, or after its retention was raised and the original one has passed, still reads as expired.
 
 Session 2, restore-3: lists refuse while a range waits, and searches count it as unanswered. `restore` itself asks for the other ranges only.
@@ -91,3 +89,16 @@ version 3 has the same version number. The replica IDs say whether a recovery to
 
 The history had a restore as a revocation of every hold, which excused `revoked`, `lease_expired` and overtaken requests. With a restriction
 of its own, 2,400 recovery seeds pass, so it had hidden no bug. With the handset's detection of a restore removed, 89 of 100 now fail.
+
+## Session 3: searches admit a loss
+
+A search cannot list what both stores have lost, and the spans of tokens are per group, while a search may cover all groups. But the time of each
+event that can destroy both copies is stored: a range's generation is a Unix time, and a removal's loss number now is one too. A page whose
+period begins before the latest such time has `lost_before`. An export keeps a row for it and does not fail, because no repetition could
+resolve it, and the hourly export that dcdc0b6 documents would fail for a day after each restore. A handset's history stops warning after the group's longest retention.
+
+**substitute-2** needed no new apply rule. The first restore keeps a closed copy of the group, with its members. The query now entitles a member to that
+copy's bursts if the open group is the same incarnation, and the member has not been removed since.
+
+**Seed 7105027** (5.3 s of lost audio): a second restore brought back an earlier grant of the same press. The handset took the answers, which had
+another token, for renewals, and talked on while the servers dropped its frames. It now ends with `restored`.

@@ -12,7 +12,6 @@ Session 1.
 - A connected member whose own record does not have the membership yet is `offline` unless it has subscribed.
 - Each query asks every server, as it did before. The totals of an order for 2,000 members may want only the group's
   tree and the members' ranges.
-- A cached page of dcdc0b6 does not say that its sound is off. Its freezing is detected.
 
 ## Problem
 
@@ -42,3 +41,9 @@ A change of state costs one registration and one Subscribe per parent and group,
   In one run, after a rolling upgrade from dcdc0b6, `incident show` reported a frozen page of that release after 6.1 s.
 - A registration is timely for 23 s and a subscription for 15 s. In between, a handset without coverage would be "on
   another group". An overdue subscription therefore overrides a registration that is not clearly newer.
+
+## Session 3: the previous release
+
+A server of dcdc0b6 keeps a crashed handset's registration for 40 s and does not say its age, which read as `other_group`. That is now `unknown`.
+Neither such a server nor such a page says whether the sound is on. A state of its own would have counted nobody as reached during an upgrade, so those
+members stay `listening`, with `is_sound_unknown`. A page's hello now says that it states its output.

@@ -12,6 +12,9 @@ import (
 // describePresence returns, for example, "sound off, last contact 3s ago".
 func describePresence(member presence.Member) string {
 	text := strings.ReplaceAll(string(member.State), "_", " ")
+	if member.IsSoundUnknown {
+		text += ", sound unknown"
+	}
 	if member.ContactAgeMillis == nil {
 		return text
 	}

@@ -75,6 +75,7 @@ func newRecordingListCommand() *cobra.Command {
 			names := strings.Join(page.UnreachableServers, ", ")
 			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may be incomplete: %s did not answer\n", names)
 		}
+		defer warnOfLoss(s, page.LostBefore)
 		// A list without a start always ends at the retention.
 		if !page.LatestExpiry.IsZero() && (len(page.Recordings) == 0 || !filter.From.IsZero()) {
 			defer fmt.Fprintln(s.command.ErrOrStderr(),
@@ -95,6 +96,13 @@ func newRecordingListCommand() *cobra.Command {
 	return command
 }
 
+func warnOfLoss(s *adminSession, lostBefore time.Time) {
+	if !lostBefore.IsZero() {
+		fmt.Fprintf(s.command.ErrOrStderr(), "recordings from before %s may have been lost together with their servers\n",
+			formatLocalTime(lostBefore))
+	}
+}
+
 func exportRecordings(s *adminSession, filter export.Filter, args []string) error {
 	selection, err := export.Select(apiSource{s}, filter)
 	if err != nil {
@@ -106,7 +114,7 @@ func exportRecordings(s *adminSession, filter export.Filter, args []string) erro
 	if err != nil {
 		return err
 	}
-	if summary.EarlierFailureCount > 0 {
+	if warnOfLoss(s, selection.LostBefore); summary.EarlierFailureCount > 0 {
 		fmt.Fprintf(s.command.ErrOrStderr(), "earlier exports are incomplete: the column error of %s names %d of their problems\n",
 			summary.IndexPath, summary.EarlierFailureCount)
 	}

@@ -70,6 +70,8 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		samples = append(samples, sampleLoop(c.server.loop)...)
 		qualityTotals = c.server.node.Quality.GetTotals()
+		samples = append(samples, newSample("handset_bursts_inherited_total", c.server.node.Quality.CountInheritedBursts(),
+			"Reported bursts that a failed server may have counted too."))
 	})
 	for site, totals := range qualityTotals {
 		collectQuality(metrics, site, totals)

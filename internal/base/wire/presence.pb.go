@@ -25,28 +25,31 @@ const (
 type PresenceState int32
 
 const (
-	PresenceState_PRESENCE_STATE_LISTENING   PresenceState = 0
-	PresenceState_PRESENCE_STATE_SOUND_OFF   PresenceState = 1
-	PresenceState_PRESENCE_STATE_OTHER_GROUP PresenceState = 2 // Only servers state it.
-	PresenceState_PRESENCE_STATE_SUSPENDED   PresenceState = 3
-	PresenceState_PRESENCE_STATE_OFFLINE     PresenceState = 4
+	PresenceState_PRESENCE_STATE_LISTENING     PresenceState = 0
+	PresenceState_PRESENCE_STATE_SOUND_UNKNOWN PresenceState = 1 // It receives the audio, but its release does not say whether the sound is on.
+	PresenceState_PRESENCE_STATE_SOUND_OFF     PresenceState = 2
+	PresenceState_PRESENCE_STATE_OTHER_GROUP   PresenceState = 3 // Only servers state it.
+	PresenceState_PRESENCE_STATE_SUSPENDED     PresenceState = 4
+	PresenceState_PRESENCE_STATE_OFFLINE       PresenceState = 5
 )
 
 // Enum value maps for PresenceState.
 var (
 	PresenceState_name = map[int32]string{
 		0: "PRESENCE_STATE_LISTENING",
-		1: "PRESENCE_STATE_SOUND_OFF",
-		2: "PRESENCE_STATE_OTHER_GROUP",
-		3: "PRESENCE_STATE_SUSPENDED",
-		4: "PRESENCE_STATE_OFFLINE",
+		1: "PRESENCE_STATE_SOUND_UNKNOWN",
+		2: "PRESENCE_STATE_SOUND_OFF",
+		3: "PRESENCE_STATE_OTHER_GROUP",
+		4: "PRESENCE_STATE_SUSPENDED",
+		5: "PRESENCE_STATE_OFFLINE",
 	}
 	PresenceState_value = map[string]int32{
-		"PRESENCE_STATE_LISTENING":   0,
-		"PRESENCE_STATE_SOUND_OFF":   1,
-		"PRESENCE_STATE_OTHER_GROUP": 2,
-		"PRESENCE_STATE_SUSPENDED":   3,
-		"PRESENCE_STATE_OFFLINE":     4,
+		"PRESENCE_STATE_LISTENING":     0,
+		"PRESENCE_STATE_SOUND_UNKNOWN": 1,
+		"PRESENCE_STATE_SOUND_OFF":     2,
+		"PRESENCE_STATE_OTHER_GROUP":   3,
+		"PRESENCE_STATE_SUSPENDED":     4,
+		"PRESENCE_STATE_OFFLINE":       5,
 	}
 )
 
@@ -246,13 +249,14 @@ const file_presence_proto_rawDesc = "" +
 	"is_standby\x18\x04 \x03(\bR\tisStandby\x12'\n" +
 	"\x0fis_subscription\x18\x05 \x03(\bR\x0eisSubscription\x12\x1d\n" +
 	"\n" +
-	"is_overdue\x18\x06 \x03(\bR\tisOverdue*\xa5\x01\n" +
+	"is_overdue\x18\x06 \x03(\bR\tisOverdue*\xc7\x01\n" +
 	"\rPresenceState\x12\x1c\n" +
-	"\x18PRESENCE_STATE_LISTENING\x10\x00\x12\x1c\n" +
-	"\x18PRESENCE_STATE_SOUND_OFF\x10\x01\x12\x1e\n" +
-	"\x1aPRESENCE_STATE_OTHER_GROUP\x10\x02\x12\x1c\n" +
-	"\x18PRESENCE_STATE_SUSPENDED\x10\x03\x12\x1a\n" +
-	"\x16PRESENCE_STATE_OFFLINE\x10\x04B\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\x18PRESENCE_STATE_LISTENING\x10\x00\x12 \n" +
+	"\x1cPRESENCE_STATE_SOUND_UNKNOWN\x10\x01\x12\x1c\n" +
+	"\x18PRESENCE_STATE_SOUND_OFF\x10\x02\x12\x1e\n" +
+	"\x1aPRESENCE_STATE_OTHER_GROUP\x10\x03\x12\x1c\n" +
+	"\x18PRESENCE_STATE_SUSPENDED\x10\x04\x12\x1a\n" +
+	"\x16PRESENCE_STATE_OFFLINE\x10\x05B\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_presence_proto_rawDescOnce sync.Once

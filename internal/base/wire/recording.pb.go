@@ -113,7 +113,8 @@ const (
 	ReceiptType_RECEIPT_TYPE_ANSWERED ReceiptType = 12
 	// Without a token it is a state, like those below.
 	ReceiptType_RECEIPT_TYPE_SUSPENDED ReceiptType = 10
-	// The handset's state in the group from the receipt's time on. These have no token.
+	// The handset's state in the group from the receipt's time on. These have no token, except for a RECEIPT_TYPE_JOINED
+	// which says that its join may have played frames of that burst, and has not counted them.
 	ReceiptType_RECEIPT_TYPE_JOINED     ReceiptType = 6
 	ReceiptType_RECEIPT_TYPE_NOT_JOINED ReceiptType = 7
 	ReceiptType_RECEIPT_TYPE_CLOSED     ReceiptType = 8
@@ -777,7 +778,9 @@ type ListReply struct {
 	// A server that may have further bursts did not answer.
 	IsPartial bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// The newest burst of the page that began at least min_age_ms ago, or zero. Protocol version 2 omits it.
-	OlderToken    *uint64 `protobuf:"varint,6,opt,name=older_token,json=olderToken,proto3,oneof" json:"older_token,omitempty"`
+	OlderToken *uint64 `protobuf:"varint,6,opt,name=older_token,json=olderToken,proto3,oneof" json:"older_token,omitempty"`
+	// If not zero, bursts of the page that began earlier may have been lost together with both of their servers.
+	LostBeforeMs  int64 `protobuf:"varint,7,opt,name=lost_before_ms,json=lostBeforeMs,proto3" json:"lost_before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +853,13 @@ func (x *ListReply) GetIsPartial() bool {
 func (x *ListReply) GetOlderToken() uint64 {
 	if x != nil && x.OlderToken != nil {
 		return *x.OlderToken
+	}
+	return 0
+}
+
+func (x *ListReply) GetLostBeforeMs() int64 {
+	if x != nil {
+		return x.LostBeforeMs
 	}
 	return 0
 }
@@ -1116,7 +1126,8 @@ type Receipt struct {
 	// Of a replay: the frames that the recording had then. Zero if that is unknown.
 	ReplayedFrameCount uint32 `protobuf:"varint,9,opt,name=replayed_frame_count,json=replayedFrameCount,proto3" json:"replayed_frame_count,omitempty"`
 	// Of RECEIPT_TYPE_JOINED and RECEIPT_TYPE_JOIN_ENDED. With is_lower_bound, the count includes all that this join and
-	// the earlier ones of its run have played. Handsets and servers of protocol version 3 omit it.
+	// the earlier ones of its run have played. Any other state follows this join.
+	// Handsets and servers of protocol version 3 omit it.
 	Join *JoinInterval `protobuf:"bytes,10,opt,name=join,proto3" json:"join,omitempty"`
 	// Of RECEIPT_TYPE_ANSWERED: the burst that reads the order back, or zero for an acknowledgement.
 	ReadBackToken uint64 `protobuf:"varint,11,opt,name=read_back_token,json=readBackToken,proto3" json:"read_back_token,omitempty"`
@@ -1861,6 +1872,8 @@ type ArchiveResult struct {
 	AreCopiesReplaced bool `protobuf:"varint,13,opt,name=are_copies_replaced,json=areCopiesReplaced,proto3" json:"are_copies_replaced,omitempty"`
 	// Of a Lookup of one burst: if no server has it, it has been lost, and has not expired.
 	IsAbsenceALoss bool `protobuf:"varint,20,opt,name=is_absence_a_loss,json=isAbsenceALoss,proto3" json:"is_absence_a_loss,omitempty"`
+	// Of Receipts: the dates around each step of the callee's clock, which do not show the order of events.
+	AmbiguousDates []*DateInterval `protobuf:"bytes,21,rep,name=ambiguous_dates,json=ambiguousDates,proto3" json:"ambiguous_dates,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1993,6 +2006,65 @@ func (x *ArchiveResult) GetIsAbsenceALoss() bool {
 	return false
 }
 
+func (x *ArchiveResult) GetAmbiguousDates() []*DateInterval {
+	if x != nil {
+		return x.AmbiguousDates
+	}
+	return nil
+}
+
+type DateInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstMs       int64                  `protobuf:"varint,1,opt,name=first_ms,json=firstMs,proto3" json:"first_ms,omitempty"`
+	LastMs        int64                  `protobuf:"varint,2,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DateInterval) Reset() {
+	*x = DateInterval{}
+	mi := &file_recording_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DateInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DateInterval) ProtoMessage() {}
+
+func (x *DateInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DateInterval.ProtoReflect.Descriptor instead.
+func (*DateInterval) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DateInterval) GetFirstMs() int64 {
+	if x != nil {
+		return x.FirstMs
+	}
+	return 0
+}
+
+func (x *DateInterval) GetLastMs() int64 {
+	if x != nil {
+		return x.LastMs
+	}
+	return 0
+}
+
 // StoreInterval says that server may have records of a group, and bursts from first_token to last_token.
 type StoreInterval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2005,7 +2077,7 @@ type StoreInterval struct {
 
 func (x *StoreInterval) Reset() {
 	*x = StoreInterval{}
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2089,7 @@ func (x *StoreInterval) String() string {
 func (*StoreInterval) ProtoMessage() {}
 
 func (x *StoreInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2102,7 @@ func (x *StoreInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreInterval.ProtoReflect.Descriptor instead.
 func (*StoreInterval) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{18}
+	return file_recording_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreInterval) GetServer() []byte {
@@ -2070,7 +2142,7 @@ type GroupLocation struct {
 
 func (x *GroupLocation) Reset() {
 	*x = GroupLocation{}
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2154,7 @@ func (x *GroupLocation) String() string {
 func (*GroupLocation) ProtoMessage() {}
 
 func (x *GroupLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2167,7 @@ func (x *GroupLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLocation.ProtoReflect.Descriptor instead.
 func (*GroupLocation) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{19}
+	return file_recording_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupLocation) GetGroup() []byte {
@@ -2144,7 +2216,7 @@ type Locations struct {
 
 func (x *Locations) Reset() {
 	*x = Locations{}
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2228,7 @@ func (x *Locations) String() string {
 func (*Locations) ProtoMessage() {}
 
 func (x *Locations) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2241,7 @@ func (x *Locations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locations.ProtoReflect.Descriptor instead.
 func (*Locations) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{20}
+	return file_recording_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Locations) GetFormatVersion() uint32 {
@@ -2205,7 +2277,7 @@ type SavedUpload struct {
 
 func (x *SavedUpload) Reset() {
 	*x = SavedUpload{}
-	mi := &file_recording_proto_msgTypes[21]
+	mi := &file_recording_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2289,7 @@ func (x *SavedUpload) String() string {
 func (*SavedUpload) ProtoMessage() {}
 
 func (x *SavedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[21]
+	mi := &file_recording_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2302,7 @@ func (x *SavedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedUpload.ProtoReflect.Descriptor instead.
 func (*SavedUpload) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{21}
+	return file_recording_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedUpload) GetGroup() []byte {
@@ -2299,7 +2371,7 @@ type SavedUploads struct {
 
 func (x *SavedUploads) Reset() {
 	*x = SavedUploads{}
-	mi := &file_recording_proto_msgTypes[22]
+	mi := &file_recording_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2383,7 @@ func (x *SavedUploads) String() string {
 func (*SavedUploads) ProtoMessage() {}
 
 func (x *SavedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[22]
+	mi := &file_recording_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2396,7 @@ func (x *SavedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedUploads.ProtoReflect.Descriptor instead.
 func (*SavedUploads) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{22}
+	return file_recording_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedUploads) GetFormatVersion() uint32 {
@@ -2354,7 +2426,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2438,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2451,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{23}
+	return file_recording_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedReceipts) GetFormatVersion() uint32 {
@@ -2421,7 +2493,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2505,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2518,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{24}
+	return file_recording_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeliveryReport) GetGroup() []byte {
@@ -2512,7 +2584,7 @@ type ArchiveRecord struct {
 
 func (x *ArchiveRecord) Reset() {
 	*x = ArchiveRecord{}
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2596,7 @@ func (x *ArchiveRecord) String() string {
 func (*ArchiveRecord) ProtoMessage() {}
 
 func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2609,7 @@ func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
 func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{25}
+	return file_recording_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchiveRecord) GetInfo() *BurstInfo {
@@ -2617,7 +2689,7 @@ type OrderStatusReply_Member struct {
 
 func (x *OrderStatusReply_Member) Reset() {
 	*x = OrderStatusReply_Member{}
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2701,7 @@ func (x *OrderStatusReply_Member) String() string {
 func (*OrderStatusReply_Member) ProtoMessage() {}
 
 func (x *OrderStatusReply_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2764,7 @@ type ArchiveCall_Lookup struct {
 
 func (x *ArchiveCall_Lookup) Reset() {
 	*x = ArchiveCall_Lookup{}
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2776,7 @@ func (x *ArchiveCall_Lookup) String() string {
 func (*ArchiveCall_Lookup) ProtoMessage() {}
 
 func (x *ArchiveCall_Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2824,7 @@ type ArchiveCall_Read struct {
 
 func (x *ArchiveCall_Read) Reset() {
 	*x = ArchiveCall_Read{}
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2836,7 @@ func (x *ArchiveCall_Read) String() string {
 func (*ArchiveCall_Read) ProtoMessage() {}
 
 func (x *ArchiveCall_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2884,7 @@ type ArchiveCall_Copy struct {
 
 func (x *ArchiveCall_Copy) Reset() {
 	*x = ArchiveCall_Copy{}
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2896,7 @@ func (x *ArchiveCall_Copy) String() string {
 func (*ArchiveCall_Copy) ProtoMessage() {}
 
 func (x *ArchiveCall_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2968,7 @@ type ArchiveCall_Search struct {
 
 func (x *ArchiveCall_Search) Reset() {
 	*x = ArchiveCall_Search{}
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2980,7 @@ func (x *ArchiveCall_Search) String() string {
 func (*ArchiveCall_Search) ProtoMessage() {}
 
 func (x *ArchiveCall_Search) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3045,7 @@ type ArchiveCall_Receipts struct {
 
 func (x *ArchiveCall_Receipts) Reset() {
 	*x = ArchiveCall_Receipts{}
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3057,7 @@ func (x *ArchiveCall_Receipts) String() string {
 func (*ArchiveCall_Receipts) ProtoMessage() {}
 
 func (x *ArchiveCall_Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3119,7 @@ type ArchiveCall_Ticket struct {
 
 func (x *ArchiveCall_Ticket) Reset() {
 	*x = ArchiveCall_Ticket{}
-	mi := &file_recording_proto_msgTypes[32]
+	mi := &file_recording_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3131,7 @@ func (x *ArchiveCall_Ticket) String() string {
 func (*ArchiveCall_Ticket) ProtoMessage() {}
 
 func (x *ArchiveCall_Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[32]
+	mi := &file_recording_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3174,7 @@ type ArchiveCall_Digests struct {
 
 func (x *ArchiveCall_Digests) Reset() {
 	*x = ArchiveCall_Digests{}
-	mi := &file_recording_proto_msgTypes[33]
+	mi := &file_recording_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3186,7 @@ func (x *ArchiveCall_Digests) String() string {
 func (*ArchiveCall_Digests) ProtoMessage() {}
 
 func (x *ArchiveCall_Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[33]
+	mi := &file_recording_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3229,7 @@ type ArchiveCall_Reports struct {
 
 func (x *ArchiveCall_Reports) Reset() {
 	*x = ArchiveCall_Reports{}
-	mi := &file_recording_proto_msgTypes[34]
+	mi := &file_recording_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3241,7 @@ func (x *ArchiveCall_Reports) String() string {
 func (*ArchiveCall_Reports) ProtoMessage() {}
 
 func (x *ArchiveCall_Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[34]
+	mi := &file_recording_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3295,7 @@ type ArchiveCall_Extend struct {
 
 func (x *ArchiveCall_Extend) Reset() {
 	*x = ArchiveCall_Extend{}
-	mi := &file_recording_proto_msgTypes[35]
+	mi := &file_recording_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3307,7 @@ func (x *ArchiveCall_Extend) String() string {
 func (*ArchiveCall_Extend) ProtoMessage() {}
 
 func (x *ArchiveCall_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[35]
+	mi := &file_recording_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3340,7 @@ type ArchiveCall_CatchUp struct {
 
 func (x *ArchiveCall_CatchUp) Reset() {
 	*x = ArchiveCall_CatchUp{}
-	mi := &file_recording_proto_msgTypes[36]
+	mi := &file_recording_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3352,7 @@ func (x *ArchiveCall_CatchUp) String() string {
 func (*ArchiveCall_CatchUp) ProtoMessage() {}
 
 func (x *ArchiveCall_CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[36]
+	mi := &file_recording_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3386,7 @@ type SavedReceipts_Group struct {
 
 func (x *SavedReceipts_Group) Reset() {
 	*x = SavedReceipts_Group{}
-	mi := &file_recording_proto_msgTypes[38]
+	mi := &file_recording_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3398,7 @@ func (x *SavedReceipts_Group) String() string {
 func (*SavedReceipts_Group) ProtoMessage() {}
 
 func (x *SavedReceipts_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[38]
+	mi := &file_recording_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3411,7 @@ func (x *SavedReceipts_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts_Group.ProtoReflect.Descriptor instead.
 func (*SavedReceipts_Group) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{23, 0}
+	return file_recording_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *SavedReceipts_Group) GetName() string {
@@ -3418,7 +3490,7 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"min_age_ms\x18\t \x01(\rR\bminAgeMs\x12*\n" +
 	"\x11unassigned_age_ms\x18\n" +
-	" \x01(\rR\x0funassignedAgeMs\"\xf2\x01\n" +
+	" \x01(\rR\x0funassignedAgeMs\"\x98\x02\n" +
 	"\tListReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -3428,7 +3500,8 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\x05 \x01(\bR\tisPartial\x12$\n" +
 	"\volder_token\x18\x06 \x01(\x04H\x00R\n" +
-	"olderToken\x88\x01\x01B\x0e\n" +
+	"olderToken\x88\x01\x01\x12$\n" +
+	"\x0elost_before_ms\x18\a \x01(\x03R\flostBeforeMsB\x0e\n" +
 	"\f_older_token\"r\n" +
 	"\x0fDownloadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -3561,7 +3634,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
-	"\x06method\"\xef\x04\n" +
+	"\x06method\"\xb0\x05\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -3579,10 +3652,14 @@ const file_recording_proto_rawDesc = "" +
 	"\rawaited_peers\x18\v \x03(\fR\fawaitedPeers\x12(\n" +
 	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x12.\n" +
 	"\x13are_copies_replaced\x18\r \x01(\bR\x11areCopiesReplaced\x12)\n" +
-	"\x11is_absence_a_loss\x18\x14 \x01(\bR\x0eisAbsenceALoss\x1a:\n" +
+	"\x11is_absence_a_loss\x18\x14 \x01(\bR\x0eisAbsenceALoss\x12?\n" +
+	"\x0fambiguous_dates\x18\x15 \x03(\v2\x16.ringtalk.DateIntervalR\x0eambiguousDates\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"B\n" +
+	"\fDateInterval\x12\x19\n" +
+	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
+	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"g\n" +
 	"\rStoreInterval\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\fR\x06server\x12\x1f\n" +
 	"\vfirst_token\x18\x02 \x01(\x04R\n" +
@@ -3678,7 +3755,7 @@ func file_recording_proto_rawDescGZIP() []byte {
 }
 
 var file_recording_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_recording_proto_goTypes = []any{
 	(RecordingRefusal)(0),           // 0: ringtalk.RecordingRefusal
 	(ReceiptType)(0),                // 1: ringtalk.ReceiptType
@@ -3700,27 +3777,28 @@ var file_recording_proto_goTypes = []any{
 	(*BurstNotice)(nil),             // 17: ringtalk.BurstNotice
 	(*ArchiveCall)(nil),             // 18: ringtalk.ArchiveCall
 	(*ArchiveResult)(nil),           // 19: ringtalk.ArchiveResult
-	(*StoreInterval)(nil),           // 20: ringtalk.StoreInterval
-	(*GroupLocation)(nil),           // 21: ringtalk.GroupLocation
-	(*Locations)(nil),               // 22: ringtalk.Locations
-	(*SavedUpload)(nil),             // 23: ringtalk.SavedUpload
-	(*SavedUploads)(nil),            // 24: ringtalk.SavedUploads
-	(*SavedReceipts)(nil),           // 25: ringtalk.SavedReceipts
-	(*DeliveryReport)(nil),          // 26: ringtalk.DeliveryReport
-	(*ArchiveRecord)(nil),           // 27: ringtalk.ArchiveRecord
-	(*OrderStatusReply_Member)(nil), // 28: ringtalk.OrderStatusReply.Member
-	(*ArchiveCall_Lookup)(nil),      // 29: ringtalk.ArchiveCall.Lookup
-	(*ArchiveCall_Read)(nil),        // 30: ringtalk.ArchiveCall.Read
-	(*ArchiveCall_Copy)(nil),        // 31: ringtalk.ArchiveCall.Copy
-	(*ArchiveCall_Search)(nil),      // 32: ringtalk.ArchiveCall.Search
-	(*ArchiveCall_Receipts)(nil),    // 33: ringtalk.ArchiveCall.Receipts
-	(*ArchiveCall_Ticket)(nil),      // 34: ringtalk.ArchiveCall.Ticket
-	(*ArchiveCall_Digests)(nil),     // 35: ringtalk.ArchiveCall.Digests
-	(*ArchiveCall_Reports)(nil),     // 36: ringtalk.ArchiveCall.Reports
-	(*ArchiveCall_Extend)(nil),      // 37: ringtalk.ArchiveCall.Extend
-	(*ArchiveCall_CatchUp)(nil),     // 38: ringtalk.ArchiveCall.CatchUp
-	nil,                             // 39: ringtalk.ArchiveResult.DigestsEntry
-	(*SavedReceipts_Group)(nil),     // 40: ringtalk.SavedReceipts.Group
+	(*DateInterval)(nil),            // 20: ringtalk.DateInterval
+	(*StoreInterval)(nil),           // 21: ringtalk.StoreInterval
+	(*GroupLocation)(nil),           // 22: ringtalk.GroupLocation
+	(*Locations)(nil),               // 23: ringtalk.Locations
+	(*SavedUpload)(nil),             // 24: ringtalk.SavedUpload
+	(*SavedUploads)(nil),            // 25: ringtalk.SavedUploads
+	(*SavedReceipts)(nil),           // 26: ringtalk.SavedReceipts
+	(*DeliveryReport)(nil),          // 27: ringtalk.DeliveryReport
+	(*ArchiveRecord)(nil),           // 28: ringtalk.ArchiveRecord
+	(*OrderStatusReply_Member)(nil), // 29: ringtalk.OrderStatusReply.Member
+	(*ArchiveCall_Lookup)(nil),      // 30: ringtalk.ArchiveCall.Lookup
+	(*ArchiveCall_Read)(nil),        // 31: ringtalk.ArchiveCall.Read
+	(*ArchiveCall_Copy)(nil),        // 32: ringtalk.ArchiveCall.Copy
+	(*ArchiveCall_Search)(nil),      // 33: ringtalk.ArchiveCall.Search
+	(*ArchiveCall_Receipts)(nil),    // 34: ringtalk.ArchiveCall.Receipts
+	(*ArchiveCall_Ticket)(nil),      // 35: ringtalk.ArchiveCall.Ticket
+	(*ArchiveCall_Digests)(nil),     // 36: ringtalk.ArchiveCall.Digests
+	(*ArchiveCall_Reports)(nil),     // 37: ringtalk.ArchiveCall.Reports
+	(*ArchiveCall_Extend)(nil),      // 38: ringtalk.ArchiveCall.Extend
+	(*ArchiveCall_CatchUp)(nil),     // 39: ringtalk.ArchiveCall.CatchUp
+	nil,                             // 40: ringtalk.ArchiveResult.DigestsEntry
+	(*SavedReceipts_Group)(nil),     // 41: ringtalk.SavedReceipts.Group
 }
 var file_recording_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.UploadReply.refusal:type_name -> ringtalk.RecordingRefusal
@@ -3735,37 +3813,38 @@ var file_recording_proto_depIdxs = []int32{
 	11, // 9: ringtalk.Receipt.join:type_name -> ringtalk.JoinInterval
 	12, // 10: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
 	0,  // 11: ringtalk.OrderStatusReply.refusal:type_name -> ringtalk.RecordingRefusal
-	28, // 12: ringtalk.OrderStatusReply.members:type_name -> ringtalk.OrderStatusReply.Member
-	29, // 13: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
-	29, // 14: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
-	30, // 15: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
-	31, // 16: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
-	32, // 17: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
-	33, // 18: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
-	34, // 19: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
-	35, // 20: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
-	36, // 21: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
-	37, // 22: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
-	38, // 23: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
-	31, // 24: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
+	29, // 12: ringtalk.OrderStatusReply.members:type_name -> ringtalk.OrderStatusReply.Member
+	30, // 13: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
+	30, // 14: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
+	31, // 15: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
+	32, // 16: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
+	33, // 17: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
+	34, // 18: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
+	35, // 19: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
+	36, // 20: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
+	37, // 21: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
+	38, // 22: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
+	39, // 23: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
+	32, // 24: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
 	0,  // 25: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
 	2,  // 26: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
 	12, // 27: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	39, // 28: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
-	20, // 29: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
-	21, // 30: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	23, // 31: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	40, // 32: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
-	2,  // 33: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	26, // 34: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 35: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	26, // 36: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	12, // 37: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	40, // 28: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	20, // 29: ringtalk.ArchiveResult.ambiguous_dates:type_name -> ringtalk.DateInterval
+	21, // 30: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	22, // 31: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	24, // 32: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	41, // 33: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
+	2,  // 34: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	27, // 35: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 36: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	27, // 37: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	12, // 38: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -3787,14 +3866,14 @@ func file_recording_proto_init() {
 		(*ArchiveCall_CatchUp_)(nil),
 		(*ArchiveCall_Handover)(nil),
 	}
-	file_recording_proto_msgTypes[21].OneofWrappers = []any{}
+	file_recording_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recording_proto_rawDesc), len(file_recording_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

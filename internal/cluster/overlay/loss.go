@@ -21,6 +21,7 @@ func (o *Overlay) AnnounceAwaitsCopies(awaitsCopies bool) {
 }
 
 func (o *Overlay) computeNextLossNumber() (lossNumber uint64) {
+	lossNumber = uint64(max(o.GetRingTime().Unix(), 0))
 	for _, entry := range o.ring {
 		lossNumber = max(lossNumber, entry.LossNumber+1, entry.RepairedLossNumber+1)
 	}

@@ -48,7 +48,8 @@ type Member struct {
 	// IsFailed means that the server has been unreachable or stalled for the hold-down period.
 	// Placement excludes it until it returns.
 	IsFailed bool
-	// LossNumber is zero unless the server was removed without a drain. A later such loss has a higher number.
+	// LossNumber is zero unless the server was removed without a drain. A later such loss has a higher number,
+	// which is at least the Unix time of the removal.
 	LossNumber uint64
 	// RepairedLossNumber is the latest loss after which the server has had a second copy of all its recordings.
 	RepairedLossNumber uint64

@@ -19,6 +19,8 @@ const (
 	maxClockPeriodCount = 16
 	// Another server can date a burst up to clockPeriodMargin outside the period that this one has observed.
 	clockPeriodMargin = heartbeatInterval + maxClockDeviation
+	// An event can be reported, and so dated, up to ambiguityMargin after it, on the other side of a step.
+	ambiguityMargin = time.Minute
 )
 
 // peerClocks has the wall clocks of the peers, each as its offset from the local monotonic clock.
@@ -35,6 +37,7 @@ type peerClocks struct {
 }
 
 // ClockCorrection says that GetRingTime has stepped forward by StepMs since it showed the Unix milliseconds from FirstMs to LastMs.
+// A StepMs of zero says only that those dates surround a step.
 type ClockCorrection struct{ FirstMs, LastMs, StepMs int64 }
 
 type clockPeriod struct {
@@ -74,17 +77,20 @@ func (o *Overlay) MeasureAge(date time.Time) time.Duration {
 		}
 	}
 	for _, correction := range slices.Backward(o.earlierCorrections) {
-		if correction.FirstMs <= date.UnixMilli() && date.UnixMilli() <= correction.LastMs {
+		if correction.StepMs != 0 && correction.FirstMs <= date.UnixMilli() && date.UnixMilli() <= correction.LastMs {
 			return ringTime.Sub(date) - time.Duration(correction.StepMs)*time.Millisecond
 		}
 	}
 	return ringTime.Sub(date)
 }
 
-// ListClockCorrections returns what MeasureAge needs in a later run, oldest first.
+// ListClockCorrections returns what MeasureAge and ListAmbiguousDates need in a later run, oldest first.
 func (o *Overlay) ListClockCorrections() []ClockCorrection {
 	corrections := slices.Clone(o.earlierCorrections)
-	for _, period := range o.clockPeriods {
+	for index, period := range o.clockPeriods {
+		if index > 0 {
+			corrections = append(corrections, describeStep(o.clockPeriods[index-1], period))
+		}
 		if step := o.clockPeriods[len(o.clockPeriods)-1].offset - period.offset; step > maxClockDeviation {
 			corrections = append(corrections, ClockCorrection{
 				FirstMs: time.Duration(period.firstReadAt.Add(period.offset - clockPeriodMargin)).Milliseconds(),
@@ -93,7 +99,26 @@ func (o *Overlay) ListClockCorrections() []ClockCorrection {
 			})
 		}
 	}
-	return corrections[max(len(corrections)-maxClockPeriodCount, 0):]
+	return corrections[max(len(corrections)-4*maxClockPeriodCount, 0):]
+}
+
+func describeStep(before, after clockPeriod) ClockCorrection {
+	last, first := time.Duration(before.lastReadAt.Add(before.offset)), time.Duration(after.firstReadAt.Add(after.offset))
+	return ClockCorrection{
+		FirstMs: (min(last, first) - ambiguityMargin).Milliseconds(),
+		LastMs:  (max(last, first) + ambiguityMargin).Milliseconds(),
+	}
+}
+
+// ListAmbiguousDates returns the dates around each step of GetRingTime, which do not show the order of events.
+func (o *Overlay) ListAmbiguousDates() (intervals []*wire.DateInterval) {
+	o.GetRingTime() // It notices a step.
+	for _, correction := range o.ListClockCorrections() {
+		if correction.StepMs == 0 {
+			intervals = append(intervals, &wire.DateInterval{FirstMs: correction.FirstMs, LastMs: correction.LastMs})
+		}
+	}
+	return intervals
 }
 
 // ResumeClockCorrections takes an earlier run's result of ListClockCorrections. onStep runs whenever that result may have changed.

@@ -47,14 +47,14 @@ func (u User) NewEvidence(handset wire.ID, refreshAge, maxRefreshAge time.Durati
 
 // IsListening reports whether e alone shows that the handset hears the group.
 func (e *Evidence) IsListening() bool {
-	return e.getState() == wire.PresenceState_PRESENCE_STATE_LISTENING
+	return e.getState() <= wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN
 }
 
 func (e *Evidence) getState() wire.PresenceState {
 	switch {
 	case e.IsOverdue || uint32(e.UserState) > uint32(wire.PresenceState_PRESENCE_STATE_OFFLINE):
 		return wire.PresenceState_PRESENCE_STATE_OFFLINE
-	case e.UserState == wire.PresenceState_PRESENCE_STATE_LISTENING && !e.IsSubscription:
+	case e.UserState <= wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN && !e.IsSubscription:
 		return wire.PresenceState_PRESENCE_STATE_OTHER_GROUP
 	}
 	return e.UserState

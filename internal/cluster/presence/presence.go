@@ -20,9 +20,11 @@ const (
 	OtherGroup State = "other_group" // It is connected, but not subscribed to this group.
 	Suspended  State = "suspended"   // Its device answers, but its page does not run.
 	Offline    State = "offline"     // No server has heard from it in time.
+	// Unknown is OtherGroup or Offline: a server of the previous release keeps a registration, and does not say its age.
+	Unknown State = "unknown"
 )
 
-var statesByWireValue = [...]State{Listening, SoundOff, OtherGroup, Suspended, Offline}
+var statesByWireValue = [...]State{Listening, Listening, SoundOff, OtherGroup, Suspended, Offline}
 
 // Member is the presence of one member.
 type Member struct {
@@ -31,6 +33,8 @@ type Member struct {
 	// ContactAgeMillis is the most that can have passed since the latest contact with the member in this state.
 	// It is nil if no server remembers one.
 	ContactAgeMillis *int64 `json:"contact_age_ms,omitempty"`
+	// IsSoundUnknown qualifies Listening: a page or a server of the previous release does not say whether the sound is on.
+	IsSoundUnknown bool `json:"is_sound_unknown,omitempty"`
 }
 
 // Report is the presence of all members of a group.
@@ -87,7 +91,11 @@ func (t Table) DescribeMember(name string) Member {
 	}
 	if strongest.Age != UnknownAge {
 		member.ContactAgeMillis = new(strongest.Age.Milliseconds())
+	} else if member.State == OtherGroup {
+		member.State = Unknown
 	}
+	member.IsSoundUnknown = member.State == Listening &&
+		(strongest.Age == UnknownAge || strongest.UserState == wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN)
 	return member
 }
 

@@ -77,3 +77,14 @@ func TestRandomEvidenceInAnyOrder(t *testing.T) {
 		require.Equal(t, member, describeTruck(evidence))
 	}
 }
+
+func TestPresenceAdmitsWhatThePreviousReleaseDoesNotSay(t *testing.T) {
+	require.Equal(t, Unknown, describeTruck([]Evidence{{Age: UnknownAge}}).State)
+	for _, evidence := range []Evidence{{Age: UnknownAge}, {UserState: wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN}} {
+		evidence.IsSubscription = true
+		member := describeTruck([]Evidence{evidence})
+		require.Equal(t, Listening, member.State)
+		require.True(t, member.IsSoundUnknown)
+	}
+	require.False(t, describeTruck([]Evidence{{IsSubscription: true}}).IsSoundUnknown)
+}

@@ -73,6 +73,8 @@ type pageMessage struct {
 type helloFields struct {
 	Version  int    `json:"version"`
 	Instance uint64 `json:"instance,string"`
+	// StatesOutput is false for a page of the previous release, which omits Output even while its sound is off.
+	StatesOutput bool `json:"statesOutput"`
 	// LastTokens has (group, token) pairs. A "mode" has it too.
 	LastTokens [][2]string `json:"lastTokens"`
 }

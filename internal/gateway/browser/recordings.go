@@ -73,7 +73,7 @@ func (s *session) listRecordings(ctx context.Context, group string, beforeToken 
 	}
 	return map[string]any{
 		"recordings": recordings, "nextToken": strconv.FormatUint(page.NextToken, 10), "isPartial": page.IsPartial,
-		"listedAt": time.Now(),
+		"listedAt": time.Now(), "mayOmitLost": !page.LostBefore.IsZero(),
 	}, explainRecordingError(err)
 }
 

@@ -35,7 +35,8 @@ func TestSilentPageIsSuspendedOnlyIfItsBrowserAnswers(t *testing.T) {
 			group, _ := cluster.Servers()[0].Admin.ShowGroup(t.Context(), "north")
 			hasState := func(name string, state presence.State) bool {
 				return slices.ContainsFunc(group.Presence, func(member presence.Member) bool {
-					return member.Handset == name && member.State == state && member.ContactAgeMillis != nil
+					return member.Handset == name && member.State == state && member.ContactAgeMillis != nil &&
+						member.IsSoundUnknown == (state == presence.Listening) // The hello lacks statesOutput.
 				})
 			}
 			return hasState("talker", talker) && hasState("listener", listener)

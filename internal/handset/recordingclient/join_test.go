@@ -115,3 +115,29 @@ func TestGatewayThatBecomesAStandbyEndsItsJoin(t *testing.T) {
 	f.SetTracking(true)
 	assert.Equal(t, []uint64{3}, f.listEndedJoins())
 }
+
+func TestNextRunNamesTheBurstsThatACrashLeftUncounted(t *testing.T) {
+	var saved []byte
+	crashed := newFixture(t, Config{SaveReceipts: func(state []byte) { saved = state }})
+	crashed.deliverPlayableBatch(4)
+	crashed.deliverPlayableBatch(5)
+	next := newFixture(t, Config{})
+	require.NoError(t, next.RestoreReceipts(saved))
+	var tokens []uint64
+	for _, queued := range next.group.receipts {
+		if queued.Token != 0 {
+			tokens = append(tokens, queued.Token)
+		}
+	}
+	assert.Equal(t, []uint64{4, 5}, tokens)
+}
+
+func TestBurstPlaysUntilItsLastFrameExpires(t *testing.T) {
+	f := newFixture(t, Config{})
+	lastExpiry := f.getTime().Add(playoutTimeout)
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{
+		Group: f.group.id, Token: 1, Flags: wire.BatchEndsBurst,
+		Frames: []wire.Frame{{Expiry: f.getTime().Add(wire.FrameDuration)}, {Expiry: lastExpiry}},
+	})
+	assert.GreaterOrEqual(t, f.group.findTokenRange(1).getPlayoutEnd(), lastExpiry)
+}

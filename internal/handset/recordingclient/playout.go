@@ -85,6 +85,10 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch, isPlayable bool) *tok
 }
 
 func (r *tokenRange) addBatch(c *Client, batch *wire.FrameBatch) {
+	if count := len(batch.Frames); count > 0 { // After a stall of the talker, the last frame expires later than the others imply.
+		earlierDuration := time.Duration(batch.EndSequence()-1) * wire.FrameDuration
+		r.firstExpiry = max(r.firstExpiry, batch.Frames[count-1].Expiry.Add(-earlierDuration))
+	}
 	if r.hasEnd && batch.EndSequence() <= r.frameCount {
 		return
 	}
@@ -96,10 +100,6 @@ func (r *tokenRange) addBatch(c *Client, batch *wire.FrameBatch) {
 	r.precedesRun = r.precedesRun || r.lastArrival.Sub(c.startedAt) < maxAge
 	r.hasStart = r.hasStart || batch.FirstSequence == 0
 	r.hasEnd = batch.Flags&wire.BatchEndsBurst != 0
-	if len(batch.Frames) > 0 {
-		firstExpiry := batch.Frames[0].Expiry.Add(-time.Duration(batch.FirstSequence) * wire.FrameDuration)
-		r.firstExpiry = max(r.firstExpiry, firstExpiry)
-	}
 	switch {
 	case r.state == awaitingLastFrames:
 	case r.state == awaitingAmendment:

@@ -146,7 +146,7 @@ func (g *groupState) reportState(state wire.ReceiptType) {
 	if g.isJoinUnreported, g.hasReportedState = false, true; state == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED {
 		g.client.stateTimer.ResetIfEarlier(g.client.getTime().Add(stateRepeatInterval))
 	}
-	g.addReceipt(&wire.Receipt{Type: state})
+	g.addReceipt(&wire.Receipt{Type: state, Join: g.identifyLatestJoin()})
 }
 
 func (g *groupState) addReceipt(receipt *wire.Receipt) {

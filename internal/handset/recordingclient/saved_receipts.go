@@ -48,6 +48,10 @@ func (g *groupState) encodeReceipts() *wire.SavedReceipts_Group {
 	if g.join != nil && c.mayReportAbsence() {
 		due = append(due, g.join.describeEnd()...)
 	}
+	for _, token := range g.listUncountedTokens() {
+		uncounted := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOINED, Token: token, Join: g.identifyLatestJoin()}
+		due = append(due, queuedReceipt{Receipt: uncounted})
+	}
 	saved := &wire.SavedReceipts_Group{Name: g.name}
 	for _, queued := range due {
 		receipt := queued.Receipt
@@ -61,6 +65,20 @@ func (g *groupState) encodeReceipts() *wire.SavedReceipts_Group {
 		saved.Receipts = append(saved.Receipts, receipt)
 	}
 	return saved
+}
+
+// listUncountedTokens returns the bursts of which frames may be played before the next save, or have been played and not
+// counted. The servers file their receipts by token, so no wrong clock can hide them.
+func (g *groupState) listUncountedTokens() (tokens []uint64) {
+	for _, open := range g.tokenRanges {
+		if open.isSingle() && open.lastArrival != 0 && open.receipt == nil {
+			tokens = append(tokens, open.lastToken)
+		}
+	}
+	if j := g.join; j != nil && j.lastToken != 0 && !slices.Contains(tokens, j.lastToken) && j.contactAt == g.client.getTime() {
+		tokens = append(tokens, j.lastToken) // Its first batch has no range yet.
+	}
+	return tokens
 }
 
 // RestoreReceipts reports what an earlier run has passed to Config.SaveReceipts last. After an error it reports

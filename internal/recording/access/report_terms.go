@@ -35,3 +35,8 @@ func (s *Service) FindReportTerms(session *transport.Session, id wire.ID, done f
 		}
 	})
 }
+
+// GetLongestRetention returns the longest retention of a group, as of the latest read of CheckMembership.
+func (s *Service) GetLongestRetention(id wire.ID) time.Duration {
+	return s.useGroup(id).reportTerms.LongestRetention
+}

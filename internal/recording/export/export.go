@@ -152,7 +152,7 @@ func (s Selection) WriteZIP(ctx context.Context, source Source, output io.Writer
 	err := visitConcurrently(ctx, len(items), func(index int) error { return items[index].fetchAudio(source, create) })
 	if err == nil {
 		loadAudience := func(item *item) (audience, error) { return item.fetchAudience(source), nil }
-		_, err = writeTables(ctx, items, []incompleteExport{newIncompleteExport(s)}, loadAudience, create)
+		_, err = writeTables(ctx, items, s.listExports(), loadAudience, create)
 	}
 	if err != nil {
 		return err

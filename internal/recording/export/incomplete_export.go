@@ -11,8 +11,11 @@ import (
 // maxClockOffset is how far the servers' clocks, which date the bursts, may be from the local one.
 const maxClockOffset = 5 * time.Minute
 
-// expiredFailure is the SearchFailure that no repetition can resolve.
-const expiredFailure = "recordings may be absent, because some expired while their servers did not answer"
+// No repetition can resolve these values of SearchFailure.
+const (
+	expiredFailure = "recordings may be absent, because some expired while their servers did not answer"
+	lostFailure    = "recordings may be absent, because both of their servers may have been lost"
+)
 
 // incompleteExport is an export that had failures. Later exports into its directory repeat it until it has none.
 type incompleteExport struct {
@@ -41,25 +44,36 @@ func newIncompleteExport(selection Selection) incompleteExport {
 	return export
 }
 
+// listExports returns the export of s, and then one for the period in which recordings may have been lost, if any.
+func (s Selection) listExports() []incompleteExport {
+	exports := []incompleteExport{newIncompleteExport(s)}
+	if !s.LostBefore.IsZero() {
+		lost := incompleteExport{Filter: exports[0].Filter, SearchFailure: lostFailure}
+		lost.Filter.To = slices.MinFunc([]time.Time{lost.Filter.To, s.LostBefore}, time.Time.Compare)
+		exports = append(exports, lost)
+	}
+	return exports
+}
+
 // repeatSearch returns e with a new search result. If the search returns an error, the earlier failure remains. If a
-// recording that the failed search omitted may have expired since, a second element has expiredFailure.
+// recording that the failed search omitted may have expired since, a further element has expiredFailure.
 func (e incompleteExport) repeatSearch(source Source) []incompleteExport {
-	if e.SearchFailure == expiredFailure {
+	if e.SearchFailure == expiredFailure || e.SearchFailure == lostFailure {
 		return []incompleteExport{e}
 	}
 	selection, err := selectRecordings(source, e.Filter, true)
 	if e.isUnverified = err != nil; e.isUnverified {
 		return []incompleteExport{e}
 	}
-	repeated := newIncompleteExport(selection)
+	exports := selection.listExports()
 	switch {
 	case e.SearchFailure == "":
-	case repeated.SearchFailure != "":
-		repeated.FailedAt = e.FailedAt
+	case exports[0].SearchFailure != "":
+		exports[0].FailedAt = e.FailedAt
 	case !selection.latestExpiry.IsZero() && selection.latestExpiry.After(e.FailedAt.Add(-maxClockOffset)):
-		return []incompleteExport{repeated, {Filter: e.Filter, SearchFailure: expiredFailure}}
+		return append(exports, incompleteExport{Filter: e.Filter, SearchFailure: expiredFailure})
 	}
-	return []incompleteExport{repeated}
+	return exports
 }
 
 // appendIncompleteExport merges overlapping periods, so that periodic exports during an outage leave one to repeat.

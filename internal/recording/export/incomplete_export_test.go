@@ -121,3 +121,16 @@ func TestIndexKeepsTheErrorOfASearchWhoseBurstsExpiredDuringTheOutage(t *testing
 		}
 	}
 }
+
+func TestIndexKeepsOneNoticeOfLostServersWithoutFailingTheExport(t *testing.T) {
+	source, outputDirectory := newOutageSource(), t.TempDir()
+	source.linesPage = unreachablePage
+	source.exportFilter(t, outputDirectory, linesFilter)
+	source.linesPage = query.Page{LostBefore: time.Now()}
+	for _, filter := range []Filter{depotFilter, linesFilter, depotFilter} {
+		failureCount, indexErrors := source.exportFilter(t, outputDirectory, filter)
+		assert.Zero(t, failureCount)
+		require.Len(t, indexErrors, 1)
+		assert.Contains(t, indexErrors[0], lostFailure)
+	}
+}

@@ -79,7 +79,7 @@ func (s Selection) WriteDirectory(
 		return Summary{}, err
 	}
 	defer d.manifest.Close()
-	exports := []incompleteExport{newIncompleteExport(s)}
+	exports := s.listExports()
 	for _, earlier := range d.incompleteExports {
 		exports = append(exports, earlier.repeatSearch(source)...)
 	}
@@ -115,7 +115,7 @@ func (s Selection) WriteDirectory(
 	failureCount := d.countFailures(exports[0])
 	return Summary{
 		RecordingCount: len(selected), FetchedCount: int(d.fetchedCount.Load()), IndexPath: filepath.Join(path, IndexName),
-		FailureCount: failureCount, EarlierFailureCount: errorCount - failureCount,
+		FailureCount: failureCount, EarlierFailureCount: errorCount - failureCount - (len(s.listExports()) - 1),
 	}, err
 }
 

@@ -103,6 +103,7 @@ func SearchPage(source Source, filter Filter, limit int, cursor string) (query.P
 		merged.Recordings = entries[:min(len(entries), search.Limit)]
 		merged.UnreachableServers = append(merged.UnreachableServers, page.UnreachableServers...)
 		merged.LatestExpiry = selectLaterTime(merged.LatestExpiry, page.LatestExpiry)
+		merged.LostBefore = selectLaterTime(merged.LostBefore, page.LostBefore)
 	}
 	slices.Sort(merged.UnreachableServers)
 	merged.UnreachableServers = slices.Compact(merged.UnreachableServers)
@@ -118,6 +119,8 @@ type Selection struct {
 	Entries []query.Entry
 	// UnreachableServers did not answer some search. If there are two or more, Entries may be incomplete.
 	UnreachableServers []string
+	// LostBefore is that of query.Page.
+	LostBefore time.Time
 
 	filter       Filter
 	latestExpiry time.Time
@@ -150,6 +153,7 @@ func selectRecordings(source Source, filter Filter, isRepetition bool) (Selectio
 			}
 			selection.UnreachableServers = sortUnique(append(selection.UnreachableServers, page.UnreachableServers...))
 			selection.latestExpiry = selectLaterTime(selection.latestExpiry, page.LatestExpiry)
+			selection.LostBefore = selectLaterTime(selection.LostBefore, page.LostBefore)
 			search.Cursor, isLastPage = page.NextCursor, page.NextCursor == ""
 		}
 	}

@@ -64,6 +64,9 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 				if fillListReply(reply, bursts); request.MinAgeMs != 0 {
 					reply.OlderToken = new(s.findOlderToken(bursts, request.MinAgeMs))
 				}
+				if request.AfterToken == 0 && request.MaxAgeMs == 0 && request.MinAgeMs == 0 {
+					reply.LostBeforeMs = s.findLossInHistory(id, access, reply)
+				}
 				send(accepted)
 				if len(bursts) == 1 && request.MinAgeMs == 0 {
 					s.followListReply(session, request, bursts[0])
@@ -71,6 +74,18 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			})
 		})
 	})
+}
+
+// findLossInHistory returns ListReply.lost_before_ms for a page of the group's history.
+func (s *Service) findLossInHistory(id wire.ID, access directory.Entitlement, page *wire.ListReply) int64 {
+	lossTime, periodStart := s.Store.FindLossTime(), time.UnixMicro(int64(access.GetFirstVersion()))
+	if count := len(page.Bursts); page.NextToken != 0 && count > 0 {
+		periodStart = time.UnixMilli(page.Bursts[count-1].StartedAtMs)
+	}
+	if !periodStart.Before(lossTime) || s.Overlay.GetRingTime().Sub(lossTime) > s.Access.GetLongestRetention(id) {
+		return 0
+	}
+	return lossTime.UnixMilli()
 }
 
 // selectMemberships returns the suffix of access that request asks for.

@@ -61,6 +61,9 @@ type Page struct {
 	UnreachableServers []string `json:"unreachable_servers"`
 	// LatestExpiry is the latest time at which a recording that may have matched has expired, or zero.
 	LatestExpiry time.Time `json:"latest_expiry,omitzero"`
+	// LostBefore is zero unless recordings of this page's period may have been lost together with both of their
+	// servers. They began before that time.
+	LostBefore time.Time `json:"lost_before,omitzero"`
 }
 
 // Recording is an Entry with its frames. A missing frame is nil.
@@ -154,8 +157,13 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 		if latestExpiryMillis != 0 {
 			page.LatestExpiry = time.UnixMilli(latestExpiryMillis).UTC()
 		}
+		periodStart := query.From
 		if len(found) > limit {
 			page.NextCursor = hex.EncodeToString(found[limit-1].position)
+			periodStart = time.UnixMilli(found[limit-1].info.StartedAtMs)
+		}
+		if lossTime := s.Store.FindLossTime(); periodStart.Before(lossTime) {
+			page.LostBefore = lossTime
 		}
 		for _, match := range found[:min(len(found), limit)] {
 			page.Recordings = append(page.Recordings, describeEntry(match.info))

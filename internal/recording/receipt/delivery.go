@@ -71,6 +71,8 @@ type evidence struct {
 	// unreachable names the servers that may have further receipts.
 	unreachable    []string
 	mayLackReports bool
+	// ambiguousDates surround the steps of the stores' clocks.
+	ambiguousDates []*wire.DateInterval
 	// members are those at the grant, sorted. It is empty if they are unknown.
 	members []string
 	// isUnenrolled has the handsets that had no credentials during the burst.
@@ -168,6 +170,7 @@ func (s *Service) collectReceipts(
 		FromMs: info.StartedAtMs, ToMs: statesUntil,
 	}}}
 	s.Store.AskStores(replication.NewDispatcherQuery(info.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
+		e.ambiguousDates = append(e.ambiguousDates, result.AmbiguousDates...)
 		for _, receipt := range result.Receipts {
 			sender := cmp.Or(wire.ParseID(handset), archive.GetHandset(receipt))
 			e.receipts[sender] = append(e.receipts[sender], receipt)

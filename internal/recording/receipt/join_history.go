@@ -15,7 +15,7 @@ type joinHistory struct {
 	states []*wire.Receipt
 	// playing has the joins that may have played the burst. That of a protocol version 3 handset is nil.
 	playing []*wire.JoinInterval
-	// hasLateJoin says that one of those began after the burst did.
+	// hasLateJoin says that one of those began after the burst did, or has said that it received the burst.
 	hasLateJoin bool
 	// isComplete says that no other join can have played it.
 	isComplete bool
@@ -30,10 +30,18 @@ func isSameJoin(a, b *wire.JoinInterval) bool {
 	return a != nil && b != nil && a.RunId == b.RunId && a.Number == b.Number
 }
 
+// isUncountedPlayout reports whether receipt says that its run crashed before it counted the frames of the burst.
+func isUncountedPlayout(receipt *wire.Receipt) bool {
+	return receipt.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && receipt.Token != 0
+}
+
 func newJoinHistory(info *wire.BurstInfo, receipts []*wire.Receipt) joinHistory {
 	h := joinHistory{info: info}
 	var lastChangeBefore int64
 	for _, receipt := range receipts {
+		if isUncountedPlayout(receipt) {
+			h.playing, h.hasLateJoin = append(h.playing, receipt.Join), true
+		}
 		// A server of protocol version 3 stores the end of a join without its tokens.
 		if receipt.Token == 0 && (receipt.Join != nil || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED) {
 			if h.states = append(h.states, receipt); receipt.ChangedAtMs <= info.StartedAtMs {
@@ -66,6 +74,15 @@ func newJoinHistory(info *wire.BurstInfo, receipts []*wire.Receipt) joinHistory 
 func (h joinHistory) contradictsDates(state *wire.Receipt) bool {
 	latestGrantMillis := state.ChangedAtMs + (wire.MaxGrantedTokenDelay + wire.StateDateTolerance).Milliseconds()
 	return state.Join.GetGrantedToken() >= h.info.Token && latestGrantMillis < h.info.StartedAtMs
+}
+
+// hasDateWithin reports whether the burst or one of the states is dated within interval.
+func (h joinHistory) hasDateWithin(interval *wire.DateInterval) bool {
+	isWithin := func(state *wire.Receipt) bool {
+		return interval.FirstMs <= state.ChangedAtMs && state.ChangedAtMs <= interval.LastMs
+	}
+	return interval.FirstMs <= h.info.GetEndMillis() && h.info.StartedAtMs <= interval.LastMs ||
+		slices.ContainsFunc(h.states, isWithin)
 }
 
 // excludesBurst reports whether a receipt of join says that the burst's token is outside of its interval.
@@ -114,12 +131,13 @@ func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 	var cause *wire.Receipt
 	for _, state := range h.states {
 		_, isIdle := idleFindings[state.Type]
-		wasIdle := cause != nil && cause.ChangedAtMs <= h.info.StartedAtMs
-		switch isBefore := state.ChangedAtMs <= h.info.StartedAtMs; {
-		case isIdle && (isBefore || !wasIdle && state.ChangedAtMs <= h.info.GetEndMillis()):
+		if isBefore := state.ChangedAtMs <= h.info.StartedAtMs; isIdle && isBefore {
+			if cause = state; h.isEndedBeforeBurst(state) {
+				cause = nil
+			}
+		} else if isIdle && state.ChangedAtMs <= h.info.GetEndMillis() &&
+			(cause == nil || cause.ChangedAtMs > h.info.StartedAtMs) {
 			cause = state
-		case isBefore && state.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && state.ChangedAtMs > cause.GetChangedAtMs():
-			cause = nil
 		}
 	}
 	if found, isIdle := idleFindings[cause.GetType()]; isIdle {
@@ -127,4 +145,18 @@ func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 		return found, true
 	}
 	return finding{OutcomeOffline, "was out of contact or not running", h.states[0]}, true
+}
+
+// isEndedBeforeBurst reports whether a join followed idle before the burst. Within one run the joins' numbers decide,
+// because two dates can be equal or, by wire.StateDateTolerance, reversed.
+func (h joinHistory) isEndedBeforeBurst(idle *wire.Receipt) bool {
+	return slices.ContainsFunc(h.states, func(start *wire.Receipt) bool {
+		if start.Type != wire.ReceiptType_RECEIPT_TYPE_JOINED || start.ChangedAtMs > h.info.StartedAtMs {
+			return false
+		}
+		if idle.Join != nil && start.Join != nil && idle.Join.RunId == start.Join.RunId {
+			return start.Join.Number > idle.Join.Number
+		}
+		return start.ChangedAtMs > idle.ChangedAtMs
+	})
 }

@@ -45,6 +45,12 @@ func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
 	withoutTokens := newState(wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, -2000, nil)
 	soundOff := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_SOUND_OFF, Token: 7}
 	lost := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST, Token: 7}
+	uncounted := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOINED, Token: 7, Join: &wire.JoinInterval{RunId: 2}}
+	emptyJoin := &wire.JoinInterval{RunId: 1, Number: 1, AfterToken: 9}
+	rejoined := newState(wire.ReceiptType_RECEIPT_TYPE_JOINED, -5000, emptyJoin)
+	leftAfterJoin := func(number uint32) *wire.Receipt {
+		return newState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED, -5000, &wire.JoinInterval{RunId: 1, Number: number})
+	}
 	type receipts = []*wire.Receipt
 	for name, test := range map[string]struct {
 		own      receipts
@@ -74,6 +80,12 @@ func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
 			OutcomeUnknown},
 		"that join saw only the previous token": {receipts{newInformedStart(-60_000, 6), newBound(2, 20)},
 			OutcomeFramesLost},
+		"it left and joined in one millisecond": {receipts{rejoined, leftAfterJoin(0)}, OutcomeOffline},
+		"it joined and left in one millisecond": {receipts{leftAfterJoin(1), rejoined}, OutcomeOtherGroup},
+		"a misdated run crashed in the burst":   {receipts{left, uncounted}, OutcomeUnknown},
+		"that run followed one with a count":    {receipts{joined, newBound(1, 20), uncounted}, OutcomeUnknown},
+		"it left around a step of the clocks": {receipts{newState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED, -75_000, nil)},
+			OutcomeUnknown},
 		"its reply came after the grant":       {receipts{newInformedStart(-1000, 7), newBound(2, 20)}, OutcomeFramesLost},
 		"the page's reason outranks another's": {receipts{lost, soundOff}, OutcomeSoundOff},
 	} {
@@ -81,7 +93,8 @@ func TestTokensOfAJoinDecideWhetherItMayHavePlayedABurst(t *testing.T) {
 			info: &wire.BurstInfo{
 				Token: 7, Talker: "ada", StartedAtMs: burstStartMillis, ExpiresAtMs: 1, FrameCount: 50,
 			},
-			receipts: map[wire.ID]receipts{wire.HandsetID("bo"): test.own},
+			receipts:       map[wire.ID]receipts{wire.HandsetID("bo"): test.own},
+			ambiguousDates: []*wire.DateInterval{{FirstMs: burstStartMillis - 80_000, LastMs: burstStartMillis - 70_000}},
 		}
 		assert.Equal(t, test.expected, e.judge("bo").Outcome, name)
 	}

@@ -88,7 +88,8 @@ func (e *evidence) countPlayedFrames(receipts []*wire.Receipt) (frameCount int) 
 func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt) finding {
 	_, isMember := slices.BinarySearch(e.members, delivery.Handset)
 	isOutsider := len(e.members) > 0 && !isMember
-	joins, gap := newJoinHistory(e.info, receipts), e.explainGap(delivery.Handset)
+	joins := newJoinHistory(e.info, receipts)
+	gap := e.explainGap(delivery.Handset, joins)
 	// A handset that was no member at the grant had no join then.
 	joins.isComplete = (joins.isComplete || isOutsider) && gap == ""
 	absence, isAbsent := joins.explainAbsence()
@@ -111,7 +112,7 @@ func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt)
 }
 
 // explainGap returns why a receipt of handset may be missing, or the empty string.
-func (e *evidence) explainGap(handset string) string {
+func (e *evidence) explainGap(handset string, joins joinHistory) string {
 	switch {
 	case !e.info.IsRecorded():
 		return "recording is off for the group"
@@ -121,6 +122,8 @@ func (e *evidence) explainGap(handset string) string {
 		return fmt.Sprintf("it has not reported yet, which takes up to %.0f s with coverage", reportDuration.Seconds())
 	case e.wasRevokedBeforeItsReport(handset):
 		return "it was revoked before its report was due"
+	case slices.ContainsFunc(e.ambiguousDates, joins.hasDateWithin):
+		return "the servers' clocks were changed near the burst or near its last report"
 	}
 	return ""
 }
@@ -145,7 +148,8 @@ func selectCounts(receipts []*wire.Receipt, joins joinHistory) (counts []*wire.R
 			receipt = proto.CloneOf(receipt)
 			receipt.IsLowerBound = false
 		}
-		if receipt.Token != 0 && receipt.Type != wire.ReceiptType_RECEIPT_TYPE_REPLAYED && !receipt.IsAnswer() {
+		isCount := receipt.Type != wire.ReceiptType_RECEIPT_TYPE_REPLAYED && !receipt.IsAnswer() && !isUncountedPlayout(receipt)
+		if receipt.Token != 0 && isCount {
 			counts = append(counts, receipt)
 		}
 	}

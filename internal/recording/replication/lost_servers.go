@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
@@ -90,17 +91,35 @@ func (s *Store) announceRepairedLosses() {
 
 // HasLostTwoPartners reports whether two servers that may have shared records were both removed without a drain,
 // and neither had replaced the other's copies.
-func (s *Store) HasLostTwoPartners() bool {
-	lostIDs := wire.SortedIDs(s.lost.numbers)
+func (s *Store) HasLostTwoPartners() bool { return s.findLatestDoubleLoss() != 0 }
+
+// findLatestDoubleLoss returns the highest loss number of such a pair, or zero.
+func (s *Store) findLatestDoubleLoss() (lossNumber uint64) {
 	hadOnlyCopies := func(server, partner wire.ID) bool {
 		member, _ := s.Overlay.GetMember(server)
 		return member.RepairedLossNumber < s.lost.numbers[partner]
 	}
-	return slices.ContainsFunc(lostIDs, func(first wire.ID) bool {
-		return slices.ContainsFunc(lostIDs, func(second wire.ID) bool {
-			return s.areSeparate(first, second) && hadOnlyCopies(first, second) && hadOnlyCopies(second, first)
-		})
-	})
+	for first, number := range s.lost.numbers {
+		for second := range s.lost.numbers {
+			if s.areSeparate(first, second) && hadOnlyCopies(first, second) && hadOnlyCopies(second, first) {
+				lossNumber = max(lossNumber, number)
+			}
+		}
+	}
+	return lossNumber
+}
+
+// FindLossTime returns the end of the latest failure that may have destroyed both copies of a record: the removal of two
+// partners, or the recovery or restore of any range. It is zero if there was none.
+func (s *Store) FindLossTime() time.Time {
+	seconds := s.findLatestDoubleLoss()
+	for rangeID := range wire.RangeID(s.Overlay.RangeCount()) {
+		seconds = max(seconds, s.Overlay.LocateRange(rangeID).Generation) // It is at least a Unix time.
+	}
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(seconds)+1, 0).UTC()
 }
 
 // listUnreplacedStores returns the lost servers whose records may have their only copy on one of silent.

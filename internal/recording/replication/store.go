@@ -170,7 +170,7 @@ func (s *Store) serveReceipts(query *wire.ArchiveCall_Receipts, reply ReplyFunc)
 		result.Receipts, err = s.archive.ListReceipts(query)
 		return err
 	}, func(result *wire.ArchiveResult) {
-		if !s.writer.isMigrated {
+		if result.AmbiguousDates = s.Overlay.ListAmbiguousDates(); !s.writer.isMigrated {
 			result.Refusal = unavailable
 		}
 		reply(result)

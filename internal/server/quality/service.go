@@ -60,9 +60,10 @@ type Layers struct {
 // Service counts the reports that one server receives.
 type Service struct {
 	Layers
-	env            machine.Environment
-	countersBySite map[string]*siteCounters
-	histories      historyTable
+	env                 machine.Environment
+	countersBySite      map[string]*siteCounters
+	histories           historyTable
+	inheritedBurstCount uint64
 }
 
 // New returns a Service and registers its message handlers.
@@ -105,7 +106,9 @@ func (s *Service) handleQualityReport(
 		case !isValid:
 			s.Endpoint.CountDrop(transport.DropMalformed)
 		case server == s.Overlay.SelfID(), isRegistered && !s.Overlay.IsAlive(server):
-			s.countInterval(handset, site, interval.Id, counters)
+			if s.countInterval(handset, site, interval.Id, counters) && server != s.Overlay.SelfID() {
+				s.inheritedBurstCount += counters[quality.Bursts]
+			}
 		case !isRegistered: // This server may be cut off.
 			continue
 		case !slices.Contains(s.histories.getOrCreate(handset).intervalIDs[:], interval.Id):
@@ -134,12 +137,17 @@ func (s *Service) handleForwardedInterval(session *transport.Session, message *w
 	}
 }
 
-func (s *Service) countInterval(handset wire.ID, site string, id uint64, counters quality.Counters) {
-	if s.histories.getOrCreate(handset).addInterval(id, counters) {
+func (s *Service) countInterval(handset wire.ID, site string, id uint64, counters quality.Counters) (isNew bool) {
+	if isNew = s.histories.getOrCreate(handset).addInterval(id, counters); isNew {
 		s.countersBySite[site].total.Add(counters)
 		s.countersBySite[site].minutes[0].Add(counters)
 	}
+	return isNew
 }
+
+// CountInheritedBursts returns how many bursts of GetTotals were first reported to a server that has failed. Nobody can
+// know whether that counted them too.
+func (s *Service) CountInheritedBursts() uint64 { return s.inheritedBurstCount }
 
 // selectSite returns the key of countersBySite for the site that a handset names.
 func (s *Service) selectSite(site string) string {

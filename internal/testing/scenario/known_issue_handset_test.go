@@ -1,13 +1,11 @@
 package scenario
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
-	"ringtalk/internal/base/quality"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
@@ -47,31 +45,6 @@ func TestUnannouncedAddressChangeInASilenceCostsAtMostOneSecond(t *testing.T) {
 	knownissue.ExpectFailure(t, "K98", func(t knownissue.T) {
 		assert.LessOrEqual(t, maxLostCount, int(time.Second/wire.FrameDuration))
 	})
-}
-
-func TestQualityIsCountedOnceIfItsRegistrarFailsBeforeTheAcknowledgement(t *testing.T) {
-	f := startSmallGroup(t)
-	f.sendShortBursts(1)
-	listener := f.members[1]
-	name := f.fetchConnections(listener)[0].Server
-	registrar := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server.Name() == name })]
-	countBursts := func(server *sim.Server) (burstCount uint64) {
-		for _, counters := range server.Node.Quality.GetTotals() {
-			burstCount += counters[quality.Bursts]
-		}
-		return burstCount
-	}
-	f.Block(registrar.Host, listener.Host)
-	f.requireWithin(time.Minute, func() bool { return f.fetchConnections(listener)[0].BurstCount > 0 })
-	burstCount := countBursts(registrar)
-	f.InjectServerFault(workload.ActionKill, registrar)
-	f.RunFor(time.Minute)
-	for _, server := range f.Servers {
-		if server != registrar {
-			burstCount += countBursts(server)
-		}
-	}
-	knownissue.ExpectFailure(t, "K25", func(t knownissue.T) { assert.EqualValues(t, len(f.members)-1, burstCount) })
 }
 
 // With wrong wall clocks, these links look like symmetric ones, whose frames must play.

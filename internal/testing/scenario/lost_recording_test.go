@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/handset/recordingclient"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -39,6 +40,20 @@ func (f *recordingFixture) requireAbsence(token uint64, isLost bool) {
 	}
 }
 
+// requireLossNotices checks whether a search that starts at from, and a listener's history, admit a loss.
+func (f *recordingFixture) requireLossNotices(from time.Time, isInSearch, isInHistory bool) {
+	f.t.Helper()
+	page, err := f.search(query.Request{From: from})
+	require.NoError(f.t, err)
+	require.Equal(f.t, isInSearch, !page.LostBefore.IsZero())
+	listener := f.members[2] // One that has listed a burst asks for it for a minute.
+	history, err := awaitCall(f.fixture, listener.Call, func(done func(*wire.ListReply, error)) {
+		listener.Core.Recordings().List(f.group.Name, 0, done)
+	})
+	require.NoError(f.t, err)
+	require.Equal(f.t, isInHistory, history.LostBeforeMs != 0)
+}
+
 func TestRecordingWhoseTwoCopiesAreLostIsLostUntilItsExpiry(t *testing.T) {
 	const retention = 5 * time.Minute
 	for name, action := range map[string]workload.Action{"removed": workload.ActionKill, "erased": workload.ActionWipe} {
@@ -51,6 +66,7 @@ func TestRecordingWhoseTwoCopiesAreLostIsLostUntilItsExpiry(t *testing.T) {
 			stores := f.listStorageServers(lost)
 			latest := f.storeBurst(f.members[0])
 			f.flushCaches()
+			f.requireLossNotices(time.Time{}, false, false)
 			survivor := f.Servers[slices.IndexFunc(f.Servers, func(s *sim.Server) bool { return !slices.Contains(stores, s) })]
 			f.InjectServerFault(workload.ActionKill, survivor).End()
 			f.RunFor(5 * time.Second)
@@ -69,8 +85,10 @@ func TestRecordingWhoseTwoCopiesAreLostIsLostUntilItsExpiry(t *testing.T) {
 			f.requireAbsence(lost.Token, true)
 			f.requireAbsence(expired.Token, false)
 			f.requireAbsence(latest.Token+1, false)
+			f.requireLossNotices(time.Time{}, true, true)
 			f.RunFor(retention)
 			f.requireAbsence(lost.Token, false)
+			f.requireLossNotices(f.WallClock().Add(-time.Minute), false, true)
 		})
 	}
 }

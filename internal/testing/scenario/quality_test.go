@@ -139,3 +139,31 @@ func checkQualityAfterCrash(t *testing.T, seed uint64) {
 	assert.EqualValues(t, 13*5, total[quality.Bursts])
 	assert.Zero(t, total[quality.MissedBursts])
 }
+
+func TestQualityNamesTheBurstsThatAFailedRegistrarMayHaveCounted(t *testing.T) {
+	f := startSmallGroup(t)
+	f.sendShortBursts(1)
+	listener := f.members[1]
+	name := f.fetchConnections(listener)[0].Server
+	registrar := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server.Name() == name })]
+	countBursts := func(server *sim.Server) (burstCount uint64) {
+		for _, counters := range server.Node.Quality.GetTotals() {
+			burstCount += counters[quality.Bursts]
+		}
+		return burstCount
+	}
+	f.Block(registrar.Host, listener.Host)
+	f.requireWithin(time.Minute, func() bool { return f.fetchConnections(listener)[0].BurstCount > 0 })
+	burstCount, inheritedCount := countBursts(registrar), uint64(0)
+	f.InjectServerFault(workload.ActionKill, registrar)
+	f.RunFor(time.Minute)
+	for _, server := range f.Servers {
+		if server != registrar {
+			burstCount += countBursts(server)
+			inheritedCount += server.Node.Quality.CountInheritedBursts()
+		}
+	}
+	listenerCount := uint64(len(f.members) - 1)
+	assert.Greater(t, burstCount, listenerCount)
+	assert.LessOrEqual(t, burstCount-inheritedCount, listenerCount)
+}

@@ -122,9 +122,7 @@ func (s *scenario) verifyDeliveries(server *Server, stored handset.Event, done f
 			}
 			for _, delivery := range deliveries {
 				s.coverage["heard_"+string(delivery.Outcome)]++
-				// An answer that follows from the time of a handset's state is as exact as the servers' clocks.
-				isMisdated := !delivery.Since.IsZero() && s.coverage["wall_clock_step"] > 0
-				if playedCount := playedCounts[delivery.Handset]; !isMisdated && !isConsistent(delivery, playedCount) {
+				if playedCount := playedCounts[delivery.Handset]; !isConsistent(delivery, playedCount) {
 					err = fmt.Errorf("%s played %d frames, but the answer is %s: %s",
 						delivery.Handset, playedCount, delivery.Outcome, delivery.Explanation)
 				}

@@ -12,6 +12,7 @@ const STATE_TEXTS: Record<string, string> = {
   other_group: "on another group",
   sound_off: "sound off",
   suspended: "page suspended",
+  unknown: "on another group or offline",
   unconfirmed: "not confirmed",
   offline: "offline",
 };
@@ -46,12 +47,13 @@ export function MemberList(props: ConsoleContext & { label: string; members: Mem
       source={props.members}
       getText={({ handset }) => [handset, names.lookUp(handset)]}
       emptyText="No members."
-      renderItem={({ handset, state, contactAt }) => (
+      renderItem={({ handset, state, contactAt, is_sound_unknown }) => (
         <span key={handset} data-state={state}>
           <button onClick={() => showMember(handset)}>
             {names.lookUpBoth(handset)}
             <small>
               {STATE_TEXTS[state] ?? state}
+              {is_sound_unknown && ", sound unknown"}
               {contactAt !== undefined && `, last contact ${formatAge(readClock() - contactAt)} ago`}
             </small>
           </button>

@@ -110,6 +110,9 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
 
 function describeOmissions(page: RecordingPage, hasStart: boolean): string | undefined {
   if (page.unreachable_servers?.length) return PARTIAL_HISTORY_TEXT;
+  if (page.lost_before) {
+    return `Recordings from before ${formatTime(page.lost_before)} may have been lost together with their servers.`;
+  }
   // A list without a start always ends at the retention.
   if (!page.latest_expiry || (page.recordings?.length && !hasStart)) return undefined;
   return `Recordings that may have matched have expired, the last at ${formatTime(page.latest_expiry)}.`;

@@ -218,6 +218,7 @@ export interface Member {
   handset: string;
   state: string;
   contact_age_ms?: number;
+  is_sound_unknown?: boolean;
 }
 
 export interface MemberSpec {
@@ -288,6 +289,7 @@ export interface RecordingPage {
   next_cursor: string;
   unreachable_servers: string[] | null;
   latest_expiry?: string;
+  lost_before?: string;
 }
 
 export interface RevokeResult {

@@ -23,6 +23,7 @@ const MISS_REASON_TEXTS: Record<string, string> = {
 };
 
 export const PARTIAL_HISTORY_TEXT = "Some servers did not answer, so recordings may be missing here.";
+const LOST_HISTORY_TEXT = "Some recordings may have been lost together with their servers.";
 
 /** The bursts that this handset missed, and the recordings of one group, at first the selected one. */
 export function History({ session }: { session: Session }) {
@@ -38,7 +39,7 @@ export function History({ session }: { session: Session }) {
     formatTime(startedAt),
   ];
   const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
-    const { recordings, nextToken, isPartial } = await listRecordings(
+    const { recordings, nextToken, isPartial, mayOmitLost } = await listRecordings(
       session.pool,
       listedGroup ?? "",
       cursor || "0",
@@ -46,7 +47,7 @@ export function History({ session }: { session: Session }) {
     return {
       items: recordings,
       nextCursor: nextToken === "0" ? undefined : nextToken,
-      warning: isPartial ? PARTIAL_HISTORY_TEXT : undefined,
+      warning: isPartial ? PARTIAL_HISTORY_TEXT : mayOmitLost ? LOST_HISTORY_TEXT : undefined,
     };
   };
   return (

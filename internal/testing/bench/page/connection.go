@@ -193,7 +193,8 @@ func (c *connection) sendDelegation(request gatewayMessage) {
 	}
 	c.hasSentHello = true
 	c.send(message{
-		"type": "hello", "version": protocolVersion, "sentAt": client.Now() / 1000, "delegation": delegation,
+		"type": "hello", "statesOutput": true,
+		"version": protocolVersion, "sentAt": client.Now() / 1000, "delegation": delegation,
 		"instance": formatToken(page.instance), "selection": page.buildSelection(), "lastTokens": page.listLastTokens(),
 	})
 	if page.alarm.ID != "" && page.alarm.State != client.AlarmAcknowledged {

@@ -394,6 +394,7 @@ export class Connection {
         sentAt: readClock(),
         delegation,
         output: this.reportedOutput,
+        statesOutput: true,
         readsFragments: true,
         readsCompressed: true,
         confirmsIncidents: true,

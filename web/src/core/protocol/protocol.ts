@@ -278,6 +278,7 @@ export type PageMessage =
       sentAt: number;
       delegation: Delegation;
       output?: OutputState;
+      statesOutput: true;
       /** A gateway of the previous release requires these three. */
       readsFragments: true;
       readsCompressed: true;

@@ -38,6 +38,8 @@ export interface RecordingPage {
   nextToken: string;
   /** Whether some server with recordings of the group did not answer. */
   isPartial: boolean;
+  /** Whether recordings of this page may have been lost together with their servers. */
+  mayOmitLost?: boolean;
 }
 
 /** Returns the recordings of group before token that this handset may hear, newest first. "0" is the newest. */
