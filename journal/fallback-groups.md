@@ -4,9 +4,7 @@ Session 2.
 
 ## Still open
 
-- A handset learns of a cut only from a server of its own site. Without a session there (over three sites, no group, or a join
-  under 1 s old) it must first search its bootstrap addresses. With five sites that exceeded 4 s in one of seven simulated runs, and
-  handsets without a group took over 5 s in about one random scenario of 14. A standing session in the own site would fix it; its cost is unmeasured.
+- A handset learns of a cut only from a server of its own site. It may have no session there until the first refresh of its registration.
 - A console that reaches both sides moves to a connected gateway, and so does not hear the group. A Go dispatcher does.
 - Calls of one SIP account share its only press in the group. One is refused as `queue_full` while another talks, also for an emergency, whose alarm does not wait.
 - The trigger is a cut of the site. A single group without a majority, or sites that run but cannot vote, start no fallback.
@@ -83,3 +81,10 @@ Receive-only is a property of a membership, and the fact is in the handset's rec
 a majority, and keeps the verdict for 5 s. A handset may talk if the site has no such replica or that is silent for 200 ms. A flag in the revocation list
 would cover rings of over three sites, but each change of a membership would then have to update that list. A check in the client would miss a page that
 starts during the cut.
+
+## Session 3: a session in the own site
+
+With over three sites, or without a group, the answer to each refresh of a registration names a server of the handset's site, and the handset keeps a
+session to it. That is a replica of one of its groups if there is one, which needs no further handshake. It costs those handsets one exchange per
+refresh, and the others nothing. The first answer names none, so that a mass connection gets no further handshakes. In the simulator, 20 handsets
+without a group and those of five sites now enter within 2.8 s; the test before allowed 30 s.

@@ -4360,8 +4360,10 @@ type RegistrationResponse struct {
 	Registrars            []*RegistrarAddress    `protobuf:"bytes,2,rep,name=registrars,proto3" json:"registrars,omitempty"`                                                             // Where to register instead.
 	Profile               *HandsetProfile        `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`                                                                   // Absent if the handset's is current.
 	AcknowledgedIntervals []uint64               `protobuf:"fixed64,4,rep,packed,name=acknowledged_intervals,json=acknowledgedIntervals,proto3" json:"acknowledged_intervals,omitempty"` // QualityInterval.id
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A server of the handset's site, if the handset may have no other there to tell it of a cut. From protocol version 4.
+	SiteServer    *RegistrarAddress `protobuf:"bytes,20,opt,name=site_server,json=siteServer,proto3" json:"site_server,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistrationResponse) Reset() {
@@ -4418,6 +4420,13 @@ func (x *RegistrationResponse) GetProfile() *HandsetProfile {
 func (x *RegistrationResponse) GetAcknowledgedIntervals() []uint64 {
 	if x != nil {
 		return x.AcknowledgedIntervals
+	}
+	return nil
+}
+
+func (x *RegistrationResponse) GetSiteServer() *RegistrarAddress {
+	if x != nil {
+		return x.SiteServer
 	}
 	return nil
 }
@@ -5634,14 +5643,16 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12G\n" +
 	"\x11selection_profile\x18\x06 \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\x12*\n" +
-	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\xe2\x01\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\x9f\x02\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
 	"registrars\x18\x02 \x03(\v2\x1a.ringtalk.RegistrarAddressR\n" +
 	"registrars\x122\n" +
 	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\x125\n" +
-	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\"\xde\x01\n" +
+	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\x12;\n" +
+	"\vsite_server\x18\x14 \x01(\v2\x1a.ringtalk.RegistrarAddressR\n" +
+	"siteServer\"\xde\x01\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -5859,17 +5870,18 @@ var file_directory_proto_depIdxs = []int32{
 	60,  // 100: ringtalk.HandsetProfile.calls:type_name -> ringtalk.RecentCall
 	44,  // 101: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
 	45,  // 102: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	69,  // 103: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
-	39,  // 104: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	39,  // 105: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	14,  // 106: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,   // 107: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	55,  // 108: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	44,  // 103: ringtalk.RegistrationResponse.site_server:type_name -> ringtalk.RegistrarAddress
+	69,  // 104: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	39,  // 105: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	39,  // 106: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	14,  // 107: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,   // 108: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	55,  // 109: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

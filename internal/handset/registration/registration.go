@@ -48,6 +48,7 @@ type Registration struct {
 	reporter  Reporter
 	onProfile func(Profile)
 	exchange  *exchange.Exchange
+	site      siteSession
 
 	// registrar is the acquired session to the current or prospective registrar. While it is nil,
 	// requests go to any server, which redirects them.
@@ -69,7 +70,7 @@ func New(
 	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, exchanges *exchange.Table,
 	reporter Reporter, onProfile func(Profile),
 ) *Registration {
-	r := &Registration{env: env, pool: pool, reporter: reporter, onProfile: onProfile}
+	r := &Registration{env: env, pool: pool, reporter: reporter, onProfile: onProfile, site: siteSession{pool: pool}}
 	r.exchange = exchanges.NewExchange(r.sendRequest)
 	r.exchange.Start(0)
 	transport.HandleProto(endpoint, wire.KindRegistrationResponse, transport.FromServers, r.handleResponse)
@@ -90,6 +91,7 @@ func (r *Registration) Close() {
 	r.exchange.Stop()
 	r.endInterval()
 	r.replaceRegistrar(nil)
+	r.site.follow(nil)
 }
 
 func (r *Registration) endInterval() {
@@ -157,6 +159,9 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 	r.reporter.RemoveIntervals(response.AcknowledgedIntervals)
 	if r.registrar == nil || r.registrar == session {
 		if response.IsRegistered {
+			if response.Profile == nil { // The push of a profile names no server.
+				r.site.follow(response.SiteServer)
+			}
 			r.handleSuccess(session)
 		} else {
 			r.handleRedirect(response.Registrars)
@@ -180,7 +185,7 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 	}
 	r.isRegistered, r.candidates, r.redirectCount = true, nil, 0
 	now, interval := r.env.Scheduler.Now(), refreshInterval
-	if !r.pool.UsesOtherServer(session.Peer().ID) {
+	if !r.pool.UsesOtherServer(session.Peer().ID, r.site.session) {
 		interval = soleServerRefreshInterval
 	}
 	r.exchange.Start(session.AlignSendTime(now.Add(r.env.AddJitter(interval))).Sub(now))

@@ -171,10 +171,11 @@ func (p *Pool) LastReceived() (latest clock.Time) {
 	return latest
 }
 
-// UsesOtherServer reports whether the session to any server but the given one is acquired.
-func (p *Pool) UsesOtherServer(server wire.ID) bool {
+// UsesOtherServer reports whether the session to any server but the given one is acquired. It disregards one
+// acquisition of ignored, which may be nil.
+func (p *Pool) UsesOtherServer(server wire.ID, ignored *transport.Session) bool {
 	return slices.ContainsFunc(p.entries, func(entry *pooledSession) bool {
-		return entry.server != server && entry.userCount > 0
+		return entry.server != server && (entry.userCount > 1 || entry.userCount == 1 && entry != p.owners[ignored])
 	})
 }
 

@@ -134,17 +134,19 @@ func TestCrewsOfASiteThatIsAloneTalkInItsFallbackGroup(t *testing.T) {
 	}
 }
 
-// With five sites, a handset may have no session in its own site, and must first find a server there.
-func TestCrewsFindTheFallbackGroupAmongFiveSites(t *testing.T) {
-	f := startFallbackFixture(t, sim.Config{ServerCount: 20, SiteCount: 5, RangeCount: 32, HasFallbackGroups: true})
-	f.CutOffSite(0)
-	startTime := f.Now()
-	f.requireWithin(30*time.Second, func() bool {
-		return !slices.ContainsFunc(f.crews, func(crew *sim.Handset) bool { return !isInFallback(crew) })
-	})
-	t.Logf("all crews are in fallback after %v", f.Now()-startTime)
-	f.RunFor(time.Second)
-	f.requireBurst(time.Second)
+// With five sites, or without a group, a handset may have no parent in its own site.
+func TestCrewsWithoutAParentInTheirSiteEnterFallbackInTime(t *testing.T) {
+	for _, siteCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(siteCount, " sites"), func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: 20, SiteCount: siteCount, RangeCount: 32, HasFallbackGroups: true})
+			for index := range 20 {
+				f.crews = append(f.crews, f.AddHandset(sim.HandsetConfig{Name: fmt.Sprint("idle-", index)}))
+			}
+			f.RunFor(20 * time.Second) // The first refresh of a registration names the server.
+			f.cutOffSite()
+			f.requireBurst(time.Second)
+		})
+	}
 }
 
 func TestHandsetThatReachesOtherSitesStaysInItsGroups(t *testing.T) {

@@ -100,8 +100,10 @@ func (r *Registrar) handleRequest(session *transport.Session, request *wire.Regi
 		b.pushCount = 0
 		r.pushProfile(b)
 	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
-		session.SendProto(wire.KindRegistrationResponse,
-			&wire.RegistrationResponse{IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs})
+		session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
+			IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs,
+			SiteServer: r.selectSiteServer(session, request.Quality.GetSite()),
+		})
 	}
 }
 
