@@ -1,6 +1,7 @@
 package audio
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -12,7 +13,17 @@ const (
 	attackFrameCount = 3
 	// VoiceHangTime below the threshold ends speech. It outlasts the pause between two sentences.
 	VoiceHangTime = 800 * time.Millisecond
+	// PreRollTime of audio precedes each burst, because a squelch or a voice detector reacts after the first syllable.
+	PreRollTime = 300 * time.Millisecond
 )
+
+// ValidateThreshold checks the setting voice_threshold_dbfs, whose zero disables the detector.
+func ValidateThreshold(thresholdDBFS float64) error {
+	if thresholdDBFS <= 0 && thresholdDBFS >= -90 {
+		return nil
+	}
+	return fmt.Errorf("voice_threshold_dbfs is %g, expected -90 to 0", thresholdDBFS)
+}
 
 // VoiceDetector finds speech by its level, at any sample rate. It reports speech only after its start, so its user
 // must keep the preceding frames.

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/inputfile"
+	"ringtalk/internal/gateway/audio"
 )
 
 // The actions of keys and commands.
@@ -117,8 +118,7 @@ func (c *Config) validate() error {
 		require(slices.Index(c.Groups, group) == index, "groups has %q twice", group)
 	}
 	require(c.RelayBitsPerSecond >= 0, "relay_bits_per_second is negative: %d", c.RelayBitsPerSecond)
-	require(c.VoiceThresholdDBFS <= 0 && c.VoiceThresholdDBFS >= -90,
-		"voice_threshold_dbfs is %g, expected -90 to 0", c.VoiceThresholdDBFS)
+	problems = append(problems, audio.ValidateThreshold(c.VoiceThresholdDBFS))
 	require(c.TalkTimeout >= time.Second, "talk_timeout is %s, expected at least 1s", c.TalkTimeout)
 	require(c.LeadTime >= 0 && c.LeadTime <= time.Second, "lead_time is %s, expected 0s to 1s", c.LeadTime)
 	for index, key := range c.Keys {

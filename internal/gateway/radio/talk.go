@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// preRollTime of audio precedes each burst, because a squelch or a voice detector reacts after the first syllable.
-	preRollTime = 300 * time.Millisecond
 	// tailTime of audio follows each release, because the sound card delivers it later than the key's state.
 	tailTime = 200 * time.Millisecond
 
@@ -161,7 +159,7 @@ func (r *radio) handleCapturedFrame(frame []int16) {
 		t.proxy.HandleFrame(r.codec.EncodeFrame(frame))
 	} else {
 		t.preRoll = append(t.preRoll, frame)
-		t.preRoll = t.preRoll[max(len(t.preRoll)-int(preRollTime/client.FrameDuration), 0):]
+		t.preRoll = t.preRoll[max(len(t.preRoll)-int(audio.PreRollTime/client.FrameDuration), 0):]
 	}
 	if r.config.VoiceThresholdDBFS != 0 {
 		if r.isInputBlocked() {

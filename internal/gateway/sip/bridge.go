@@ -52,6 +52,9 @@ func newBridge(config *Config, group string, account *sharedHandset) (*bridge, e
 		message.SSRC = downlink.SSRC()
 		control.sendPacket(message)
 	})
+	if account.settings.VoiceThresholdDBFS != 0 {
+		proxy.EnableVoiceKey(account.settings.VoiceThresholdDBFS)
+	}
 	return &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy}, nil
 }
 
@@ -218,6 +221,7 @@ func (b *bridge) handleFrame(frame client.Frame) client.Reason {
 		return client.ReasonFramesLost
 	}
 	b.sendAudioPacket(packet)
+	b.proxy.HandlePlayback()
 	return ""
 }
 

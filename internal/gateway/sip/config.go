@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"ringtalk/internal/base/inputfile"
+	"ringtalk/internal/gateway/audio"
 )
 
 const (
@@ -49,6 +50,8 @@ type PortRange struct {
 type Account struct {
 	CredentialsFile string `yaml:"credentials_file"`
 	Password        string `yaml:"password"`
+	// VoiceThresholdDBFS, unless it is zero, makes louder audio request the floor.
+	VoiceThresholdDBFS float64 `yaml:"voice_threshold_dbfs"`
 }
 
 // LoadConfig reads a YAML file. An unknown key is an error, and paths are relative to the file.
@@ -104,6 +107,9 @@ func (c *Config) validate() error {
 	for index, account := range c.Accounts {
 		if account.CredentialsFile == "" {
 			problems = append(problems, fmt.Errorf("accounts[%d].credentials_file is empty", index))
+		}
+		if err := audio.ValidateThreshold(account.VoiceThresholdDBFS); err != nil {
+			problems = append(problems, fmt.Errorf("accounts[%d].%w", index, err))
 		}
 		if len(account.Password) < minPasswordLength {
 			problems = append(problems,

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/testing/clustertest"
+	"ringtalk/internal/testing/gatewaytest"
 )
 
 const (
@@ -42,37 +42,47 @@ type nativeHandset struct {
 	frames chan []byte
 }
 
-func startNetwork(t *testing.T) *network { return startConfiguredNetwork(t, localcluster.Config{}) }
+func startNetwork(t *testing.T, options ...func(*Config)) *network {
+	return startConfiguredNetwork(t, localcluster.Config{}, options...)
+}
 
 // startNetworkWithoutFallback keeps a call in its group when only one site is left.
 func startNetworkWithoutFallback(t *testing.T) *network {
 	return startConfiguredNetwork(t, localcluster.Config{OmitsFallbackGroups: true})
 }
 
-func startConfiguredNetwork(t *testing.T, config localcluster.Config) *network {
+func startConfiguredNetwork(t *testing.T, config localcluster.Config, options ...func(*Config)) *network {
 	t.Parallel()
 	cluster := clustertest.Start(t, config)
 	require.NoError(t, cluster.PutGroup(t.Context(), testGroup, testUser, nativeUser))
 	credentials, err := cluster.IssueHandset(testUser, identity.RoleCrew)
 	require.NoError(t, err)
-	gateway, stopGateway := startGateway(t, credentials, cluster.ListAddressStrings())
+	gateway, stopGateway := startGateway(t, credentials, cluster.ListAddressStrings(), options...)
 	return &network{cluster: cluster, gateway: gateway, native: connectNativeHandset(t, cluster), stopGateway: stopGateway}
 }
 
-func createGateway(t testing.TB, credentials *client.Credentials, servers []string, logger *slog.Logger) *Gateway {
+func createGateway(
+	t testing.TB, credentials *client.Credentials, servers []string, logger *slog.Logger, options ...func(*Config),
+) *Gateway {
 	path := filepath.Join(t.TempDir(), "console.credentials")
 	require.NoError(t, credentials.Save(path))
-	gateway, err := Listen(Config{
+	config := Config{
 		Listen:   netip.MustParseAddrPort("127.0.0.1:0"),
 		Servers:  servers,
 		Accounts: []Account{{CredentialsFile: path, Password: testPassword}},
-	}, logger)
+	}
+	for _, apply := range options {
+		apply(&config)
+	}
+	gateway, err := Listen(config, logger)
 	require.NoError(t, err)
 	return gateway
 }
 
-func startGateway(t *testing.T, credentials *client.Credentials, servers []string) (*Gateway, context.CancelFunc) {
-	gateway := createGateway(t, credentials, servers, slog.Default().With("test", t.Name()))
+func startGateway(
+	t *testing.T, credentials *client.Credentials, servers []string, options ...func(*Config),
+) (*Gateway, context.CancelFunc) {
+	gateway := createGateway(t, credentials, servers, slog.Default().With("test", t.Name()), options...)
 	return gateway, runGateway(t, gateway)
 }
 
@@ -149,8 +159,4 @@ func receiveMatch[T any](t *testing.T, values <-chan T, matches func(T) bool) (v
 	}
 }
 
-func requireProgram(t *testing.T, program, debianPackage string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("%s is not installed (Debian package %s)", program, debianPackage)
-	}
-}
+var requireProgram = gatewaytest.RequireProgram

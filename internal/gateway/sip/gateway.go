@@ -136,6 +136,7 @@ func (g *Gateway) loadAccounts() error {
 		g.handsets[credentials.Name] = &sharedHandset{
 			credentialsFile: account.CredentialsFile,
 			credentials:     credentials,
+			settings:        account,
 			speechChanged:   make(chan struct{}, 1),
 			queuedSpeech:    map[string][]floorproxy.Burst{},
 			config:          &g.config,

@@ -134,10 +134,15 @@ type baresipProcess struct {
 
 // startBaresip takes the host and parameters of the account's URI as server.
 func startBaresip(t *testing.T, server, codec string) *baresipProcess {
+	return startConfiguredBaresip(t, server, "audio_codecs="+codec, "")
+}
+
+// startConfiguredBaresip takes the account's parameters, and lines that override baresipConfig.
+func startConfiguredBaresip(t *testing.T, server, parameters, config string) *baresipProcess {
 	phone := &baresipProcess{directory: t.TempDir(), lines: make(chan string, 10000)}
 	for name, content := range map[string]string{
-		"config":   fmt.Sprintf(baresipConfig, phoneFrequency),
-		"accounts": fmt.Sprintf("<sip:%s@%s>;auth_pass=%s;audio_codecs=%s\n", testUser, server, testPassword, codec),
+		"config":   config + fmt.Sprintf(baresipConfig, phoneFrequency),
+		"accounts": fmt.Sprintf("<sip:%s@%s>;auth_pass=%s;%s\n", testUser, server, testPassword, parameters),
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(phone.directory, name), []byte(content), 0o600))
 	}
@@ -198,11 +203,14 @@ func TestBaresipTalksWithDTMFAndListens(t *testing.T) {
 	}
 }
 
-func (n *network) requireBaresipCall(t *testing.T, phone *baresipProcess) {
-	phone.waitForOutput(t, "200 OK")
-	phone.typeKeys(t, "/dial "+testGroup+"\n")
-	phone.waitForOutput(t, "Call established")
+func (p *baresipProcess) dialGroup(t *testing.T) {
+	p.waitForOutput(t, "200 OK")
+	p.typeKeys(t, "/dial "+testGroup+"\n")
+	p.waitForOutput(t, "Call established")
+}
 
+func (n *network) requireBaresipCall(t *testing.T, phone *baresipProcess) {
+	phone.dialGroup(t)
 	phone.typeKeys(t, "*")
 	n.native.requirePhoneTone(t)
 	phone.typeKeys(t, "#")

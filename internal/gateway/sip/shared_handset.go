@@ -62,6 +62,7 @@ type handsetConnection struct {
 type sharedHandset struct {
 	credentialsFile string
 	config          *Config
+	settings        Account
 	logger          *slog.Logger
 	renewal         *client.RenewalConfig
 	// alarmStore is set only by tests.

@@ -20,6 +20,8 @@ type Caller struct {
 	session  media.Session
 	messages messageNotifier
 	uplink   *media.Uplink
+	// voice is nil without EnableVoiceKey.
+	voice *voiceKey
 }
 
 // NewCaller sets proxy.FlushInput. Call SetSession before any other method.
@@ -32,23 +34,29 @@ func NewCaller(proxy *floorproxy.Proxy, sendMessage func(mcptt.Message)) *Caller
 // SetSession applies the outcome of an SDP negotiation.
 func (c *Caller) SetSession(session media.Session) {
 	endpoint := floorproxy.Endpoint{CanSend: session.CallerSends, CanHear: session.CallerReceives}
-	if session.FloorAddress.IsValid() {
+	c.session = session
+	if c.BuffersUntilGrant = c.isKeyedByVoice(); c.isKeyedByVoice() {
+		endpoint.Notifier = c.voice
+	} else if session.FloorAddress.IsValid() {
 		endpoint.Notifier, endpoint.RefusesQueueing = &c.messages, !session.SupportsQueueing
 	}
-	c.session = session
 	c.SetEndpoint(endpoint)
 }
 
 // Tick is Proxy.Tick with the timers of the SIP side.
 func (c *Caller) Tick() {
 	c.messages.tick()
-	c.uplink.Tick()
+	if c.uplink.Tick(); c.isKeyedByVoice() {
+		c.tickVoice()
+	}
 	c.Proxy.Tick()
 }
 
 // HandleAudio accepts an RTP packet from the caller.
 func (c *Caller) HandleAudio(packet *rtp.Packet) {
-	if c.IsCapturing() {
+	if c.isKeyedByVoice() {
+		c.handleVoice(packet)
+	} else if c.IsCapturing() {
 		c.messages.confirmMessage(mcptt.FloorGranted)
 		c.uplink.PushPacket(packet, c.session.UplinkEncodings[packet.PayloadType])
 	}
