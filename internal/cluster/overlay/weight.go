@@ -16,6 +16,9 @@ const (
 	fullWeightShare = 0.5
 )
 
+// medianSampleSize bounds the announcements that one slow server causes in a large ring.
+const medianSampleSize = 8
+
 // reweighDelay combines the capacities that many servers announce together.
 const reweighDelay = 20 * time.Millisecond
 
@@ -37,6 +40,13 @@ func (o *Overlay) AnnounceCapacity(capacity uint32) {
 		member.Capacity = capacity
 		o.announceSelf(member)
 	}
+}
+
+// ShouldRaiseMedian reports whether this server should announce capacity because the median is far below it, as it is
+// while only slow servers have announced theirs. It is true for about medianSampleSize of the servers that call it.
+func (o *Overlay) ShouldRaiseMedian(capacity uint32) bool {
+	return o.medianCapacity != 0 && float64(o.medianCapacity) < fullWeightShare*float64(capacity) &&
+		o.env.Random.IntN(len(o.members)) < medianSampleSize
 }
 
 // OnWeightChange adds an observer of the servers whose weight has changed.

@@ -12,15 +12,20 @@ const (
 	// During a handover, a burst takes maxPathCount paths.
 	maxPathCount         = 2
 	maxTrainPostponement = 2 * time.Minute
+	// An incident brings a server its listeners faster than trains can test the link, and fills it so that they cannot.
+	// The link is therefore tested in advance for reservedSessionCount further sessions, the share of two fan-out servers.
+	reservedSessionCount = 128
 )
 
-// updateLinkCapacity tests the link only up to the rate that sessionCount peers can cause, and that the
+// updateLinkCapacity tests the link only up to the rate that sessionCount peers and an incident can cause, and that the
 // processors can reach. A server that has shed its listeners ignores the former, since they would return.
 func (s *Service) updateLinkCapacity(sessionCount int) {
 	g := &s.gauge
 	reachableRate := max(ordinaryLimit*g.processorCapacity.median, maxNominalShare*g.latest.NominalDatagramRate)
-	s.probe.callRate = float64(sessionCount) * datagramsPerStream * g.packetsPerDatagram.median
-	neededRate := selectLimit(maxPathCount*s.probe.callRate, reachableRate*g.packetsPerDatagram.median)
+	streamRate := datagramsPerStream * g.packetsPerDatagram.median
+	s.probe.callRate = float64(sessionCount) * streamRate
+	reservedRate := maxPathCount * reservedSessionCount * streamRate
+	neededRate := selectLimit(maxPathCount*s.probe.callRate+reservedRate, reachableRate*g.packetsPerDatagram.median)
 	isShedding := s.isShedding(s.ring.SelfID())
 	if isShedding {
 		neededRate = max(neededRate, reachableRate*g.packetsPerDatagram.median)
@@ -37,8 +42,8 @@ func (s *Service) updateLinkCapacity(sessionCount int) {
 	if max(s.link.rate, minCongestedRate) >= neededRate || s.link.isCongested() || !s.probe.isAttemptDue() {
 		return
 	}
-	// A mass connection makes the trains of all servers of a host due together, and they would keep it saturated.
-	if s.ring.GetStarvation() > 0 && !isRestricting {
+	// A mass connection makes the long trains of all servers of a host due together, and they would keep it saturated.
+	if s.ring.GetStarvation() > 0 && !isRestricting && s.link.rate >= reservedRate {
 		s.probe.nextAttemptAt = s.env.Scheduler.Now().Add(time.Duration(s.env.Random.Int64N(int64(maxTrainPostponement))))
 		return
 	}
@@ -50,8 +55,8 @@ func (s *Service) updateLinkCapacity(sessionCount int) {
 
 func (s *Service) listProbePeers() (peers []*transport.Session) {
 	servers := s.topology.ListControllers()
-	if len(servers) == 0 && s.isShedding(s.ring.SelfID()) {
-		servers = s.ring.ListNeighbors() // Without trains, the limit would expire and the listeners return.
+	if len(servers) == 0 {
+		servers = s.ring.ListNeighbors()
 	}
 	for _, server := range servers {
 		peer := s.ring.GetSession(server)

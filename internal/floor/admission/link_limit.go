@@ -27,9 +27,11 @@ type linkLimit struct {
 	// congestedCount counts the consecutive congested samples, and congestedRate is their highest rate.
 	congestedCount int
 	// earlier is the estimate from before the congestion that last lowered it, until that expires.
-	earlier          *linkEstimate
-	congestedRate    float64
-	uncongestedRates window
+	earlier         *linkEstimate
+	congestedRate   float64
+	uncongestedRate float64
+	// provenRates has the rates of the uncongested samples, or zero for one that may count dropped datagrams.
+	provenRates window
 	// raisedAt is when a train last raised a conclusive limit, or zero if a congestion has followed.
 	raisedAt clock.Time
 	// retestDelay is zero unless the latest such congestion was a relapse.
@@ -70,17 +72,16 @@ func (l *linkLimit) getLimit(neededRate float64) float64 {
 	return 0
 }
 
-func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested bool) {
+func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested, isLossless bool) {
 	if now >= l.expiresAt {
 		l.evidence, l.earlier = 0, nil
 	}
 	if !isCongested {
-		l.congestedCount, l.congestedRate = 0, 0
-		l.uncongestedRates.add(carriedRate)
-		// No sample below minCongestedRate counts as congested, so such a rate may include dropped datagrams.
-		if l.evidence < conclusiveEvidence || l.uncongestedRates.median >= minCongestedRate {
-			l.rate = max(l.rate, l.uncongestedRates.median)
+		if l.congestedCount, l.congestedRate, l.uncongestedRate = 0, 0, carriedRate; !isLossless {
+			carriedRate = 0
 		}
+		l.provenRates.add(carriedRate)
+		l.rate = max(l.rate, l.provenRates.median)
 		return
 	}
 	l.congestedCount, l.congestedRate = l.congestedCount+1, max(l.congestedRate, carriedRate)
@@ -91,7 +92,7 @@ func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested b
 		l.earlier = new(l.linkEstimate)
 	}
 	// The samples of a full link include datagrams that it dropped, so they never raise a limit.
-	rate := min(max(l.uncongestedRates.latest, l.congestedRate/2), l.congestedRate)
+	rate := min(max(l.uncongestedRate, l.congestedRate/2), l.congestedRate)
 	if l.evidence < conclusiveEvidence || rate < l.rate {
 		l.rate = rate
 	}

@@ -16,7 +16,7 @@ func (l *linkLimit) addSamples(now *clock.Time, duration time.Duration, stats tr
 	for range duration / sampleInterval {
 		*now = now.Add(sampleInterval)
 		carriedRate, isCongested, _ := measureLink(&transport.Stats{}, &stats, sampleInterval, 0)
-		l.addSample(*now, carriedRate, isCongested)
+		l.addSample(*now, carriedRate, isCongested, stats.ServerDatagramsMissing == 0)
 	}
 }
 

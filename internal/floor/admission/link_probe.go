@@ -17,8 +17,11 @@ const (
 	shortTrainDuration = 20 * time.Millisecond
 	minTrainLength     = 32
 	maxTrainLength     = 8192
+	initialRate        = minTrainLength * float64(time.Second) / float64(longTrainDuration)
 	// timingError is by how much coalesced wake-ups at both ends usually delay an echo.
 	timingError = 10 * time.Millisecond
+	// A train whose echo is trainTimeout late has overflowed the link's queue.
+	trainTimeout = 4 * longTrainDuration
 	// After eagerTrainCount trains without a gain, the interval doubles up to maxTrainInterval.
 	eagerTrainCount  = 6
 	minTrainInterval = 2 * time.Second
@@ -49,6 +52,8 @@ type linkProbe struct {
 	trainPeers      []*transport.Session
 	plannedDuration time.Duration
 	promptEchoCount int
+	// overflowLength is that of the latest train that was lost, until a limit or a train of that length explains it.
+	overflowLength int
 	// callRate is the datagram rate if every session carries one stream.
 	callRate float64
 
@@ -57,11 +62,13 @@ type linkProbe struct {
 	marker      byte
 	trainLength int
 	echoDueAt   clock.Time
+	// trainTimer is armed while the echo of a train is awaited.
+	trainTimer *clock.Timer
 }
 
 func newLinkProbe(env machine.Environment, endpoint *transport.Endpoint, limit *linkLimit) *linkProbe {
 	p := &linkProbe{env: env, endpoint: endpoint, limit: limit}
-	limit.rate = minTrainLength / longTrainDuration.Seconds()
+	limit.rate, p.trainTimer = initialRate, env.Scheduler.NewTimer(p.addOverflow)
 	endpoint.Handle(wire.KindTrainMarker, transport.FromServers, func(session *transport.Session, marker []byte) {
 		session.Send(wire.KindTrainEcho, marker[:min(len(marker), 1)])
 	})
@@ -77,7 +84,7 @@ func (p *linkProbe) endBackoff(interval time.Duration) {
 }
 
 func (p *linkProbe) isAttemptDue() bool {
-	return p.env.Scheduler.Now() >= max(p.nextAttemptAt, p.limit.testableAt)
+	return !p.trainTimer.IsArmed() && p.env.Scheduler.Now() >= max(p.nextAttemptAt, p.limit.testableAt)
 }
 
 // startAttempt asks one of peers, which must not be empty, for the echoes.
@@ -106,8 +113,10 @@ func (p *linkProbe) handleEcho(session *transport.Session, marker []byte) {
 	lateness := p.env.Scheduler.Since(p.echoDueAt)
 	switch {
 	case session != p.peer || len(marker) != 1 || marker[0] != p.marker:
-	case p.trainLength > 0:
+	case p.trainTimer.IsArmed():
+		p.trainTimer.Stop()
 		p.addResult(lateness)
+	case p.trainLength > 0:
 	case lateness > 2*timingError:
 		p.promptEchoCount = 0
 	default:
@@ -117,6 +126,7 @@ func (p *linkProbe) handleEcho(session *transport.Session, marker []byte) {
 		p.scheduleNextAttempt()
 		p.sendTrain(min(int(p.limit.rate*p.plannedDuration.Seconds()), maxTrainLength))
 		p.echoDueAt = p.echoDueAt.Add(min(lateness, 0)) // An early echo shows a shorter round trip.
+		p.trainTimer.ResetAt(p.echoDueAt.Add(trainTimeout))
 	}
 }
 
@@ -137,10 +147,26 @@ func (p *linkProbe) addResult(lateness time.Duration) {
 	} else {
 		isGain = p.limit.addShortTrain(lateness)
 	}
-	if isGain {
+	if wasConclusive || p.trainLength >= p.overflowLength {
+		p.overflowLength = 0
+	}
+	// On a link that drops without a queue, gains and overflows would alternate without end.
+	if isGain && p.overflowLength == 0 {
 		p.trainCount, p.nextAttemptAt = 0, 0
 	}
 	if isGain && wasConclusive {
 		p.limit.raisedAt = p.env.Scheduler.Now()
 	}
+}
+
+// addOverflow halves a rate that is no limit yet. It may be too high for the link, as after a train behind a
+// draining queue, and every further train would then be lost too.
+func (p *linkProbe) addOverflow() {
+	if p.limit.isConclusive() {
+		return
+	}
+	if p.overflowLength == 0 {
+		p.trainCount, p.nextAttemptAt = 0, 0
+	}
+	p.overflowLength, p.limit.rate = p.trainLength, max(p.limit.rate/2, initialRate)
 }

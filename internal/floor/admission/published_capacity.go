@@ -61,8 +61,9 @@ func (s *Service) publishCapacity() {
 		capacity *= filledShare
 	}
 	s.published.addSample(s.env.Scheduler.Now(), capacity)
-	// Weights matter only beside delegated groups, and each announcement costs the whole ring a message.
-	if s.gauge.latest.IsFanoutServer || s.isShedding(s.ring.SelfID()) {
-		s.ring.AnnounceCapacity(uint32(s.published.rate))
+	// Each announcement costs the whole ring a message, so only the servers whose capacity can change a weight send one.
+	rate := uint32(s.published.rate)
+	if s.gauge.latest.IsFanoutServer || s.gauge.linkCapacity > 0 || s.isShedding(s.ring.SelfID()) || s.ring.ShouldRaiseMedian(rate) {
+		s.ring.AnnounceCapacity(rate)
 	}
 }

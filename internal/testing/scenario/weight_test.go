@@ -155,3 +155,27 @@ func TestStatedLinkLimitAppliesAtOnceAndLasts(t *testing.T) {
 		assert.InDelta(t, 3000, admission.Stats().Capacity, 1)
 	}
 }
+
+// The start of the ring fills the links, and a train behind a draining queue overestimates them.
+func TestIdleServersFindTheLimitsOfTheirLinks(t *testing.T) {
+	const packetRate = 1500
+	f := startConfiguredCluster(t, sim.Config{
+		ServerCount: 21, ServerLinkPacketsPerSecond: packetRate, Acceleration: sim.Acceleration{StubsCryptography: true},
+	})
+	f.RunFor(20 * time.Second)
+	for _, server := range f.Servers {
+		assert.InDelta(t, packetRate, server.Node.Admission.Stats().Capacity, packetRate/2, server.Name())
+	}
+}
+
+func TestServerOnALimitedLinkHasNoWeightBeforeAnyIncident(t *testing.T) {
+	f := startConfiguredCluster(t, sim.Config{
+		ServerCount: 9, ServerPacketsPerSecond: fullPacketRate, Acceleration: sim.Acceleration{StubsCryptography: true},
+	})
+	limited, ring := f.Servers[0], f.Servers[1].Node.Overlay
+	limited.PacketLimit.PacketsPerSecond = slowPacketRate
+	f.InjectServerFault(sim.ActionRestart, limited).EndAfter(time.Second)
+	f.RunFor(20 * time.Second)
+	member, _ := ring.GetMember(limited.ID)
+	assert.Zero(t, ring.GetWeight(member.Capacity))
+}
