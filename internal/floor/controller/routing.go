@@ -115,8 +115,12 @@ func (s *Service) sendStatus(request transmission, status *wire.FloorStatus) {
 	}
 	proxy, sender := wire.ParseID(request.Proxy), request.session.Peer().ID
 	s.ring.SendProto(proxy, wire.KindFloorStatus, status)
-	if sender != proxy && !s.ring.IsAlive(proxy) {
+	switch {
+	case sender == proxy:
+	case !s.ring.IsAlive(proxy):
 		s.ring.SendProto(sender, wire.KindFloorStatus, status)
+	case request.Overdue:
+		s.ring.Suspect(proxy) // This server may have an idle session to it, which no heartbeat tests.
 	}
 }
 
