@@ -40,6 +40,7 @@ type stream struct {
 	buffer      subscription.Buffer
 	burst       burstState
 	end         endState
+	nacks       nackTally
 	// local is nil without a local subscriber.
 	local *localFeed
 
