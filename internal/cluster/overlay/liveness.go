@@ -210,6 +210,11 @@ func (o *Overlay) continueProbe(link *link) {
 	}
 }
 
+// GetHeartbeatInterval grows while this server is starved, since heartbeats would then be most of its work.
+func (o *Overlay) GetHeartbeatInterval() time.Duration {
+	return heartbeatInterval + 2*o.GetStarvation()
+}
+
 func (o *Overlay) getProbeInterval() time.Duration {
 	return probeInterval + o.GetExcessLateness()/2
 }
@@ -247,7 +252,7 @@ func (o *Overlay) sendHeartbeatIfDue(link *link, retryInterval time.Duration) {
 	if !isKeepaliveDue && !isHeartbeatDue {
 		return
 	}
-	link.nextHeartbeatAt = now.Add(heartbeatInterval - tickInterval/2)
+	link.nextHeartbeatAt = now.Add(o.GetHeartbeatInterval() - tickInterval/2)
 	if link.isDown && now.Sub(link.unhealthySince) < fastRetryPeriod {
 		link.nextHeartbeatAt = now.Add(o.env.AddJitter(retryInterval))
 	}
@@ -315,7 +320,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	// the higher Node-ID defers.
 	hasLowerID := link.id.Compare(o.self.ID) < 0
 	if ping.IsReplyRequested && (ping.EchoedSequence == link.sentSequence || (isRoundTrip && hasLowerID)) {
-		link.nextHeartbeatAt = now.Add(heartbeatInterval + probeInterval)
+		link.nextHeartbeatAt = now.Add(o.GetHeartbeatInterval() + probeInterval + o.GetStarvation())
 	}
 	o.reconcileRecords(session, ping)
 	for _, record := range ping.Rumors {

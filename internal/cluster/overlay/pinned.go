@@ -12,8 +12,8 @@ const (
 	maxPinnedRangeCount = 1024
 	// minSiteVoterCount keeps the range of a site off a sole voter, whose old disk no peer would detect.
 	minSiteVoterCount = 2
-	// maxSiteSilence is a heartbeat interval, a tick and a round trip.
-	maxSiteSilence = heartbeatInterval * 3 / 2
+	// maxHeartbeatDelay is a tick and a round trip.
+	maxHeartbeatDelay = heartbeatInterval / 2
 )
 
 // ListPinnedRanges returns the pinned ranges of which a descriptor has arrived, in ascending order.
@@ -152,7 +152,7 @@ func (o *Overlay) AssessSites() (reachable, unreachable []string) {
 		}
 	}
 	for _, link := range o.linkList {
-		hasAnswered := o.HasAnsweredWithin(link.id, maxSiteSilence+o.GetExcessLateness())
+		hasAnswered := o.HasAnsweredWithin(link.id, o.GetHeartbeatInterval()+maxHeartbeatDelay+o.GetExcessLateness())
 		if entry := o.members[link.id]; entry != nil && entry.State != StateLeft && (hasAnswered || link.isDown) {
 			isReachable[entry.Site] = isReachable[entry.Site] || hasAnswered
 		}

@@ -13,7 +13,7 @@ func (o *Overlay) IsSiteCutOff(site string) bool {
 		case link.isDown:
 			downCount++
 		case link.confirmedAt != 0 &&
-			o.env.Scheduler.Since(link.confirmedAt) < heartbeatInterval+probeCount*o.getProbeInterval():
+			o.env.Scheduler.Since(link.confirmedAt) < o.GetHeartbeatInterval()+probeCount*o.getProbeInterval():
 			return false
 		}
 	}

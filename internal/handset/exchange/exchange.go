@@ -49,6 +49,9 @@ func (t *Table) handleEstablished(session *transport.Session) {
 	}
 }
 
+// AreServersOverloaded reports whether a server has recently said that it is short of processor time.
+func (t *Table) AreServersOverloaded() bool { return t.link.GetRetryDelay() > 0 }
+
 // ResumeSuspended repeats the suspended exchanges. Call it when any server is heard.
 func (t *Table) ResumeSuspended() {
 	for _, e := range slices.Backward(t.unanswered) {

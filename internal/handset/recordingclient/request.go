@@ -154,5 +154,9 @@ func (r *request) selectSession() *transport.Session {
 	if index %= len(candidates) + 1; index < len(candidates) {
 		return candidates[index]
 	}
+	// That server must contact the group's replicas and stores, so a mass connection would link all pairs of servers.
+	if r.group.joinedAt != 0 && r.unavailableCount == 0 && config.Exchanges.AreServersOverloaded() {
+		return nil
+	}
 	return config.Sessions.PickEntry(r.unavailableCount / discoveryRefusalCount)
 }

@@ -22,6 +22,9 @@ const (
 	bootstrapSeriesLength = 6
 	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
 	minDialDuration = 2 * time.Second
+	// A server spends most of a handshake's cost on a dial that is then abandoned. So unless a user waits, a dial is
+	// replaced later by the duration of the search so far, up to maxReplacementDelay.
+	maxReplacementDelay = 4 * time.Second
 	// maxDialDuration applies to the oldest dial, which therefore succeeds even if every handshake is slow.
 	maxDialDuration = 30 * time.Second
 	// addressPollInterval is how often new bootstrap addresses are looked for while no dial is answered.
@@ -32,6 +35,7 @@ const (
 type bootstrapState struct {
 	bootstrapIndex     int
 	bootstrapDials     []*transport.Session
+	searchStartedAt    clock.Time
 	nextBootstrap      clock.Time
 	oldestDialEndsAt   clock.Time
 	bootstrapTimer     *clock.Timer
@@ -47,7 +51,7 @@ func (p *Pool) startBootstrapSeries() {
 func (p *Pool) dialBootstrap() {
 	now := p.env.Scheduler.Now()
 	// During a mass connection, further dials would only multiply the handshakes.
-	if now < p.nextBootstrap || slices.ContainsFunc(p.bootstrapDials, (*transport.Session).IsHandshakeQueued) {
+	if now < p.getNextDialTime() || slices.ContainsFunc(p.bootstrapDials, (*transport.Session).IsHandshakeQueued) {
 		return
 	}
 	if p.refreshBootstrapAddresses(); len(p.config.Bootstrap) == 0 {
@@ -58,6 +62,9 @@ func (p *Pool) dialBootstrap() {
 		return
 	}
 	p.nextBootstrap = now.Add(bootstrapInterval)
+	if len(p.bootstrapDials) == 0 {
+		p.searchStartedAt = now
+	}
 	abandonedIndex := 1
 	if len(p.bootstrapDials) == 0 || now >= p.oldestDialEndsAt {
 		abandonedIndex, p.oldestDialEndsAt = 0, now.Add(maxDialDuration)
@@ -70,8 +77,16 @@ func (p *Pool) dialBootstrap() {
 	p.dialNextAddress(addresses)
 	p.addressPollTimer.ResetIfEarlier(now.Add(addressPollInterval))
 	if p.remainingDialCount--; p.remainingDialCount > 0 {
-		p.bootstrapTimer.ResetAt(p.nextBootstrap)
+		p.bootstrapTimer.ResetAt(p.getNextDialTime())
 	}
+}
+
+// getNextDialTime returns when dialBootstrap may dial a further address.
+func (p *Pool) getNextDialTime() clock.Time {
+	if len(p.bootstrapDials) < maxBootstrapDialCount || p.endpoint.IsUrgent() {
+		return p.nextBootstrap
+	}
+	return p.nextBootstrap.Add(min(p.nextBootstrap.Sub(p.searchStartedAt), maxReplacementDelay))
 }
 
 func (p *Pool) dialNextAddress(addresses []netip.AddrPort) {

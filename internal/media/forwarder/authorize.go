@@ -119,8 +119,8 @@ func (t *stream) requestAuthorization() {
 			handsets, isRepeated = append(handsets, child.id[:]), isRepeated || child.authorizeCount > 0
 			child.authorizeCount++
 			retryCount := child.authorizeCount - promptAuthorizeCount
-			child.nextAuthorizeAt = now.Add(t.service.env.ComputeBackoff(authorizeRetryInterval,
-				maxAuthorizeRetryInterval, retryCount))
+			backoff := t.service.env.ComputeBackoff(authorizeRetryInterval, maxAuthorizeRetryInterval, retryCount)
+			child.nextAuthorizeAt = now.Add(backoff + t.service.endpoint.GetRetryDelay())
 		}
 		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}

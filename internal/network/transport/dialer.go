@@ -140,7 +140,7 @@ func (d *dialer) unregisterIndex() {
 
 func (d *dialer) enterPhase(phase dialPhase, packet []byte) {
 	d.phase, d.packet, d.retryInterval = phase, packet, initialRetryInterval
-	if !d.session.endpoint.isUrgent() {
+	if !d.session.endpoint.IsUrgent() {
 		// Copies that cannot have been answered yet would lengthen the queue that delays the answer.
 		d.retryInterval = min(max(d.retryInterval, 4*d.session.RoundTripTime()), maxInitialRetryInterval)
 	}
@@ -149,7 +149,7 @@ func (d *dialer) enterPhase(phase dialPhase, packet []byte) {
 
 func (d *dialer) transmit() {
 	e := d.session.endpoint
-	if d.phase == phaseInitiating && e.isUrgent() {
+	if d.phase == phaseInitiating && e.IsUrgent() {
 		d.packet[urgencyOffset] = urgencyHigh
 	} else if d.phase == phaseInitiating && d.packet[urgencyOffset] == 0 {
 		d.packet[urgencyOffset] = machine.UrgencyNone
@@ -172,7 +172,7 @@ func (d *dialer) transmit() {
 // maxRetryInterval, unless they are urgent or queued. Otherwise they would be half of the datagrams of a mass connection.
 func (d *dialer) trySpendRetry() bool {
 	e := d.session.endpoint
-	if e.isUrgent() || d.isWaiting() || e.now().Sub(d.firstSentAt) < promptRetryDuration {
+	if e.IsUrgent() || d.isWaiting() || e.now().Sub(d.firstSentAt) < promptRetryDuration {
 		return true
 	}
 	if e.now() < e.nextSharedRetryAt {
@@ -194,8 +194,8 @@ func (s *Session) IsHandshakeQueued() bool {
 	return s.IsDialed() && s.dialer.isWaiting() && s.endpoint.now().Sub(s.dialer.cookieAt) < maxQueuedSilence
 }
 
-// isUrgent reports whether this endpoint's handshakes precede those of the handsets that only listen.
-func (e *Endpoint) isUrgent() bool {
+// IsUrgent reports whether this endpoint's handshakes precede those of the handsets that only listen.
+func (e *Endpoint) IsUrgent() bool {
 	return e.isServer || e.config.Credentials.Role != identity.RoleCrew || e.now() < e.urgentUntil
 }
 

@@ -14,8 +14,8 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// contactTimeout is the silence of all peers, in three heartbeats, that makes a server without replicas unready.
-const contactTimeout = 3 * time.Second
+// A server without replicas is unready once all peers have been silent for maxSilentHeartbeatCount intervals.
+const maxSilentHeartbeatCount = 3
 
 // resumptionDelay covers the messages that waited during a pause of the process, and the news that peers send after it.
 const resumptionDelay = 500 * time.Millisecond
@@ -63,6 +63,7 @@ func (s *Service) checkContact() error {
 			return fmt.Errorf("the replica of range %d reaches no leader with a majority", local.ID())
 		}
 	}
+	contactTimeout := maxSilentHeartbeatCount * s.Overlay.GetHeartbeatInterval()
 	isSilent := s.env.Scheduler.Since(s.Overlay.GetLastContact()) > contactTimeout
 	if len(localRanges) == 0 && isSilent && len(s.Overlay.ListPeers()) > 0 {
 		return fmt.Errorf("no other server has answered for %s", contactTimeout)

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,28 @@ func TestMassFailureFreezesPlacementUntilServersAreRemoved(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	require.False(t, survivors[1].Node.Overlay.IsMassFailure())
 	require.Positive(t, countChanges())
+}
+
+// BenchmarkMassConnection starts all handsets within one second. The servers' cores need over 30 s for their handshakes.
+func BenchmarkMassConnection(b *testing.B) {
+	cluster, err := sim.NewCluster(sim.Config{
+		Seed: *defaultSeed, ServerCount: 100, SiteCount: 5, RangeCount: 400, SiteCoreCount: 1, SiteDelay: 20 * time.Millisecond,
+		HandsetLink: sim.StormLink, Acceleration: sim.Acceleration{StubsCryptography: true},
+	})
+	require.NoError(b, err)
+	groups, err := cluster.StoreCrews(12_000)
+	require.NoError(b, err)
+	cluster.RunFor(time.Minute) // The sessions of the provisioning expire.
+	cluster.LimitServers(600)
+	cluster.StartCrews(groups, time.Second)
+	duration := time.Second
+	cluster.RunFor(duration)
+	isUnconnected := func(member *sim.Handset) bool { return !member.IsReceiving() }
+	for ; slices.ContainsFunc(cluster.Handsets, isUnconnected); duration += time.Second {
+		require.Less(b, duration, 5*time.Minute)
+		cluster.RunFor(time.Second)
+	}
+	b.ReportMetric(duration.Seconds(), "simulated-s")
 }
 
 // BenchmarkBackgroundLoad reports what a server watches and sends, with 20 handsets per server that never talk.

@@ -13,7 +13,6 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
-	"ringtalk/internal/network/transport"
 	"ringtalk/internal/recording"
 	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/server/node"
@@ -132,7 +131,6 @@ func (s *Server) startNode() {
 			cluster.OnRangeChange(s, rangeID)
 		}
 	})
-	s.Node.Endpoint.OnEstablished(func(*transport.Session) { s.ChargeHandshake() })
 	if s.sessionList != nil {
 		requireSuccess(s.Node.Endpoint.ReportLostSessions(s.sessionList))
 	}

@@ -3,6 +3,8 @@ package simnet
 import (
 	"slices"
 	"time"
+
+	"ringtalk/internal/base/machine"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	// The costs of a wake-up and of a handshake on a shared CPU, in datagrams.
 	wakeUpCost    = 2
 	handshakeCost = 10
+	// The type and the random index of the dialer identify the copies of a handshake's packet.
+	handshakeIDSize = 5
 )
 
 // CPU is a set of cores that several hosts of one site share in round-robin order. A host waits for a core before each
@@ -31,6 +35,8 @@ type task struct {
 	// isRunnable is set while the task is in the run queue or on a core.
 	isRunnable bool
 	queuedAt   time.Duration
+	// handshakes has those whose cost has been charged.
+	handshakes map[[handshakeIDSize]byte]bool
 }
 
 // AddCPU returns coreCount cores for the hosts of site.
@@ -41,7 +47,7 @@ func (n *Network) AddCPU(site string, coreCount int) *CPU {
 // ShareCPU makes the host run on cpu. SetCapacity then gives the rate of one core.
 func (h *Host) ShareCPU(cpu *CPU) {
 	h.Stall(0)
-	h.processor.cpu, h.processor.task = cpu, &task{host: h}
+	h.processor.cpu, h.processor.task = cpu, &task{host: h, handshakes: map[[handshakeIDSize]byte]bool{}}
 }
 
 // GetRunQueueDelay returns how long another thread of the host would now wait for a core.
@@ -128,9 +134,15 @@ func (h *Host) runSharedIteration() {
 	h.runIteration()
 }
 
-// ChargeHandshake adds the cost of a handshake's public-key operations, if the host shares a CPU.
-func (h *Host) ChargeHandshake() {
-	if h.processor != nil && h.processor.cpu != nil {
+// chargeHandshake adds the cost of a handshake's public-key operations if the host shares a CPU, and sends datagram
+// as its first packet of one. The peer may never complete that handshake.
+func (h *Host) chargeHandshake(datagram []byte) {
+	if h.processor == nil || h.processor.cpu == nil || len(datagram) < handshakeIDSize ||
+		datagram[0] != machine.InitiationType && datagram[0] != machine.ResponseType {
+		return
+	}
+	if id := [handshakeIDSize]byte(datagram); !h.processor.task.handshakes[id] {
+		h.processor.task.handshakes[id] = true
 		h.chargeCost(handshakeCost)
 	}
 }

@@ -77,6 +77,7 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 	local.fingerprint = (local.fingerprint ^ uint64(local.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) *
 		fnvPrime
 
+	source.chargeHandshake(datagram)
 	limitWait, isWithinLimit := source.PacketLimit.Transmit(local.now)
 	delay := n.BaseDelay + max(source.chargeCost(1), limitWait)
 	if !isWithinLimit {
