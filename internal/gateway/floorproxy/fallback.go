@@ -40,5 +40,5 @@ func (p *Proxy) Redirect(group string, tone Tone) {
 	p.updatePress()
 }
 
-// IsHearingBurst reports whether another handset's burst is in progress.
-func (p *Proxy) IsHearingBurst() bool { return p.talkerBurst.Token != 0 }
+// GetHeardBurst returns the EventBurstStarted of another handset's burst in progress, or the zero event.
+func (p *Proxy) GetHeardBurst() client.Event { return p.talkerBurst }

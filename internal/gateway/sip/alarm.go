@@ -50,9 +50,9 @@ func hasEmergencyPriority(invite *sip.Request) bool {
 	})
 }
 
-// outlastsRefusal keeps an emergency call whose group refuses it.
-func (c *call) outlastsRefusal(event client.Event) bool {
-	return c.isEmergency && event.Type == client.EventJoinRefused
+// outlastsRefusal keeps an emergency call whose group refuses it, and a call whose incident has closed.
+func (c *call) outlastsRefusal(listener *groupListener, event client.Event) bool {
+	return c.isEmergency && event.Type == client.EventJoinRefused || c.account.isIncidentRefusal(listener, event)
 }
 
 // raiseAlarm raises an alarm and starts to save it. It depends on no call, and also works during the shutdown.
@@ -126,16 +126,29 @@ type callHandset struct {
 	*client.Handset
 	account  *sharedHandset
 	listener *groupListener
-	// alarmGroups has the group of the call, and its group before a move if an open alarm remains there.
+	// alarmGroups has the group of the call, the incidents that it has followed, and its group before a move if an open
+	// alarm remains there.
 	alarmGroups []string
 }
 
 // WithdrawAlarms affects no alarm of another group, which may belong to another caller of the account.
-func (h callHandset) WithdrawAlarms() (err error) {
+func (h callHandset) WithdrawAlarms() error {
+	var results []error
 	for _, group := range h.alarmGroups {
-		err = errors.Join(err, h.account.withdrawAlarms(group))
+		if err := h.account.withdrawAlarms(group); !errors.Is(err, errNoAlarm) {
+			results = append(results, err)
+		}
 	}
-	return err
+	if len(results) == 0 {
+		return errNoAlarm
+	}
+	return errors.Join(results...)
+}
+
+func (h *callHandset) addAlarmGroup(group string) {
+	if !slices.Contains(h.alarmGroups, group) {
+		h.alarmGroups = append(h.alarmGroups, group)
+	}
 }
 
 func (h callHandset) RaiseAlarm(group string) (client.Alarm, error) {

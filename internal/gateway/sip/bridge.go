@@ -40,6 +40,8 @@ type bridge struct {
 	// hasEmergency means that this call, and not only another of its account, has raised an alarm.
 	hasEmergency bool
 	fallback     client.Fallback
+	// incidents are those of the account, oldest first.
+	incidents []client.Membership
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
@@ -91,7 +93,7 @@ func (b *bridge) run(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			b.updateState(func() {
-				b.followFallback()
+				b.updateRedirection()
 				b.proxy.Tick()
 				b.sendAudioPacket(b.downlink.GeneratePacket(time.Now()))
 			})
@@ -141,6 +143,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	defer b.mutex.Unlock()
 	b.handset, b.listener = &callHandset{handset, b.account, listener, []string{b.proxy.AlarmGroup}}, listener
 	b.proxy.Handset, b.isRunning, b.fallback = b.handset, true, handset.Selection().Fallback
+	b.incidents = handset.Profile().Incidents
 	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
 	b.reportHearing()
 }
@@ -199,10 +202,13 @@ func (b *bridge) handleEvent(event client.Event) {
 			b.proxy.HandleEvent(event)
 		}
 		b.continueEmergency()
-		if event.Type == client.EventFallbackChanged {
+		switch event.Type {
+		case client.EventFallbackChanged:
 			b.fallback = b.handset.Selection().Fallback
+		case client.EventProfileChanged:
+			b.incidents = b.handset.Profile().Incidents
 		}
-		b.followFallback()
+		b.updateRedirection()
 	})
 }
 

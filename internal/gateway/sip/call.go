@@ -134,7 +134,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 	listener.onEvent = func(event client.Event) {
 		if event.Type == client.EventJoined {
 			signalJoined()
-		} else if err := findPermanentRefusal(event); err != nil && !c.outlastsRefusal(event) {
+		} else if err := findPermanentRefusal(event); err != nil && !c.outlastsRefusal(listener, event) {
 			listener.cancel(err)
 		}
 		c.bridge.handleEvent(event)
@@ -146,9 +146,11 @@ func (c *call) joinGroup() (*groupListener, error) {
 	}
 	c.bridge.setHandset(handset, listener)
 	c.announceAlarm(handset)
-	err = handset.Join(c.group)
+	if err = handset.Join(c.group); c.account.isHeardByOtherCall(listener) {
+		signalJoined()
+	}
 	c.account.resumeQueuedSpeech(listener)
-	c.bridge.updateState(c.bridge.followFallback)
+	c.bridge.updateState(c.bridge.updateRedirection)
 	if c.isEmergency {
 		c.bridge.beginEmergency()
 		// The call is answered without waiting for a server, and hears the group once it is admitted.

@@ -52,6 +52,9 @@ type Account struct {
 	Password        string `yaml:"password"`
 	// VoiceThresholdDBFS, unless it is zero, makes louder audio request the floor.
 	VoiceThresholdDBFS float64 `yaml:"voice_threshold_dbfs"`
+	// FollowsIncidents moves a call into each incident of the account. It is off because the caller then no longer hears
+	// the dialed group. Turn it on for a phone or a radio gateway. See journal/sip-gateway.md.
+	FollowsIncidents bool `yaml:"follow_incidents"`
 }
 
 // LoadConfig reads a YAML file. An unknown key is an error, and paths are relative to the file.

@@ -1,33 +1,53 @@
 package sip
 
 import (
+	"cmp"
+
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/floorproxy"
 )
 
-// followFallback moves the call to its site's fallback group while that replaces its own, and back between two bursts.
-// It runs with each tick and event, and requires b.mutex.
-func (b *bridge) followFallback() {
-	own, isAway := b.listener.ownGroup, b.listener.isInFallback
-	if !isAway {
-		own = b.proxy.Group
-	}
-	if isAway && b.proxy.IsIdle() {
+// updateRedirection moves the call to an incident, or to the fallback group that replaces its own, and back. It runs
+// with each tick and event, and requires b.mutex.
+func (b *bridge) updateRedirection() {
+	own, previous := b.listener.ownGroup, b.proxy.Group
+	if !b.listener.isRedirected {
+		own = previous
+	} else if b.proxy.IsIdle() {
 		b.account.releaseFallbackPress(b.listener)
 	}
-	group, tone := own, floorproxy.ToneReturned
-	if b.fallback.Replaces(own) {
-		group, tone = b.fallback.Group, floorproxy.ToneFallback
-	}
-	isFinished := !isAway || b.proxy.IsIdle() && (!b.proxy.IsHearingBurst() || b.fallback.Group != b.proxy.Group)
-	if group == b.proxy.Group || b.hasEnded || !isFinished || !b.proxy.CanRedirect() ||
-		!b.account.redirectListener(b.listener, group, own) {
+	if b.hasEnded {
 		return
 	}
-	b.account.logger.Info("a fallback moved the call", "group", group, "previous", b.proxy.Group)
-	b.proxy.Redirect(group, tone)
+	group := cmp.Or(b.selectIncident(), own)
+	if b.fallback.Replaces(group) {
+		group = b.fallback.Group
+	}
+	if group == previous || !b.canMoveTo(group) || !b.account.redirectListener(b.listener, group, own) {
+		return
+	}
+	b.account.logger.Info("the call moved", "group", group, "previous", previous)
+	b.proxy.Redirect(group, floorproxy.SelectMoveTone(previous, group))
+	if !wire.GroupID(group).IsFallbackGroup() && group != b.proxy.AlarmGroup {
+		b.proxy.AlarmGroup = getAlarmGroup(group)
+		b.handset.addAlarmGroup(b.proxy.AlarmGroup)
+	}
 	b.reportHearing()
+}
+
+// canMoveTo keeps queued speech in its group, unless that is cut off. A move ends no emergency that the caller hears,
+// and no burst of a fallback group.
+func (b *bridge) canMoveTo(group string) bool {
+	previous, heard := b.proxy.Group, b.proxy.GetHeardBurst()
+	switch {
+	case wire.GroupID(previous).IsFallbackGroup():
+		return b.proxy.IsIdle() && (heard.Token == 0 || b.fallback.Group != previous)
+	case wire.GroupID(group).IsFallbackGroup():
+		return b.proxy.CanRedirect()
+	}
+	isClosed := b.listener.isRedirected && !b.hasIncident(previous)
+	return b.proxy.IsIdle() && (heard.Priority != client.PriorityEmergency || isClosed)
 }
 
 // redirectListener makes listener hear group, which other calls of the account may hear too. It keeps its entry and its
@@ -43,10 +63,13 @@ func (s *sharedHandset) redirectListener(listener *groupListener, group, own str
 	} else if connection.handset.Join(group) != nil {
 		return false
 	}
-	if listener.isInFallback {
+	if group != own && !wire.GroupID(group).IsFallbackGroup() {
+		connection.handset.SetGroupMuted(own, true)
+	}
+	if listener.isRedirected {
 		connection.leaveGroup(listener)
 	}
-	listener.group, listener.ownGroup, listener.isInFallback = group, own, group != own
+	listener.group, listener.ownGroup, listener.isRedirected = group, own, group != own
 	if len(connection.listOtherListeners(listener)) > 0 {
 		go listener.onEvent(client.Event{Type: client.EventJoined, Group: group}) // A second Join has no event.
 	}

@@ -38,10 +38,12 @@ type groupListener struct {
 	bridge *bridge
 	// isRestored means that the listener must not replace another.
 	isRestored bool
-	// isInFallback means that group is a fallback group. The listener's entry is then that of ownGroup.
-	isInFallback bool
+	// isRedirected means that group is a fallback group or an incident. The listener's entry is then that of ownGroup.
+	isRedirected bool
 	ownGroup     string
 	isMuted      bool
+	// incident is the one that the call follows, or is about to.
+	incident string
 
 	connection *handsetConnection
 	detached   chan struct{}
@@ -128,7 +130,7 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	connection := listener.connection
-	if connection.leaveGroup(listener); listener.isInFallback {
+	if connection.leaveGroup(listener); listener.isRedirected {
 		connection.handset.Leave(listener.ownGroup)
 		delete(connection.listeners, listener.ownGroup)
 	} else {

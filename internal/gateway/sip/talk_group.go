@@ -12,6 +12,7 @@ func (b *bridge) beginEmergency() string {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.hasEmergency = true; b.isRunning {
+		b.updateRedirection()
 		b.leaveReceiveOnlyGroup()
 	}
 	return b.proxy.Group
@@ -33,7 +34,7 @@ func (b *bridge) hasActiveAlarm() bool {
 // leaveReceiveOnlyGroup moves the call to a group in which its account may talk, if any. It requires b.mutex.
 func (b *bridge) leaveReceiveOnlyGroup() {
 	profile, previous := b.handset.Profile(), b.proxy.Group
-	if !profile.IsReceiveOnly(previous) || b.hasEnded || !b.proxy.IsIdle() {
+	if !profile.IsReceiveOnly(previous) || b.hasEnded || b.listener.isRedirected || !b.proxy.IsIdle() {
 		return
 	}
 	hasAlarm, group := b.hasActiveAlarm(), b.account.moveListener(b.listener, profile.ListTalkGroups())

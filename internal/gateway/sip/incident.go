@@ -1,0 +1,61 @@
+package sip
+
+import (
+	"slices"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/wire"
+)
+
+// selectIncident returns the incident that the call should be in, or the empty string. A caller with an emergency
+// must be able to talk. It requires b.mutex.
+func (b *bridge) selectIncident() string {
+	if !b.account.settings.FollowsIncidents {
+		return ""
+	}
+	var candidates []string
+	for _, incident := range slices.Backward(b.incidents) {
+		if !b.fallback.Replaces(incident.Name) && (!incident.ReceiveOnly || !b.hasEmergency) {
+			candidates = append(candidates, incident.Name)
+		}
+	}
+	return b.account.claimIncident(b.listener, candidates)
+}
+
+// claimIncident returns the first of candidates that no other call of the account has dialed or claimed, because a
+// handset has only one press in each group.
+func (s *sharedHandset) claimIncident(listener *groupListener, candidates []string) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	listener.incident = ""
+	for _, candidate := range candidates {
+		isTaken := false
+		for ownGroup, other := range listener.connection.listeners {
+			isTaken = isTaken || other != listener && (ownGroup == candidate || other.incident == candidate)
+		}
+		if !isTaken {
+			listener.incident = candidate
+			break
+		}
+	}
+	return listener.incident
+}
+
+func (b *bridge) hasIncident(group string) bool {
+	return slices.ContainsFunc(b.incidents, func(open client.Membership) bool { return open.Name == group })
+}
+
+// isIncidentRefusal reports whether event only says that an incident which the listener has followed is over.
+func (s *sharedHandset) isIncidentRefusal(listener *groupListener, event client.Event) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return event.Type == client.EventJoinRefused && !wire.GroupID(event.Group).IsFallbackGroup() &&
+		s.settings.FollowsIncidents && listener.connection.listeners[event.Group] != listener
+}
+
+// isHeardByOtherCall reports whether another call has already joined the listener's group. A second Join has no event.
+func (s *sharedHandset) isHeardByOtherCall(listener *groupListener) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(listener.connection.listOtherListeners(listener)) > 0
+}
