@@ -27,7 +27,7 @@ const (
 	// callCheckInterval is the resolution of the three above.
 	callCheckInterval = time.Second
 	// attemptsPerCallServer is how many unanswered requests precede a change of server.
-	attemptsPerCallServer = 3
+	attemptsPerCallServer = 2
 )
 
 // Errors of StartCall.

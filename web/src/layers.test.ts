@@ -17,6 +17,7 @@ const LAYERS = [
   "core/reception", // Live audio, and the reports of what was played.
   "core/floor", // Presses, and the page's own bursts.
   "core/order", // The orders that the page has heard or given.
+  "core/call", // The start of private calls, and their missed bursts.
   "core", // The session, which connects all of the above.
   "view", // The shown states and texts.
   "ui", // The handset's components.

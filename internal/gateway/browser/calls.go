@@ -61,6 +61,9 @@ func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error
 	case "renew":
 		return s.admin.callAPI(ctx, http.MethodPost, httpapi.RenewalPath, call.BearerToken, []byte(call.Content))
 	}
+	if call.Path == startCallPath {
+		return s.startPrivateCall(ctx, call.Body)
+	}
 	// After an outage, TCP delivers a change that the page has abandoned, and the page's close frame only later.
 	if call.Method != http.MethodGet {
 		if err := s.page.confirmPresence(ctx); err != nil {

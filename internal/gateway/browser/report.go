@@ -48,6 +48,11 @@ func (s *session) reportEvent(event client.Event) {
 	case client.EventProfileChanged:
 		s.reportProfile()
 		return
+	case client.EventCallsChanged:
+		s.selectionMutex.Lock()
+		defer s.selectionMutex.Unlock()
+		s.reportProfileLocked()
+		return
 	case client.EventFallbackChanged:
 		s.page.sendMessage(gatewayMessage{"type": "fallback", "fallback": s.handset.Selection().Fallback})
 		return
@@ -100,5 +105,6 @@ func (s *session) reportProfileLocked() {
 		"type": "profile", "role": profile.Role, "groups": groups, "receiveOnly": receiveOnly,
 		"selection": selection, "revision": s.selectionRevision, "priorityLimits": priorityLimits,
 		"version": fmt.Sprintf("%016x%016x", profile.Generation, profile.Version), "endedGroups": endedGroups,
+		"calls": describePrivateCalls(profile.Calls, selection.Calls),
 	})
 }

@@ -16,6 +16,8 @@ export const TONES = {
   alarmSent: { waveform: "sine", noteSeconds: 0.06, frequencies: [523, 0, 523] },
   acknowledged: { waveform: "sine", noteSeconds: 0.18, frequencies: [523, 659, 784] },
   order: { waveform: "triangle", noteSeconds: 0.1, frequencies: [1175, 0, 1175, 0, 1568] },
+  privateCall: { waveform: "sine", noteSeconds: 0.05, frequencies: [1760, 1320, 1760] },
+  callEnded: { waveform: "sine", noteSeconds: 0.09, frequencies: [1320, 880, 660] },
   emergency: { waveform: "square", noteSeconds: 0.06, frequencies: [1400, 950, 1400, 950] },
 } as const;
 

@@ -1,6 +1,7 @@
 import type { RefObject } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Alarm, AlarmLocation } from "../core/protocol/protocol";
+import { CallButton } from "../ui/CallButton";
 import { ErrorBoundary } from "../ui/ErrorBoundary";
 import { useSettled } from "../ui/settling";
 import { formatGroupName } from "../view/fallback_view";
@@ -45,6 +46,8 @@ export function AlarmRow({ alarm, ...context }: ConsoleContext & { alarm: Alarm 
   useEffect(() => {
     if (alarm.state === "stored" && isOnScreen) board.markShown(alarm);
   }, [sequence, alarm.state, isOnScreen, session.pool.primary]);
+  // A second line of buttons would push other alarms off the screen. An acknowledged alarm has the button too.
+  const hasRoomForCall = matchMedia("(min-width: 480px)").matches;
   const isAcknowledging = board.isAcknowledging(alarm);
   return (
     <div class="row alarm-row" role="alert" data-withdrawn={alarm.isWithdrawn}>
@@ -53,6 +56,7 @@ export function AlarmRow({ alarm, ...context }: ConsoleContext & { alarm: Alarm 
         {alarm.isWithdrawn && <span class="badge">Withdrawn</span>}
         <AlarmOrigin alarm={alarm} />
       </div>
+      {hasRoomForCall && <CallButton session={session} handset={alarm.handset} isEnabled={isSettled} />}
       <ListenButton {...context} alarm={alarm} isEnabled={isSettled} />
       <button
         ref={acknowledgeButton}

@@ -1,4 +1,4 @@
-import { Lock } from "lucide-preact";
+import { Headset, Lock } from "lucide-preact";
 import { useEffect, useState } from "preact/hooks";
 import { Dialog } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
@@ -28,6 +28,7 @@ export function MemberDialog(props: ConsoleContext & { handset: string; onClose:
       (error: unknown) => setAnswer({ error: describeError(error) }),
     );
   }, []);
+  const ownName = session.account.name;
   const isLocked = profile.home_group !== undefined && (profile.is_selection_locked ?? false);
   const action = {
     label: "Save profile",
@@ -60,6 +61,18 @@ export function MemberDialog(props: ConsoleContext & { handset: string; onClose:
           >
             <Lock /> Lock the selection
           </button>
+          {handset !== ownName && (
+            <button
+              class="button"
+              aria-pressed={profile.dispatcher === ownName}
+              title={`Its Call button reaches ${profile.dispatcher ?? "nobody"}.`}
+              onClick={() =>
+                setProfile({ ...profile, dispatcher: profile.dispatcher === ownName ? undefined : ownName })
+              }
+            >
+              <Headset /> I am its dispatcher
+            </button>
+          )}
         </>
       )}
     </Dialog>

@@ -1,5 +1,6 @@
 import { readClock } from "../core/base/clock";
 import { sortByName } from "../core/base/search";
+import { CallButton } from "../ui/CallButton";
 import { SearchList } from "../ui/SearchList";
 import type { Member } from "./api_types";
 import type { ConsoleContext } from "./context";
@@ -57,6 +58,7 @@ export function MemberList(props: ConsoleContext & { label: string; members: Mem
               {contactAt !== undefined && `, last contact ${formatAge(readClock() - contactAt)} ago`}
             </small>
           </button>
+          <CallButton session={props.session} handset={handset} />
         </span>
       )}
     />

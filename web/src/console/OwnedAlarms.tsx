@@ -1,5 +1,6 @@
 import { useRef, useState } from "preact/hooks";
 import { getAlarmKey, type Alarm } from "../core/protocol/protocol";
+import { CallButton } from "../ui/CallButton";
 import { Dialog } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
 import { useSettled } from "../ui/settling";
@@ -46,6 +47,7 @@ function OwnedAlarmRow({ alarm, ...context }: AlarmProps) {
     <div class="row card owned-row">
       <AlarmSummary {...context} alarm={alarm} maxNoteCount={1} />
       <div class="row">
+        <CallButton session={context.session} handset={alarm.handset} isEnabled={isSettled} />
         <ListenButton {...context} alarm={alarm} isEnabled={isSettled} />
         <button ref={lastButton} class="button" onClick={() => showDialog(false)}>
           Notes{noteCount > 0 && ` (${noteCount})`}

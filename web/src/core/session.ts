@@ -8,6 +8,7 @@ import { MissingKeyError, signDelegation } from "./account/identity";
 import { AlarmCenter } from "./alarm/alarm_center";
 import { readClock } from "./base/clock";
 import { OtherTabs } from "./base/other_tabs";
+import { PrivateCalls } from "./call/private_calls";
 import type { Connection, ConnectionListener } from "./connection/connection";
 import { ConnectionPool } from "./connection/connection_pool";
 import { BurstOutcomes } from "./floor/burst_outcomes";
@@ -50,6 +51,7 @@ export class Session implements ConnectionListener, MembershipListener {
   readonly outcomes: BurstOutcomes;
   readonly heardOrders: HeardOrders;
   readonly givenOrders: GivenOrders;
+  readonly privateCalls: PrivateCalls;
   status: "connecting" | "online" | "offline" = "connecting";
   /** True from an outage until a press could be granted again. A connection alone does not show that. */
   isRecovering = false;
@@ -87,8 +89,14 @@ export class Session implements ConnectionListener, MembershipListener {
     this.outcomes = new BurstOutcomes(account);
     this.heardOrders = new HeardOrders(account, this.membership, this.pool);
     this.givenOrders = new GivenOrders(account, this.pool);
-    this.membership.onChoice = () => this.heardOrders.skipReadBack();
+    this.membership.onChoice = () => this.returnToSelection();
     this.reception = new Reception(account, this.membership, speaker);
+    this.privateCalls = new PrivateCalls(
+      account,
+      this.membership.calls,
+      this.reception.catchUp.tokens,
+      this.pool,
+    );
     this.alarms = new AlarmCenter(account.name, this.pool, this, signal);
     this.transmitter = new Transmitter(
       microphone,
@@ -136,6 +144,10 @@ export class Session implements ConnectionListener, MembershipListener {
 
   /** The group of the next press. Equals client.Selection.GetTalkGroup. */
   get talkGroup(): string | undefined {
+    return this.membership.calls.current?.group ?? this.groupAfterCall;
+  }
+
+  get groupAfterCall(): string | undefined {
     const { fallback, selection } = this.membership;
     return fallback.redirect(this.heardOrders.findAwaitedReadBack()?.group ?? selection.selected);
   }
@@ -157,6 +169,12 @@ export class Session implements ConnectionListener, MembershipListener {
     this.pressControl(control, this.membership.isDispatcher ? Priority.high : Priority.normal);
   }
 
+  /** Moves Talk to a private call with peer, or rejects with a text for the user. */
+  async startCall(peer: string): Promise<void> {
+    if (await this.privateCalls.startCall(peer)) this.playTone("privateCall");
+    this.notifyChange();
+  }
+
   /** Is pressTalk for an order. */
   pressOrder(control: string): void {
     this.pressControl(control, Priority.high, true);
@@ -164,7 +182,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   /** Raises an alarm, which needs no group, connection or floor, and with a control pre-empts like pressTalk. */
   pressEmergency(control: string | undefined): void {
-    this.heardOrders.skipReadBack();
+    this.returnToSelection();
     this.membership.selectEmergencyGroup();
     this.alarms.raiseAlarm(this.membership.talkGroup ?? "");
     if (control === undefined) return;
@@ -270,8 +288,15 @@ export class Session implements ConnectionListener, MembershipListener {
     this.nextRefreshAt = 0;
   }
 
+  private returnToSelection(): void {
+    this.privateCalls.endCall();
+    this.heardOrders.skipReadBack();
+  }
+
   private pressControl(control: string, priority: Priority, requestsOrder = false): void {
-    if (this.talkGroup) this.transmitter.pressButton(control, this.talkGroup, priority, requestsOrder);
+    // Speech that is meant for a private call must not reach the group.
+    if (this.privateCalls.pendingPeer !== undefined) this.playTone("refused");
+    else if (this.talkGroup) this.transmitter.pressButton(control, this.talkGroup, priority, requestsOrder);
   }
 
   private handlePressChange(press: Press): void {
@@ -304,6 +329,8 @@ export class Session implements ConnectionListener, MembershipListener {
     const { tokens } = this.reception.catchUp;
     const lastTokens = new Map(this.account.lastTokens);
     const previousIncidents = this.membership.selection.incidents ?? [];
+    if (profile.calls !== undefined && !this.membership.isOutdated(profile))
+      for (const group of this.privateCalls.applyCalls(profile.calls ?? [])) this.requestMissedBursts(group);
     this.membership.applyProfile(profile);
     this.reception.monitoredTokens.handleProfile(profile);
     for (const { group } of previousIncidents) {
@@ -343,11 +370,13 @@ export class Session implements ConnectionListener, MembershipListener {
     this.transmitter.bursts.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);
     this.updateOrders();
+    this.membership.calls.checkTimeouts(press?.isOpen ? press.group : undefined);
     if (readClock() < this.nextRefreshAt) return;
     this.reception.catchUp.saveChanges(readClock());
     this.membership.expireChanges();
     const { monitoredTokens } = this.reception;
     if (this.pool.primary) monitoredTokens.applyFloors(this.pool.primary);
+    if (this.pool.primary?.isUsable) void this.privateCalls.checkEndedCall(this.pool.primary);
     this.floors.updateWatches(monitoredTokens.listDepartedGroups());
     void this.otherTabs.queryLocks(() => this.reportOtherTabs());
     void this.names.fetchRequestedNames();
@@ -373,6 +402,8 @@ export class Session implements ConnectionListener, MembershipListener {
     const replay = this.speaker.replay.current;
     if (replay?.phase === "playing" && replay.recording.isOrder && catchUp.isMissed(replay.recording))
       this.heardOrders.notePlaying(replay.recording);
+    const awaited = this.membership.calls.current && this.heardOrders.findAwaitedReadBack();
+    if (awaited && this.heardOrders.isPlaying(awaited)) this.membership.calls.endCall();
     if (this.status !== "online") return;
     void this.heardOrders.sendAnswers();
     this.givenOrders.pollStatuses();

@@ -1,8 +1,10 @@
+import { isCallGroup } from "../core/group/call_groups";
 import type { Session } from "../core/session";
-import { formatGroupName } from "../view/fallback_view";
+import { describeGroupName } from "../view/call_view";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
-import { describeLatestActivity } from "../view/page_view";
+import { describeLatestActivity, findLastBurst } from "../view/page_view";
 import { formatTime } from "../view/text";
+import { CallButton } from "./CallButton";
 import { LevelMeter } from "./LevelMeter";
 
 /** Shows one group: that of the press, the one being heard, the one being replayed, or the selected one. */
@@ -14,7 +16,7 @@ export function Display({ session }: { session: Session }) {
     return (
       <div class="display" data-state="replay">
         <div class="display-heading">
-          <h1>{formatGroupName(replay.recording.group)}</h1>
+          <h1>{describeGroupName(session, replay.recording.group)}</h1>
           <span class="badge recording">Recording</span>
         </div>
         <p class="display-floor">{session.names.lookUpTalker(replay.recording)}</p>
@@ -45,8 +47,10 @@ export function Display({ session }: { session: Session }) {
   return (
     <div class="display" data-state={view.state}>
       <div class="display-heading">
-        <h1>{formatGroupName(group)}</h1>
-        {session.membership.isBroadcast(group) ? (
+        <h1>{describeGroupName(session, group)}</h1>
+        {isCallGroup(group) ? (
+          <span class="badge private">Private</span>
+        ) : session.membership.isBroadcast(group) ? (
           <span class="badge broadcast">Broadcast</span>
         ) : (
           group !== getTalkGroup(session) && <span class="badge">Scan</span>
@@ -63,6 +67,9 @@ export function Display({ session }: { session: Session }) {
       <p class={`display-detail ${showsActivity && activity.isWarning ? "error" : "muted"}`} role="status">
         {showsActivity ? activity.text : view.detail}
       </p>
+      {!isCallGroup(group) && !session.transmitter.press?.isOpen && (
+        <CallButton session={session} handset={findLastBurst(session, group)?.talker} />
+      )}
       <LevelMeter analyser={isTalking ? session.microphone.analyser : outputAnalyser} state={view.state} />
     </div>
   );

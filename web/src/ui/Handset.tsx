@@ -1,5 +1,6 @@
 import { Lock, Radar } from "lucide-preact";
 import type { Session } from "../core/session";
+import { CallButton } from "./CallButton";
 import { GroupBadge, GroupCard, useScanToggle } from "./GroupCard";
 import { History } from "./History";
 import { SearchList } from "./SearchList";
@@ -7,8 +8,12 @@ import { Workspace } from "./Workspace";
 
 /** The crew view. */
 export function Handset({ session }: { session: Session }) {
+  const { dispatcher } = session.membership.assigned;
   const groups = (
     <section class="section" aria-label="Groups">
+      <CallButton session={session} handset={dispatcher}>
+        Call your dispatcher
+      </CallButton>
       <SearchList
         label="groups"
         source={session.membership.groups}

@@ -8,8 +8,9 @@ import { getBurstKey } from "../core/recording/catch_up";
 import { listRecordings, REFUSAL_TEXTS, type RecordedFrames } from "../core/recording/recordings";
 import { replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
-import { formatGroupName } from "../view/fallback_view";
+import { describeGroupName } from "../view/call_view";
 import { formatTime } from "../view/text";
+import { CallButton } from "./CallButton";
 import { SearchList, type PageFetcher } from "./SearchList";
 import { useReportOutcome } from "./Toast";
 import { useRecordingRevision } from "./recording_revision";
@@ -28,7 +29,7 @@ const LOST_HISTORY_TEXT = "Some recordings may have been lost together with thei
 /** The bursts that this handset missed, and the recordings of one group, at first the selected one. */
 export function History({ session }: { session: Session }) {
   const { catchUp } = session.reception;
-  const { groups, formerGroups, selection } = session.membership;
+  const { groups, formerGroups, selection, calls } = session.membership;
   const [chosenGroup, setChosenGroup] = useState<string>();
   const listedGroup = chosenGroup ?? selection.selected ?? formerGroups[0];
   const revision = useRecordingRevision(session, listedGroup ?? "");
@@ -81,8 +82,17 @@ export function History({ session }: { session: Session }) {
           <label class="history-group">
             <h2>Recordings of</h2>
             <select value={listedGroup} onChange={(event) => setChosenGroup(event.currentTarget.value)}>
-              <GroupOptions label="Your groups" groups={groups} />
-              <GroupOptions label="Closed incidents and former groups" groups={formerGroups} />
+              <GroupOptions session={session} label="Your groups" groups={groups} />
+              <GroupOptions
+                session={session}
+                label="Private calls"
+                groups={calls.recent.map(({ group }) => group)}
+              />
+              <GroupOptions
+                session={session}
+                label="Closed incidents and former groups"
+                groups={formerGroups}
+              />
             </select>
           </label>
           <SearchList
@@ -102,13 +112,13 @@ export function History({ session }: { session: Session }) {
   );
 }
 
-function GroupOptions({ label, groups }: { label: string; groups: string[] }) {
+function GroupOptions({ session, label, groups }: { session: Session; label: string; groups: string[] }) {
   if (groups.length === 0) return null;
   return (
     <optgroup label={label}>
       {sortByName(groups).map((group) => (
         <option key={group} value={group}>
-          {formatGroupName(group)}
+          {describeGroupName(session, group)}
         </option>
       ))}
     </optgroup>
@@ -150,7 +160,7 @@ export function RecordingRow({
       <div class="row-text">
         <strong>{session.names.lookUpTalker(recording) || "Unknown talker"}</strong>
         <small>
-          {formatGroupName(recording.group)} · {formatTime(recording.startedAt)} · {seconds} s
+          {describeGroupName(session, recording.group)} · {formatTime(recording.startedAt)} · {seconds} s
         </small>
         {note && <small class="warning">{note}</small>}
       </div>
@@ -160,6 +170,7 @@ export function RecordingRow({
         <span class="badge">{recording.isAvailable ? "Incomplete" : "Not recorded"}</span>
       )}
       {children}
+      <CallButton session={session} handset={recording.talker} />
       <button
         class="icon-button"
         title={isPlaying ? "Stop the recording" : "Play the recording"}

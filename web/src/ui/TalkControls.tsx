@@ -2,9 +2,10 @@ import { Mic, MicOff, RotateCcw, Siren, Square } from "lucide-preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { readUptime } from "../core/base/clock";
 import { loadTalkKey } from "../core/floor/talk_key";
+import { isCallGroup } from "../core/group/call_groups";
 import { replayLatestRecording } from "../core/replay";
 import type { Session } from "../core/session";
-import { formatGroupName } from "../view/fallback_view";
+import { describeGroupName } from "../view/call_view";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
 import { getRejection } from "../view/page_view";
 import { useReportOutcome } from "./Toast";
@@ -81,7 +82,9 @@ function TalkButton({ session }: { session: Session }) {
   const isRefused = getRejection(session) !== undefined;
   const icon = isReceiveOnly || isRefused ? <MicOff /> : <Mic />;
   const restriction = group === undefined ? "No group" : "Listen only";
-  const purpose = session.heardOrders.findAwaitedReadBack() ? "Hold to read back" : "Hold to talk";
+  const isPrivate = isCallGroup(group ?? "");
+  const groupPurpose = session.heardOrders.findAwaitedReadBack() ? "Hold to read back" : "Hold to talk";
+  const purpose = isPrivate ? "Hold to talk privately" : groupPurpose;
   const memberLabel = isReceiveOnly ? restriction : purpose;
   const idleLabel = isRefused ? "No access" : memberLabel;
   return (
@@ -90,6 +93,7 @@ function TalkButton({ session }: { session: Session }) {
       aria-label="Hold to talk"
       aria-pressed={view?.prompt !== undefined}
       data-state={view?.prompt ? view.state : "idle"}
+      data-private={isPrivate || undefined}
       {...useHoldHandlers(
         "talk",
         ["Enter"],
@@ -104,7 +108,7 @@ function TalkButton({ session }: { session: Session }) {
       )}
       <strong>{view?.prompt ?? idleLabel}</strong>
       {group !== getDisplayedGroup(session) ? (
-        <span class="truncate">in {formatGroupName(group ?? "")}</span>
+        <span class="truncate">in {describeGroupName(session, group ?? "")}</span>
       ) : (
         <kbd>{loadTalkKey() ?? "Space"}</kbd>
       )}
@@ -222,7 +226,7 @@ function ReplayButton({ session, group }: { session: Session; group: string | un
       {replay.current ? <Square /> : <RotateCcw />}
       <span>
         {label}
-        <small class="truncate">{namedGroup && formatGroupName(namedGroup)}</small>
+        <small class="truncate">{namedGroup && describeGroupName(session, namedGroup)}</small>
       </span>
     </button>
   );

@@ -5,7 +5,7 @@ import type { Alarm } from "../core/protocol/protocol";
 /** Stays on the screen until its cause is over or the user has dealt with it. */
 export interface Notice {
   id: string;
-  kind: "danger" | "warning" | "success";
+  kind: "danger" | "warning" | "success" | "call";
   /** Whether the user must say or do something because of it. It then precedes all but the dangers. */
   needsAction?: boolean;
   Icon: LucideIcon;

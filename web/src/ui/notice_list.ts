@@ -1,6 +1,7 @@
 // Each notice is derived from the present state whenever it is rendered, so none can become outdated.
 import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap } from "lucide-preact";
 import { isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarm/alarms";
+import { isCallGroup } from "../core/group/call_groups";
 import { getAlarmKey, type Alarm } from "../core/protocol/protocol";
 import { replayOldestMissedBurst } from "../core/replay";
 import type { Session } from "../core/session";
@@ -12,6 +13,7 @@ import {
   viewConnection,
 } from "../view/page_view";
 import { formatCount, formatTime } from "../view/text";
+import { listCallNotices, listMissedCallNotices } from "./call_notices";
 import { isUpdateInstalled } from "./installation";
 import type { Notice, NoticeHandlers } from "./notice";
 import { listOrderNotices } from "./order_notices";
@@ -34,6 +36,7 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
   return [
     ...[...urgentAlarms].map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     buildConnectionNotice(session),
+    ...listCallNotices(session, handlers),
     buildFallbackNotice(session),
     buildAlarmWatchNotice(session),
     ...otherAlarms
@@ -47,6 +50,7 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
       .filter((alarm) => alarm.isWithdrawn)
       .map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     buildIncidentNotice(session),
+    ...listMissedCallNotices(session, handlers),
     buildReplayNotice(session) ?? buildMissedNotice(session, handlers),
     buildUpdateNotice(session),
   ]
@@ -162,8 +166,11 @@ function buildReplayNotice({ speaker }: Session): Notice | undefined {
 
 function buildMissedNotice(session: Session, { reportOutcome }: NoticeHandlers): Notice | undefined {
   const { catchUp } = session.reception;
-  // Each missed order has a notice of its own.
-  if (catchUp.missedBursts.every((burst) => burst.isOrder && !burst.wasReplayed)) return undefined;
+  // Each missed order or call has a notice of its own.
+  if (
+    catchUp.missedBursts.every((burst) => (burst.isOrder || isCallGroup(burst.group)) && !burst.wasReplayed)
+  )
+    return undefined;
   const play = { label: "Play oldest", run: () => reportOutcome(replayOldestMissedBurst(session)) };
   return {
     id: "missed",

@@ -1,9 +1,11 @@
 // What the page says while its site is cut off.
+import { CALL_PREFIX, isCallGroup } from "../core/group/call_groups";
 import { FALLBACK_PREFIX } from "../core/group/fallback";
 import type { Session } from "../core/session";
 
 /** Returns the name by which users know group. */
 export function formatGroupName(group: string): string {
+  if (isCallGroup(group)) return group.replace(CALL_PREFIX, "Call of ").replace("~", " and ");
   return group.replace(FALLBACK_PREFIX, "Fallback ");
 }
 

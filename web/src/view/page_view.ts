@@ -127,7 +127,8 @@ export function describeTalkGroupChange({
         receive_only: `You can only listen in ${previousGroup}.`,
       }[cause];
   if (!selected) return `${causeText} You have no group to talk in.`;
-  if (talkGroup !== selected) return `${causeText} After your read-back, Talk goes to ${selected}.`;
+  if (talkGroup !== selected)
+    return `${causeText} After your ${membership.calls.current ? "call" : "read-back"}, Talk goes to ${selected}.`;
   const { press } = transmitter;
   return press?.isOpen && press.group !== selected
     ? `${causeText} This press stays in ${press.group}; the next goes to ${selected}.`
@@ -168,7 +169,7 @@ function describePressFailure(session: Session, reason: string): string {
 }
 
 /** Returns the latest burst of group that the page knows of, received or missed, unless its own came later. */
-function findLastBurst({ reception }: Session, group: string) {
+export function findLastBurst({ reception }: Session, group: string) {
   const { burst, highestToken } = reception.getReceiver(group);
   const missed = reception.catchUp.missedBursts.find((entry) => entry.group === group);
   if (missed?.talker && highestToken > 0n && BigInt(missed.token) > highestToken) return missed;

@@ -139,7 +139,9 @@ func (s *Service) openCall(setup *callSetup) {
 		case !directory.IsCallable(callee, s.Overlay.GetRingTime().UnixMilli()):
 			setup.finish(wire.CallReply_REFUSAL_NO_SUCH_HANDSET)
 		default:
-			s.storeCall(setup, callee)
+			if s.storeCall(setup, callee); setup.awaitsPeer {
+				s.notifyPeer(setup, callee) // The callee can join only a call that is stored.
+			}
 		}
 	})
 }
@@ -160,8 +162,6 @@ func (s *Service) storeCall(setup *callSetup, callee *wire.HandsetRecord) {
 		s.StoreCommand(rangeID, &wire.DirectoryCommand{Changes: changes[rangeID]}, func(result *wire.DirectoryResult, err error) {
 			if err != nil || len(result.Failures) > 0 {
 				refusal = wire.CallReply_REFUSAL_NO_QUORUM
-			} else if rangeID == callRange && setup.awaitsPeer {
-				s.notifyPeer(setup, callee)
 			}
 			finish()
 		})

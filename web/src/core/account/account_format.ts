@@ -60,6 +60,8 @@ export interface Account {
   /** Both are oldest first. */
   heardOrders?: HeardOrder[];
   givenOrders?: GivenOrder[];
+  /** The private calls that have a last token, with the openedAt up to which their recordings have been listed. */
+  checkedCalls?: [group: string, openedAt: number][];
 }
 
 /** An order of which the user has heard some, until it is dismissed and its answers are stored. */
@@ -176,6 +178,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   unreportedPlayouts: isReportList,
   heardOrders: checkList(checkObject({ ...BURST_FIELDS, talker: isString, heardAt: isNumber })),
   givenOrders: checkList(checkObject(BURST_FIELDS)),
+  checkedCalls: checkList(checkTuple(isString, isNumber)),
 };
 
 /** Returns value without its malformed fields, or undefined if it names no enrollment. */

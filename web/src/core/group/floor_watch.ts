@@ -33,7 +33,10 @@ export class FloorWatch {
   updateWatches(departedGroups: string[]): void {
     const { groups, isDispatcher } = this.membership;
     const { primary, connections } = this.pool;
-    const monitoredGroups = groups.filter((group) => this.membership.isMonitored(group));
+    const monitoredGroups = [
+      ...groups.filter((group) => this.membership.isMonitored(group)),
+      ...this.membership.calls.activeGroups,
+    ];
     const watchedGroups = [
       ...new Set([...monitoredGroups, ...departedGroups, ...(isDispatcher ? groups : [])]),
     ].slice(0, MAX_WATCHED_FLOORS);

@@ -2,6 +2,7 @@ import type { Tone } from "../../audio/tones";
 import type { Account, TalkGroupChange } from "../account/account_format";
 import { readClock } from "../base/clock";
 import type { Assignment, FallbackState, Priority, Profile, Selection } from "../protocol/protocol";
+import { CallGroups } from "./call_groups";
 import { Fallback } from "./fallback";
 
 /** Equals client.MaxScannedGroups. */
@@ -29,6 +30,7 @@ export class Membership {
   /** Called when the user selects a group. */
   onChoice: (() => void) | undefined;
   readonly fallback = new Fallback();
+  readonly calls = new CallGroups((tone) => this.listener.playTone(tone));
   private profileVersion = "";
   private profileGroups: string[];
   /**
@@ -123,6 +125,7 @@ export class Membership {
       this.isScanned(group) ||
       this.isAssigned(group) ||
       this.isFollowedIncident(group) ||
+      this.calls.isActive(group) ||
       isWorkingGroup
     );
   }
@@ -172,9 +175,14 @@ export class Membership {
     this.listener.handleSelectionChange(false);
   }
 
+  /** A new primary gateway can be behind the previous one. */
+  isOutdated({ version }: Profile): boolean {
+    return version < this.profileVersion;
+  }
+
   applyProfile(profile: Profile): void {
     const { role, groups, receiveOnly, priorityLimits, selection, version, endedGroups = [] } = profile;
-    if (version < this.profileVersion) return; // A new primary gateway can be behind the previous one.
+    if (this.isOutdated(profile)) return;
     const hasRecordChanged = this.isConfirmed && version > this.profileVersion;
     for (const [group, pending] of this.pendingChanges) {
       if (hasRecordChanged)

@@ -35,6 +35,16 @@ export interface Assignment {
   emergencyGroup?: string;
   isLocked?: boolean;
   broadcastGroups?: string[];
+  dispatcher?: string;
+}
+
+/** A group of the handset and peer. The gateway has joined it while it is active. */
+export interface PrivateCall {
+  group: string;
+  peer: string;
+  /** In Unix milliseconds. It rises with each use of the call. */
+  openedAt: number;
+  isActive: boolean;
 }
 
 /**
@@ -184,6 +194,8 @@ export interface Profile {
   priorityLimits?: [group: string, limit: Priority][] | null;
   /** The latest memberships that have ended, with the time in Unix milliseconds. */
   endedGroups?: [group: string, endedAt: number][];
+  /** Oldest first. A gateway of the previous release omits the field. */
+  calls?: PrivateCall[] | null;
   /** Of two profiles, the newer one has the greater text. */
   version: string;
   selection: Selection;

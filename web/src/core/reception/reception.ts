@@ -3,6 +3,7 @@ import type { Account } from "../account/account_format";
 import { readClock } from "../base/clock";
 import { SuspensionLog } from "../base/suspension";
 import type { Connection } from "../connection/connection";
+import { isCallGroup } from "../group/call_groups";
 import type { Membership } from "../group/membership";
 import { FRAME_DURATION_MS, type Frame, type HandsetEvent, type RecordingInfo } from "../protocol/protocol";
 import { CatchUp } from "../recording/catch_up";
@@ -81,6 +82,14 @@ export class Reception {
     if (gain === 0 || this.speaker.isBlocked) return;
     this.lastHeard = { group: frame.group, burst, selected: this.membership.selection.selected };
     burst.lastPlayedAt = readClock();
+    // Nothing moves the talk button of a console.
+    if (isCallGroup(frame.group) && burst.talker)
+      this.membership.calls.noteHeardBurst(
+        frame.group,
+        burst.talker,
+        frame.token,
+        !this.membership.isDispatcher,
+      );
     this.catchUp.prepareFrame({ group: frame.group, token: String(frame.token) });
     this.speaker.playFrame(frame, expiry, gain);
   }
@@ -132,9 +141,10 @@ export class Reception {
   }
 
   private selectGain(group: string, burst: Burst, isTalking: boolean): number {
-    const { talkGroup, selection } = this.membership;
+    const { calls, selection } = this.membership;
+    const talkGroup = isTalking && calls.current ? calls.current.group : this.membership.talkGroup;
     if (group === talkGroup || burst.isEmergency || this.membership.isBroadcast(group)) return 1;
-    if (burst.isOrder && !isTalking) return 1;
+    if ((burst.isOrder || isCallGroup(group)) && !isTalking) return 1;
     // Some tile of a large console is always active, so its replays take precedence over unselected groups.
     if (selection.mixesAudio) return this.speaker.replay.current ? 0 : UNSELECTED_GAIN;
     // A handset is half-duplex: scanned groups must not reach the open microphone.
@@ -150,7 +160,8 @@ export class Reception {
     );
     const wasListed = this.catchUp.isMissed(recording);
     this.catchUp.applyReport(recording, wasSuspended ? "suspended" : reason);
-    if (recording.isOrder && !wasListed && this.catchUp.isMissed(recording)) this.speaker.playTone("order");
+    if ((recording.isOrder || isCallGroup(recording.group)) && !wasListed && this.catchUp.isMissed(recording))
+      this.speaker.playTone(recording.isOrder ? "order" : "privateCall");
     if (recording.talker !== this.account.name && this.catchUp.isPlayedCountKnown(recording))
       this.reports.scheduleFirstReport(recording, wasSuspended);
   }

@@ -2,6 +2,7 @@ import { ignoreLastTokens, saveAccount } from "../account/account";
 import type { Account } from "../account/account_format";
 import { readClock } from "../base/clock";
 import { CallError, type Connection } from "../connection/connection";
+import { isCallGroup } from "../group/call_groups";
 import type { Membership } from "../group/membership";
 import type { Floor, Profile } from "../protocol/protocol";
 import type { OpenTokens } from "./open_tokens";
@@ -52,13 +53,15 @@ export class MonitoredTokens {
 
   /** The groups that are no longer monitored, and whose floor must still say up to which token they were. */
   listDepartedGroups(): string[] {
-    return this.tokens.listGroups().filter((group) => !this.membership.isMonitored(group));
+    return this.listGroups().filter((group) => !this.membership.isMonitored(group));
   }
 
   /** isLocal says that the page made the change. */
   handleSelectionChange(isLocal: boolean): void {
     const { groups } = this.membership;
-    this.tokens.retainGroups((group) => groups.includes(group) || this.membership.isMonitored(group));
+    this.tokens.retainGroups(
+      (group) => groups.includes(group) || this.membership.isMonitored(group) || isCallGroup(group),
+    );
     this.account.departedGroups = this.listDepartedGroups();
     for (const group of isLocal ? groups : []) {
       const isNew = this.membership.isMonitored(group) && this.tokens.getLastToken(group) === undefined;
@@ -89,7 +92,7 @@ export class MonitoredTokens {
 
   applyFloors(primary: Connection): void {
     if (!primary.isUsable || !primary.hasConfirmedSelection) return;
-    for (const group of this.tokens.listGroups()) {
+    for (const group of this.listGroups()) {
       const floor = primary.floors.get(group);
       if (this.membership.isMonitored(group)) this.monitoringGateways.set(group, primary);
       else if (!floor?.isAvailable) continue;
@@ -115,6 +118,11 @@ export class MonitoredTokens {
 
   startGroup(group: string, lastToken: bigint): void {
     if (this.membership.isMonitored(group)) this.tokens.startGroup(group, lastToken);
+  }
+
+  /** The tokens of private calls stay open while those are not monitored. */
+  private listGroups(): string[] {
+    return this.tokens.listGroups().filter((group) => !isCallGroup(group));
   }
 
   /** Also changes the account, which is saved together with its open tokens. */

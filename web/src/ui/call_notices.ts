@@ -1,0 +1,54 @@
+import { Phone, PhoneIncoming, PhoneMissed } from "lucide-preact";
+import { isCallGroup } from "../core/group/call_groups";
+import { replayRecording } from "../core/replay";
+import type { Session } from "../core/session";
+import { describeCurrentCall } from "../view/call_view";
+import { formatCount, formatTime } from "../view/text";
+import type { Notice, NoticeHandlers } from "./notice";
+
+/** Returns the call that Talk goes to, and then those that wait for an answer. */
+export function listCallNotices(session: Session, { reportOutcome }: NoticeHandlers): Notice[] {
+  const { names, privateCalls } = session;
+  const { current, unanswered } = session.membership.calls;
+  const texts =
+    privateCalls.pendingPeer === undefined
+      ? current && describeCurrentCall(session, current)
+      : { text: `Calling ${names.lookUp(privateCalls.pendingPeer)}…` };
+  const common = { kind: "call", needsAction: true } as const;
+  const end = { label: "End call", run: () => privateCalls.endCall() };
+  return [
+    ...(texts ? [{ id: "call", ...common, Icon: Phone, ...texts, action: end }] : []),
+    ...unanswered.map(({ group, peer }) => ({
+      id: `call ${group}`,
+      ...common,
+      Icon: PhoneIncoming,
+      text: `Private call from ${names.lookUp(peer)}`,
+      action: { label: "Answer", run: () => reportOutcome(session.startCall(peer)) },
+    })),
+  ];
+}
+
+/** Returns one notice for each caller, the latest first. */
+export function listMissedCallNotices(session: Session, { reportOutcome }: NoticeHandlers): Notice[] {
+  const { catchUp } = session.reception;
+  const missed = catchUp.missedBursts.filter(
+    (burst) => isCallGroup(burst.group) && !burst.isOrder && !burst.wasReplayed,
+  );
+  return [...new Set(missed.map(({ group }) => group))].flatMap((group) => {
+    const bursts = missed.filter((burst) => burst.group === group);
+    const oldest = bursts.at(-1);
+    if (!oldest) return [];
+    const play = { label: "Play", run: () => reportOutcome(replayRecording(session, oldest)) };
+    const dismiss = { label: "OK", run: () => catchUp.dismissBursts([oldest]) };
+    const action = oldest.isAvailable && !oldest.refusal ? play : dismiss;
+    const subject = oldest.playedFrameCount > 0 ? "Partly missed call" : "Missed call";
+    return {
+      id: `missed call ${group}`,
+      kind: "warning",
+      Icon: PhoneMissed,
+      text: `${subject} from ${session.names.lookUp(oldest.talker)} at ${formatTime(oldest.startedAt)}`,
+      detail: bursts.length > 1 ? `And ${formatCount(bursts.length - 1, "later burst")}` : undefined,
+      action: session.speaker.replay.current ? undefined : action,
+    };
+  });
+}
