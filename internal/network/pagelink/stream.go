@@ -309,6 +309,7 @@ func (s *Stream) getAckTimeout() Millis { return s.roundTrip.getTimeout() + s.ro
 
 // Advance sends the datagrams that are due.
 func (s *Stream) Advance(now Millis) {
+	isReportDue := s.role.reportsOverdue && s.receiver.takeReport(now)
 	if s.state == pathUp && now >= s.computeRepairTime() {
 		s.repairMessages(now)
 	}
@@ -324,9 +325,7 @@ func (s *Stream) Advance(now Millis) {
 	switch {
 	case isTestDue && s.canRepeatAll(now):
 		s.sendRepair(now)
-	case s.role.reportsOverdue && s.receiver.takeReport(now):
-		s.sendDatagram(now, flagIsOverdue, 0, 0)
-	case isTestDue || now >= s.ackAt:
+	case isReportDue || isTestDue || now >= s.ackAt:
 		s.sendDatagram(now, 0, 0, 0)
 	}
 }
@@ -427,6 +426,9 @@ func (s *Stream) sendMessages(now Millis, flags byte, start, datagramCount int) 
 func (s *Stream) sendDatagram(now Millis, flags byte, start, end int) {
 	sent := header{
 		flags: flags, sentAt: uint16(now), receivedCount: s.receiver.receivedCount, firstIndex: s.firstIndex + int64(start),
+	}
+	if s.receiver.reportAt != 0 { // Any datagram may replace the report in a SlotQueue.
+		sent.flags |= flagIsOverdue
 	}
 	if s.announcedAt > now {
 		sent.nextDelay = uint8(min(s.announcedAt-now, math.MaxUint8))

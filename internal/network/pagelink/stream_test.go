@@ -245,6 +245,14 @@ func TestLossesAreRepairedInTimeWithoutTheSocket(t *testing.T) {
 	require.Less(t, uplink[len(uplink)-len(uplink)/1000], 130*time.Millisecond)
 }
 
+func TestTalkersFramesCarryItsReportsOfOverdueMessages(t *testing.T) {
+	gateway, page := startTestLink(t, clock.NewScheduler(0), cellularProfile)
+	gateway.socketDelay, page.socketDelay = time.Second, time.Second
+	repeatTask(page.scheduler, pageTickInterval, func() { page.send(Message{true, make([]byte, 90)}) })
+	downlink := measureDelays(gateway, 4, 10*time.Minute)
+	require.Less(t, downlink[len(downlink)-len(downlink)/1000], 220*time.Millisecond)
+}
+
 func TestTalkerBuildsNoQueueInABrowserThatIgnoresThePacketTime(t *testing.T) {
 	_, page := startTestLink(t, clock.NewScheduler(0), cellularProfile)
 	page.hasHalfTheSlots = true

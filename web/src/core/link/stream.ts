@@ -161,6 +161,7 @@ export class Stream {
 
   /** Sends the datagrams that are due. */
   advance(now: number): void {
+    const isReportDue = this.takeReport(now);
     if (this.state === "up" && now >= this.computeRepairTime()) this.repairMessages(now);
     if (this.state === "up" && (this.sentCount < this.flushedCount || now >= this.repeatAt))
       this.sendRecentMessages(now);
@@ -170,8 +171,7 @@ export class Stream {
       this.testInterval *= 2;
     }
     if (isTestDue && this.canRepeatAll(now)) this.sendMessages(now, Flag.isUrgent, 0, MAX_REPAIR_DATAGRAMS);
-    else if (this.takeReport(now)) this.sendDatagram(now, Flag.isOverdue, 0, 0);
-    else if (isTestDue || this.echoOffset !== undefined) this.sendDatagram(now, 0, 0, 0);
+    else if (isReportDue || isTestDue || this.echoOffset !== undefined) this.sendDatagram(now, 0, 0, 0);
   }
 
   /** Returns whether a message has arrived that was reported as overdue, and whose sender thus times it. */
@@ -292,6 +292,7 @@ export class Stream {
   private sendDatagram(now: number, flags: number, start: number, end: number): void {
     const { echoOffset, receivedCount } = this;
     this.echoOffset = undefined;
+    if (this.reportAt !== 0) flags |= Flag.isOverdue;
     const header = {
       flags:
         flags | (this.state === "down" ? Flag.needsAck : 0) | (echoOffset === undefined ? 0 : Flag.hasEcho),
