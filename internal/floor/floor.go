@@ -175,6 +175,19 @@ func requeueHolder(state *wire.FloorState, token uint64) {
 	}
 }
 
+// NeedsLongerFrameLifetime reports whether request is queued with a shorter frame lifetime than it asks for.
+func NeedsLongerFrameLifetime(state *wire.FloorState, request *wire.FloorEntry) bool {
+	return GetStatus(state, request).Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED &&
+		GetFrameLifetime(request) > GetFrameLifetime(GetEntry(state, request))
+}
+
+// extendFrameLifetime leaves a grantee unchanged, because the replicas time its hold with the lifetime of its grant.
+func extendFrameLifetime(state *wire.FloorState, request *wire.FloorEntry) {
+	if NeedsLongerFrameLifetime(state, request) {
+		GetEntry(state, request).FrameLifetimeMs = request.FrameLifetimeMs
+	}
+}
+
 // PrecedesGeneration reports whether token was granted before the recovery or restore that started
 // generation. A higher token may then exist that the log does not show.
 func PrecedesGeneration(token, generation uint64) bool {

@@ -62,6 +62,8 @@ func (t *Table) Apply(command *wire.FloorCommand) {
 		revokeHolder(state, command.Token, command.Reason)
 	case wire.FloorCommand_OPERATION_REQUEUE:
 		requeueHolder(state, command.Token)
+	case wire.FloorCommand_OPERATION_EXTEND_FRAME_LIFETIME:
+		extendFrameLifetime(state, command.Entry)
 	case wire.FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES:
 		state.Emergencies = nil
 	}

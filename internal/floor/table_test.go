@@ -94,6 +94,19 @@ func TestDeclinedGrantKeepsItsTurn(t *testing.T) {
 	require.Equal(t, 2, GetStatus(f.getState(), declined).Position)
 }
 
+func TestFrameLifetimeGrowsOnlyWhileItsRequestIsQueued(t *testing.T) {
+	var f fixture
+	holder, queued := f.enqueueRequest("first", 1, 1), f.enqueueRequest("second", 1, 1)
+	for _, lifetimeMs := range []uint32{700, 600} {
+		for _, entry := range []*wire.FloorEntry{holder, queued} {
+			poll := &wire.FloorEntry{Handset: entry.Handset, Instance: entry.Instance, Request: 1, FrameLifetimeMs: lifetimeMs}
+			f.applyCommand(&wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_EXTEND_FRAME_LIFETIME, Entry: poll})
+		}
+	}
+	require.Zero(t, f.getState().Grantee.FrameLifetimeMs)
+	require.EqualValues(t, 700, f.getState().Queue[0].FrameLifetimeMs)
+}
+
 func TestFullQueueStillAdmitsEmergencyAndOutcomesAreBounded(t *testing.T) {
 	var f fixture
 	var last *wire.FloorEntry

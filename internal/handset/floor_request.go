@@ -56,6 +56,9 @@ func (p *press) sendRequest() {
 	if isRenewal {
 		p.overdueAt = p.overdueAt.Add(machine.MaxDeferral)
 	}
+	if p.phase == phaseQueued {
+		p.updateFrameLifetime()
+	}
 	p.exchange.CountAttempt()
 	p.call.handset.endpoint.ExpediteHandshakes()
 	isExpired := func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }

@@ -174,6 +174,8 @@ const (
 	FloorCommand_OPERATION_REQUEUE FloorCommand_Operation = 7
 	// From protocol version 3: make ticket_key the range's root key, unless it has one.
 	FloorCommand_OPERATION_CREATE_ROOT_KEY FloorCommand_Operation = 8
+	// From protocol version 4: raise the frame lifetime of entry to its value, if it is queued.
+	FloorCommand_OPERATION_EXTEND_FRAME_LIFETIME FloorCommand_Operation = 9
 )
 
 // Enum value maps for FloorCommand_Operation.
@@ -188,6 +190,7 @@ var (
 		6: "OPERATION_ACKNOWLEDGE_EMERGENCIES",
 		7: "OPERATION_REQUEUE",
 		8: "OPERATION_CREATE_ROOT_KEY",
+		9: "OPERATION_EXTEND_FRAME_LIFETIME",
 	}
 	FloorCommand_Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":             0,
@@ -199,6 +202,7 @@ var (
 		"OPERATION_ACKNOWLEDGE_EMERGENCIES": 6,
 		"OPERATION_REQUEUE":                 7,
 		"OPERATION_CREATE_ROOT_KEY":         8,
+		"OPERATION_EXTEND_FRAME_LIFETIME":   9,
 	}
 )
 
@@ -1350,7 +1354,7 @@ const file_floor_proto_rawDesc = "" +
 	" \x01(\bR\x19refusesUnacknowledgedCopy\x12\x16\n" +
 	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
 	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x18\n" +
-	"\areplica\x18\x1f \x01(\fR\areplica\"\x9e\x05\n" +
+	"\areplica\x18\x1f \x01(\fR\areplica\"\xc3\x05\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +
@@ -1368,7 +1372,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"ticket_key\x18\n" +
 	" \x01(\fR\tticketKey\x12+\n" +
-	"\x11tracks_recordings\x18\x1e \x01(\bR\x10tracksRecordings\"\xf9\x01\n" +
+	"\x11tracks_recordings\x18\x1e \x01(\bR\x10tracksRecordings\"\x9e\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ENQUEUE\x10\x01\x12\x1f\n" +
@@ -1378,7 +1382,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x10OPERATION_REVOKE\x10\x05\x12%\n" +
 	"!OPERATION_ACKNOWLEDGE_EMERGENCIES\x10\x06\x12\x15\n" +
 	"\x11OPERATION_REQUEUE\x10\a\x12\x1d\n" +
-	"\x19OPERATION_CREATE_ROOT_KEY\x10\b\"d\n" +
+	"\x19OPERATION_CREATE_ROOT_KEY\x10\b\x12#\n" +
+	"\x1fOPERATION_EXTEND_FRAME_LIFETIME\x10\t\"d\n" +
 	"\fFloorOutcome\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12(\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xbb\x03\n" +

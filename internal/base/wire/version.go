@@ -30,6 +30,7 @@ const (
 	//   - FloorRequest.usable_replicas, FloorStatus.replica, and LoadReservation.group and must_shed.
 	//     Version 3 ignores them.
 	//   - the confirmed end of a burst: FloorRequest.seal, KindEndQuery and KindEndReport.
+	//   - FloorCommand_OPERATION_EXTEND_FRAME_LIFETIME.
 	//   - orders: FloorEntry.is_order, BatchIsOrder, answers in receipts, and OrderStatusRequest.
 	//   - the consent to a suspension, FloorCommand.tracks_recordings, and the audit log's offers and packed transfers.
 	//   - pinned ranges, and the notices, queries and answers about fallback groups.

@@ -5,14 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/knownissue"
-	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -48,22 +45,4 @@ func TestRollingRestartOfBusyServersRefusesNoPress(t *testing.T) {
 		})
 	}
 	knownissue.ExpectFailure(t, "K24", func(t knownissue.T) { assert.Zero(t, refusalCount) })
-}
-
-// The log stores the lifetime of a request's frames when it is queued.
-func TestBurstThatWasQueuedBeforeTheLinksBecameSlowerLosesNoFrame(t *testing.T) {
-	f, replica, talker := startTalkerAtFollower(t)
-	f.InjectServerFault(sim.ActionRestart, replica).EndAfter(6 * time.Second)
-	f.RunFor(3 * time.Second)
-	holder := f.findMemberInSite(f.FindController(f.group).Site())
-	f.requireWithin(time.Second, holder.PressButton(f.group, sim.PressConfig{IsSilent: true, Duration: 10 * time.Second}).IsGranted)
-	press := talker.PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
-	f.requireWithin(time.Second, press.IsQueued)
-	for _, member := range f.members {
-		member.SetLink(netem.Profile{Delay: 110 * time.Millisecond})
-	}
-	f.requireWithin(20*time.Second, press.IsEnded)
-	f.RunFor(time.Second)
-	lostCount := f.checkHistory().LostFrames
-	knownissue.ExpectFailure(t, "media-1", func(t knownissue.T) { assert.Zero(t, lostCount) })
 }

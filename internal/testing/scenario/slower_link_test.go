@@ -206,3 +206,20 @@ func TestLostBatchJustAfterALinkBecameSlowerCostsNoFrame(t *testing.T) {
 	f.RunFor(time.Second)
 	require.Zero(t, f.checkHistory().LostFrames)
 }
+
+// The log stores the lifetime of a request's frames when it is queued.
+func TestBurstThatWasQueuedBeforeTheLinksBecameSlowerLosesNoFrame(t *testing.T) {
+	f, replica, talker := startTalkerAtFollower(t)
+	f.InjectServerFault(sim.ActionRestart, replica).EndAfter(6 * time.Second)
+	f.RunFor(3 * time.Second)
+	holder := f.findMemberInSite(f.FindController(f.group).Site())
+	f.requireWithin(time.Second, holder.PressButton(f.group, sim.PressConfig{IsSilent: true, Duration: 10 * time.Second}).IsGranted)
+	press := talker.PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
+	f.requireWithin(time.Second, press.IsQueued)
+	for _, member := range f.members {
+		member.SetLink(netem.Profile{Delay: 110 * time.Millisecond})
+	}
+	f.requireWithin(20*time.Second, press.IsEnded)
+	f.RunFor(time.Second)
+	require.Zero(t, f.checkHistory().LostFrames)
+}
