@@ -39,6 +39,9 @@ func (s *Session) MinRoundTripTime() time.Duration {
 	return 2 * uncertainty
 }
 
+// maxDistanceRoundTrip is the most that a server's distance adds to the round trip to the nearest one.
+const maxDistanceRoundTrip = 150 * time.Millisecond
+
 // EstimateClockBias returns how far a queue may have moved the midpoint of ConvertPeerTime, at both
 // ends of a dialed session. After a mass reconnection, every sample has waited in one direction.
 func (s *Session) EstimateClockBias() time.Duration {
@@ -48,7 +51,11 @@ func (s *Session) EstimateClockBias() time.Duration {
 	current := s.MinRoundTripTime()
 	// A new session may just lead to a distant server. Its samples then vary little.
 	spread := s.peerClock.maxRoundTripTime - current
-	expected := cmp.Or(s.dialer.clockHistory.previousRoundTrip, max(s.endpoint.leastRoundTrip.value, current-spread))
+	distant := max(s.endpoint.leastRoundTrip.value, current-spread)
+	if current-s.endpoint.leastRoundTrip.value > maxDistanceRoundTrip {
+		distant = s.endpoint.leastRoundTrip.value
+	}
+	expected := cmp.Or(s.dialer.clockHistory.previousRoundTrip, distant)
 	// A small excess is noise. A large one may be larger still, since expected is as noisy.
 	excess := current - expected
 	return max(min(excess-roundTripTolerance, (excess+roundTripTolerance)/2), 0)

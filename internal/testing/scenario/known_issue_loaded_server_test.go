@@ -9,7 +9,6 @@ import (
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/workload"
 )
 
 func TestLossAfterPauseOfSaturatedServersCausesNoLongGap(t *testing.T) {
@@ -25,21 +24,4 @@ func TestLossAfterPauseOfSaturatedServersCausesNoLongGap(t *testing.T) {
 	}
 	maxGap := f.checkHistory().MaxGap.NoFault
 	knownissue.ExpectFailure(t, "K93", func(t knownissue.T) { assert.LessOrEqual(t, maxGap, 200.0) })
-}
-
-func TestHandshakeThroughQueueOfOneServerPlaysNoLateFrame(t *testing.T) {
-	f := startGroupOnLinks(t, sim.Config{}, 3)
-	talker, listener, slow := f.members[0], f.members[1], f.Servers[0]
-	slow.Uplink.Profile.Delay = 220 * time.Millisecond
-	f.InjectHandsetFault(workload.ActionKill, listener).End()
-	f.RunFor(5 * time.Second)
-	talker.PressButton(f.group, sim.PressConfig{Duration: 4 * time.Second})
-	f.RunFor(time.Second)
-	slow.Uplink.Profile.Delay = 300 * time.Millisecond
-	for _, server := range f.Servers[1:] {
-		f.InjectServerFault(workload.ActionKill, server)
-	}
-	f.RunFor(5 * time.Second)
-	maxDelay := f.checkHistory().FrameDelay.Max
-	knownissue.ExpectFailure(t, "handshake-1", func(t knownissue.T) { assert.LessOrEqual(t, maxDelay, 400.0) })
 }

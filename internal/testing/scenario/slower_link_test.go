@@ -223,3 +223,19 @@ func TestBurstThatWasQueuedBeforeTheLinksBecameSlowerLosesNoFrame(t *testing.T) 
 	f.RunFor(time.Second)
 	require.Zero(t, f.checkHistory().LostFrames)
 }
+
+func TestHandshakeThroughQueueOfOneServerPlaysNoLateFrame(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{}, 3)
+	talker, listener, slow := f.members[0], f.members[1], f.Servers[0]
+	slow.Uplink.Profile.Delay = 220 * time.Millisecond
+	f.InjectHandsetFault(workload.ActionKill, listener).End()
+	f.RunFor(5 * time.Second)
+	talker.PressButton(f.group, sim.PressConfig{Duration: 4 * time.Second})
+	f.RunFor(time.Second)
+	slow.Uplink.Profile.Delay = 300 * time.Millisecond
+	for _, server := range f.Servers[1:] {
+		f.InjectServerFault(workload.ActionKill, server)
+	}
+	f.RunFor(5 * time.Second)
+	require.LessOrEqual(t, f.checkHistory().FrameDelay.Max, 400.0)
+}
