@@ -14,7 +14,7 @@ const (
 	maxBatchingDelay        = (steadyFramesPerDatagram - 1) * wire.FrameDuration
 	// A burst starts with single frames, which listeners play soonest. Its batches grow by one frame per
 	// rampFrameCount frames, in which a player adds that much delay without a pause.
-	rampFrameCount = 7
+	rampFrameCount = 5
 	// The short ramp skips the smallest batches, which cost the most on a busy server or a route with further hops.
 	shortRampFirstSize  = 3
 	shortRampFrameCount = 12

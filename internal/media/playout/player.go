@@ -32,10 +32,10 @@ const (
 	// latenessFactor allows for a timer that is later than the recent ones.
 	latenessFactor = 3
 	// The delay changes by at most these steps per frame. Speech that is 15% shorter keeps its pitch and its spectrum.
-	// growthStep builds the reserve although the talker's batches grow by 3 ms per frame too. tailStep applies only to
+	// growthStep builds the reserve although the talker's batches grow by 4 ms per frame too. tailStep applies only to
 	// the last few frames, which need no reserve any more, and for which the next talker waits.
 	catchUpStep = 3 * time.Millisecond
-	growthStep  = 6 * time.Millisecond
+	growthStep  = 7 * time.Millisecond
 	tailStep    = 8 * time.Millisecond
 	// reorderAllowance lets the first datagram of a long retransmission arrive after the second.
 	reorderAllowance = 15 * time.Millisecond

@@ -1,16 +1,14 @@
 package subscription
 
-// A listener has no reserve for a repair during the first frames of a burst. journal/playout.md has the measurements.
-const (
-	maxRedundantSequence = 6
-	redundantFrameCount  = 4
-)
+// A listener has no reserve for a repair during the first startFrameCount frames of a burst. journal/playout.md has the
+// measurements.
+const startFrameCount = 7
 
-// AddStartRedundancy extends a single frame at the start of a burst by its predecessors. The next datagram then
-// repairs a loss without a request. It is not for delegated groups, whose relays lack the bandwidth.
+// AddStartRedundancy extends a batch of one or two frames at the start of a burst by its predecessors. The next datagram
+// then repairs a loss without a request. It is not for delegated groups, whose relays lack the bandwidth.
 func AddStartRedundancy(span Span) Span {
-	if span.End == span.First+1 && span.First <= maxRedundantSequence {
-		span.First -= min(span.First, redundantFrameCount)
+	if span.End <= startFrameCount && span.End-span.First <= 2 {
+		span.First = 0
 	}
 	return span
 }
