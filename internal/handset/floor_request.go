@@ -31,7 +31,7 @@ const (
 	retryIntervalStep = 20 * time.Millisecond
 	backoffDivisor    = 8
 	// urgentLease is the remainder of a lease below which its renewal is sent every retryInterval too, unless the copies
-	// would lengthen the queue of a full link.
+	// would lengthen the queue of a full link. On a link that drops datagrams, it goes to every parent.
 	urgentLease = 1500 * time.Millisecond
 	// While the link of a parent is full, only renewals and emergencies are repeated sooner than fullLinkInterval.
 	fullLinkInterval = 500 * time.Millisecond
@@ -79,15 +79,22 @@ func (p *press) sendRequest() {
 	}
 	request.IsRedundant = p.getParentIndex() > 0 && !request.Overdue
 	options := transport.SendOptions{IsDeferrable: isRenewal, IsProtected: request.Acknowledged || p.isEmergency()}
-	if forwarder != nil && !request.Overdue {
+	switch {
+	case forwarder != nil && !request.Overdue:
 		forwarder.SendProtoWithOptions(wire.KindFloorRequest, request, options)
-	} else {
+	case p.isRenewalUrgent(now) && p.call.handset.link.GetLossRunLength() > 0 && !p.call.handset.link.IsQueueing():
+		p.call.uplink.BroadcastRequest(wire.KindFloorRequest, request, options)
+	default:
 		p.call.uplink.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
 	}
 	p.exchange.ScheduleNext(p.computeRetransmissionTime(now))
 	if now.Sub(p.overdueAt) >= parentProbeDelay {
 		p.call.subscription.ProbeParents()
 	}
+}
+
+func (p *press) isRenewalUrgent(now clock.Time) bool {
+	return p.phase == phaseHolding && p.leaseEnd.Sub(now) < urgentLease && !p.call.uplink.HasFullLink()
 }
 
 func (p *press) isEager() bool { return p.phase == phaseRequesting || p.phase == phaseReleasing }
@@ -118,8 +125,7 @@ func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 	interval := min(retryInterval+retryIntervalStep*time.Duration(attemptCount-1), maxRetryInterval)
 	backoff := now.Sub(p.overdueAt) / backoffDivisor
 	switch {
-	case p.phase == phaseRequesting && p.isEmergency(),
-		p.phase == phaseHolding && p.leaseEnd.Sub(now) < urgentLease && !p.call.uplink.HasFullLink():
+	case p.phase == phaseRequesting && p.isEmergency(), p.isRenewalUrgent(now):
 		interval = retryInterval
 	case p.phase == phaseRequesting:
 		interval = max(retryInterval, backoff)

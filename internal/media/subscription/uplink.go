@@ -230,6 +230,14 @@ func (u Uplink) SendRequest(kind wire.Kind, request proto.Message, copyIndex int
 	}
 }
 
+// BroadcastRequest sends an overdue control message to every parent.
+func (u Uplink) BroadcastRequest(kind wire.Kind, request proto.Message, options transport.SendOptions) {
+	for _, target := range u.subscription.listCandidates((*parent).hasSession) {
+		target.Session().SendProtoWithOptions(kind, request, options)
+	}
+	u.subscription.endDiscoveryBackoff()
+}
+
 // HasFullLink reports whether the link of any parent is full.
 func (u Uplink) HasFullLink() bool {
 	return slices.ContainsFunc(u.subscription.parents, (*parent).HasFullLink)

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/floor"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -29,7 +27,8 @@ func startHoldOnThreeServers(t *testing.T, seed uint64, diskLatency time.Duratio
 	return f, press
 }
 
-// Renewals that back off regardless of the remaining lease lose about one hold in ten.
+// Renewals that back off regardless of the remaining lease lose about one hold in ten. No lease survives every run of
+// losses, so about one in 250 expires.
 func TestMostHoldsSurviveLossyLinksOfTheirControllerAndTheirTalker(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 300
@@ -47,8 +46,7 @@ func TestMostHoldsSurviveLossyLinksOfTheirControllerAndTheirTalker(t *testing.T)
 		}
 	}
 	t.Log("expired holds:", expiredCount)
-	require.LessOrEqual(t, expiredCount, maxSeed/20)
-	knownissue.ExpectFailure(t, "seeds-13", func(t knownissue.T) { assert.Zero(t, expiredCount) })
+	require.LessOrEqual(t, expiredCount, maxSeed/50)
 }
 
 // No hold survives a pause of two leases, although only a small part of it precedes the lease's deadline.
