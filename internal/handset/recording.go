@@ -24,7 +24,8 @@ func (h *Handset) Recordings() *recordingclient.Client { return h.recordings }
 func (h *Handset) startRecordingClient() {
 	h.recordings = recordingclient.New(h.env, h.endpoint, recordingclient.Config{
 		Sessions: h.pool, Exchanges: h.exchanges, Prefetch: h.config.PrefetchMissed, OnOutcome: h.quality.countBurst,
-		ReportsPlayout: h.config.ReportsPlayout, Save: h.config.SaveBursts, MayHaveQueue: h.link.MayHaveQueue,
+		ReportsPlayout: h.config.ReportsPlayout, Save: h.config.SaveBursts,
+		MayHaveQueue: h.link.MayHaveQueue, IsLinkBlocked: h.link.IsBlocked,
 		// The handsets of a gateway's user share its instance.
 		SaveReceipts: h.config.SaveReceipts, RunID: h.config.Instance ^ uint64(h.env.WallClock().UnixNano()),
 		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {

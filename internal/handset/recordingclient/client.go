@@ -76,6 +76,8 @@ type Config struct {
 	Exchanges *exchange.Table
 	// MayHaveQueue, if not nil, reports whether live audio may be waiting in the queue of the link.
 	MayHaveQueue func() bool
+	// IsLinkBlocked, if not nil, reports whether that queue does not move at present.
+	IsLinkBlocked func() bool
 	// Prefetch asks for the audio of a missed burst together with its description.
 	Prefetch bool
 	// ReportsPlayout counts frames as played only by ReportPlayed.

@@ -41,6 +41,9 @@ func (w *window) addSample(datagramCount int, duration time.Duration) {
 // getWindowSize returns how many datagrams a transfer may add to the link's queue, in which the handset's
 // other transfers have otherCount.
 func (c *Client) getWindowSize(w window, otherCount int) int {
+	if c.config.IsLinkBlocked != nil && c.config.IsLinkBlocked() {
+		return 1 // Its answer shows when the link works again, and a window would then be ahead of the live audio.
+	}
 	limit, maxSize := idleQueueingLimit, maxIdleWindowSize
 	if c.hasLiveAudio() || c.config.MayHaveQueue != nil && c.config.MayHaveQueue() {
 		limit, maxSize = liveQueueingLimit, maxLiveWindowSize

@@ -21,6 +21,8 @@ const (
 	confirmationAllowance = 90 * time.Millisecond
 	// endPollInterval separates the queries to such a listener, and the checks for frames that have expired.
 	endPollInterval = 30 * time.Millisecond
+	// maxEndPollAge is the time after the last frame from which an answer would arrive after the frames' expiry.
+	maxEndPollAge = 300 * time.Millisecond
 	// queryRetention exceeds the time for which a frame of a sealed burst can still arrive unexpired.
 	queryRetention = 2 * floor.MaxFrameLifetime
 )
@@ -186,7 +188,7 @@ func (t *stream) pollListeners() {
 	}
 	now, s := t.getTime(), t.service
 	t.end.timer.ResetAfter(endPollInterval)
-	if s.isNearCapacity() || s.load.HasLinkBacklog() {
+	if s.isNearCapacity() || s.load.HasLinkBacklog() || now.Sub(t.buffer.LastArrival()) > maxEndPollAge {
 		return
 	}
 	query := &wire.EndQuery{Group: t.end.query.Group, Token: t.end.query.Token}

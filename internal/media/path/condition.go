@@ -160,3 +160,8 @@ func (l *Link) GetBudget(direction Direction) *repair.Budget {
 func (l *Link) MayHaveQueue() bool {
 	return !l.GetBudget(Uplink).HasSurplus() || !l.GetBudget(Downlink).HasSurplus()
 }
+
+// IsBlocked reports whether the link may have a queue, and has also delivered nothing for minStall.
+func (l *Link) IsBlocked() bool {
+	return l.MayHaveQueue() && l.scheduler.Since(l.endpoint.LastReceived()) > minStall
+}
