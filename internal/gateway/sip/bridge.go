@@ -151,6 +151,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.audio.setKeys(session.CallerKey, session.GatewayKey)
 	b.audio.setRemoteAddress(session.AudioAddress, signalling)
 	b.control.setRemoteAddress(session.FloorAddress, signalling)
 	b.downlink.Session = session
@@ -256,6 +257,8 @@ func (b *bridge) handleFloorMessages(messages []mcptt.Message) {
 func (b *bridge) sendAudioPacket(packet *rtp.Packet) {
 	if packet != nil && b.downlink.Session.CallerReceives {
 		b.audio.sendPacket(packet)
+	} else if packet != nil {
+		b.downlink.DiscardPacket()
 	}
 }
 

@@ -15,13 +15,20 @@ import (
 	"ringtalk/internal/gateway/sip/signaling"
 )
 
-var errOfferPending = errors.New("the gateway's offer has no answer yet")
+var (
+	errOfferPending = errors.New("the gateway's offer has no answer yet")
+	errPlainSIP     = errors.New("the gateway requires TLS")
+	errPlainRTP     = errors.New("the gateway requires SRTP with an a=crypto attribute")
+)
 
 // negotiateSession returns the 200 response to an INVITE or UPDATE. That has an answer or, for an INVITE without SDP,
 // an offer. After an error the session is unchanged.
 func (c *call) negotiateSession(request *signaling.Request) (*sip.Response, error) {
 	if err := errors.Join(checkExtensions(request), advanceSequence(&c.nextSequence, request)); err != nil {
 		return nil, err
+	}
+	if c.gateway.config.requiresEncryption() && !request.IsEncrypted() {
+		return nil, statusError{sip.StatusForbidden, errPlainSIP}
 	}
 	body, err := extractSDP(request.Request)
 	if err != nil {
@@ -38,8 +45,14 @@ func (c *call) negotiateSession(request *signaling.Request) (*sip.Response, erro
 		c.updateDescription(c.pendingOffer.BuildOffer)
 	default:
 		offer, err := media.ParseOffer(body)
+		if err == nil {
+			err = c.enforceEncryption(offer)
+		}
 		if err != nil {
 			return nil, statusError{sip.StatusNotAcceptableHere, err}
+		}
+		if c.negotiated != nil {
+			offer.KeepKey(c.negotiated.Session)
 		}
 		c.applySession(offer, request)
 		c.updateDescription(offer.BuildAnswer)
@@ -47,6 +60,17 @@ func (c *call) negotiateSession(request *signaling.Request) (*sip.Response, erro
 	response.AppendHeader(sip.NewHeader("Content-Type", sdpContentType))
 	response.SetBody(c.description)
 	return response, nil
+}
+
+// enforceEncryption applies tls.required to the caller's offer or answer.
+func (c *call) enforceEncryption(description *media.Offer) error {
+	if !c.gateway.config.requiresEncryption() {
+		return nil
+	} else if !description.IsEncrypted() {
+		return errPlainRTP
+	}
+	description.DeclineFloorControl()
+	return nil
 }
 
 // updateDescription increases the version only with a change, so that a session refresh restarts no phone's audio
@@ -60,7 +84,11 @@ func (c *call) updateDescription(build func(media.Origin) []byte) {
 
 func (c *call) createOffer(invite *signaling.Request) {
 	if c.negotiated == nil {
-		c.applySession(media.NewFirstOffer(), invite)
+		first := media.NewFirstOffer()
+		if invite.IsEncrypted() {
+			first.OfferEncryption(c.gateway.config.requiresEncryption())
+		}
+		c.applySession(first, invite)
 	}
 	c.pendingOffer, c.pendingSequence = c.negotiated.NewNextOffer(), invite.CSeq().SeqNo
 	c.pendingOffer.AcceptOfferedEncodings()
@@ -87,7 +115,11 @@ func (c *call) acceptAnswer(ack *signaling.Request) {
 	if len(body) == 0 && c.negotiated.AudioAddress.IsValid() {
 		return
 	}
-	if answer, err := offer.ParseAnswer(body); err != nil {
+	answer, err := offer.ParseAnswer(body)
+	if err == nil {
+		err = c.enforceEncryption(answer)
+	}
+	if err != nil {
 		c.end(err)
 	} else {
 		c.applySession(answer, ack)

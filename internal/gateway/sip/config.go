@@ -10,6 +10,7 @@ import (
 
 	"ringtalk/internal/base/inputfile"
 	"ringtalk/internal/gateway/audio"
+	"ringtalk/internal/network/tlsfile"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	minPasswordLength = 12
 
 	defaultListenAddress  = "127.0.0.1:5060"
+	defaultTLSPort        = 5061
 	defaultFirstMediaPort = 16384
 	defaultLastMediaPort  = 32767
 )
@@ -25,6 +27,8 @@ const (
 type Config struct {
 	// Listen is the UDP and TCP address for SIP. The default is 127.0.0.1:5060.
 	Listen netip.AddrPort `yaml:"listen"`
+	// TLS is nil unless SIP is served over TLS too.
+	TLS *TLSConfig `yaml:"tls"`
 	// Advertise is the IP address at which callers reach the gateway. The default is that of Listen.
 	Advertise netip.Addr `yaml:"advertise"`
 	// MediaPorts supplies an even port and the following one to each call.
@@ -38,6 +42,15 @@ type Config struct {
 	// TLSAuthorityFile has the CAs to trust at RenewalURLs. The default is $RINGTALK_TLS_CA, or else the system's CAs.
 	TLSAuthorityFile string    `yaml:"tls_ca_file"`
 	Accounts         []Account `yaml:"accounts"`
+}
+
+// TLSConfig describes the port for SIP over TLS.
+type TLSConfig struct {
+	// Listen is its TCP address. The default is port 5061 of the IP address of Config.Listen.
+	Listen        netip.AddrPort `yaml:"listen"`
+	tlsfile.Files `yaml:",inline"`
+	// IsRequired refuses every call without both TLS and SRTP.
+	IsRequired bool `yaml:"required"`
 }
 
 // PortRange is an inclusive range of UDP ports. The zero value means 16384 to 32767.
@@ -67,6 +80,9 @@ func LoadConfig(path string) (config Config, err error) {
 		return config, fmt.Errorf("SIP configuration %s: %w", path, err)
 	}
 	inputfile.ResolvePaths(path, &config.TLSAuthorityFile)
+	if config.TLS != nil {
+		inputfile.ResolvePaths(path, &config.TLS.CertificateFile, &config.TLS.KeyFile)
+	}
 	for index := range config.Accounts {
 		inputfile.ResolvePaths(path, &config.Accounts[index].CredentialsFile)
 	}
@@ -78,6 +94,9 @@ func (c *Config) applyDefaults() {
 	if !c.Listen.IsValid() {
 		c.Listen = netip.MustParseAddrPort(defaultListenAddress)
 	}
+	if c.TLS != nil && !c.TLS.Listen.IsValid() {
+		c.TLS.Listen = netip.AddrPortFrom(c.Listen.Addr(), defaultTLSPort)
+	}
 	if !c.Advertise.IsValid() {
 		c.Advertise = c.Listen.Addr()
 	}
@@ -85,6 +104,8 @@ func (c *Config) applyDefaults() {
 		c.MediaPorts = PortRange{First: defaultFirstMediaPort, Last: defaultLastMediaPort}
 	}
 }
+
+func (c *Config) requiresEncryption() bool { return c.TLS != nil && c.TLS.IsRequired }
 
 func (c *Config) validate() error {
 	var problems []error

@@ -31,12 +31,14 @@ func TestDocumentedConfigIsValid(t *testing.T) {
 func TestInvalidConfigNamesKey(t *testing.T) {
 	const account = "{credentials_file: console.credentials, password: " + testPassword + "}"
 	for content, expected := range map[string]string{
-		"port: 5060":                          "field port not found",
-		"listen: 0.0.0.0:5060":                "advertise must be set",
-		"media_ports: {first: 101, last: 99}": "media_ports 101 to 99",
-		"servers: [127.0.0.1]":                "servers: address 127.0.0.1: missing port",
-		"accounts: [{password: short}]":       "accounts[0].password",
-		"{servers: ['127.0.0.1:1'], accounts: [" + account + "," + account + "]}": `accounts[1]: handset "console" already has an account`,
+		"port: 5060":                             "field port not found",
+		"listen: 0.0.0.0:5060":                   "advertise must be set",
+		"media_ports: {first: 101, last: 99}":    "media_ports 101 to 99",
+		"servers: [127.0.0.1]":                   "servers: address 127.0.0.1: missing port",
+		"accounts: [{password: short}]":          "accounts[0].password",
+		"accounts: [{voice_threshold_dbfs: 40}]": "accounts[0].voice_threshold_dbfs is 40",
+		"{servers: ['127.0.0.1:1'], accounts: [" + account + "], listen: '127.0.0.1:0', tls: {certificate_file: a, key_file: b}}": "tls: certificate_file",
+		"{servers: ['127.0.0.1:1'], accounts: [" + account + "," + account + "]}":                                                 `accounts[1]: handset "console" already has an account`,
 	} {
 		config, err := loadTestConfig(t, content)
 		if err == nil {

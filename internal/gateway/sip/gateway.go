@@ -19,6 +19,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/signaling"
+	"ringtalk/internal/network/tlsfile"
 )
 
 // shutdownGrantTimeout is how long a shutdown waits for the emergency holds for which speech is queued.
@@ -32,6 +33,8 @@ type Gateway struct {
 	logger        *slog.Logger
 	agent         *signaling.Agent
 	authenticator *authenticator
+	// certificate is nil without Config.TLS.
+	certificate *tlsfile.Certificate
 	// handsets is keyed by SIP user name.
 	handsets      map[string]*sharedHandset
 	serverProbe   serverProbe
@@ -66,6 +69,9 @@ func Listen(config Config, logger *slog.Logger) (g *Gateway, err error) {
 	if g.agent, err = signaling.Listen(config.Listen, config.Advertise, logger); err != nil {
 		return nil, err
 	}
+	if err := g.listenTLS(); err != nil {
+		return nil, errors.Join(fmt.Errorf("tls: %w", err), g.agent.Close())
+	}
 	g.callContext, g.endCalls = context.WithCancelCause(context.Background())
 	g.listenerContext, g.endListeners = context.WithCancelCause(context.Background())
 	return g, nil
@@ -74,8 +80,24 @@ func Listen(config Config, logger *slog.Logger) (g *Gateway, err error) {
 // Address returns the address at which callers reach the gateway.
 func (g *Gateway) Address() netip.AddrPort { return g.agent.Address() }
 
+// TLSAddress is Address for TLS. It is invalid without Config.TLS.
+func (g *Gateway) TLSAddress() netip.AddrPort { return g.agent.TLSAddress() }
+
+func (g *Gateway) listenTLS() (err error) {
+	if g.config.TLS == nil {
+		return nil
+	}
+	if g.certificate, err = tlsfile.Load(g.config.TLS.Files); err != nil {
+		return err
+	}
+	return g.agent.ListenTLS(g.config.TLS.Listen, g.certificate.NewServerConfig())
+}
+
 // Run serves calls until ctx ends. It then ends every call with a BYE and closes the socket.
 func (g *Gateway) Run(ctx context.Context) (err error) {
+	if g.certificate != nil {
+		go g.certificate.WatchFiles(g.callContext, g.logger)
+	}
 	g.activeCalls.Go(g.resumeAccounts)
 	for _, account := range g.handsets {
 		g.activeCalls.Go(func() { account.renewWhileIdle(g.callContext) })

@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pion/srtp/v3"
+
+	"ringtalk/internal/gateway/sip/media"
 	"ringtalk/internal/gateway/sip/signaling"
 )
 
@@ -32,7 +35,20 @@ type mediaSocket struct {
 	latchedSSRC uint32
 	receivedAt  time.Time
 	// local is the address at which that packet arrived, and before it the advertised one.
-	local netip.Addr
+	local             netip.Addr
+	inbound, outbound protection
+}
+
+// protection is the SRTP state of one direction. The zero value means plain RTP.
+type protection struct {
+	key     media.Key
+	context *srtp.Context
+}
+
+func (p *protection) setKey(key media.Key) {
+	if key != p.key {
+		*p = protection{key, key.NewContext()}
+	}
 }
 
 // bindMediaSockets binds an even port for RTP and the next one for RTCP, which includes floor control.
@@ -66,6 +82,25 @@ func (m *mediaSocket) setRemoteAddress(offered netip.AddrPort, signalling netip.
 	}
 }
 
+func (m *mediaSocket) setKeys(inbound, outbound media.Key) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.inbound.setKey(inbound)
+	m.outbound.setKey(outbound)
+}
+
+// decryptDatagram returns nil for a datagram that is forged or replayed, or whose key is still to be answered.
+func (m *mediaSocket) decryptDatagram(datagram []byte) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.inbound.context != nil {
+		datagram, _ = m.inbound.context.DecryptRTP(nil, datagram, nil) // It returns nil with an error.
+	} else if m.outbound.context != nil {
+		return nil
+	}
+	return datagram
+}
+
 // receivePackets calls handle for each datagram from the caller that parse accepts, until the
 // socket is closed. The packet is valid only during the call.
 func receivePackets[Packet any](
@@ -77,7 +112,7 @@ func receivePackets[Packet any](
 		if err != nil {
 			return
 		}
-		if packet, ssrc, isValid := parse(buffer[:size]); isValid && m.latchSource(source, local, ssrc) {
+		if packet, ssrc, isValid := parse(m.decryptDatagram(buffer[:size])); isValid && m.latchSource(source, local, ssrc) {
 			handle(packet)
 		}
 	}
@@ -106,10 +141,13 @@ func (m *mediaSocket) getReceiveTime() time.Time {
 // sendPacket sends to the latched address, or else to the offered one. If they differ only in the port it
 // sends to both: the caller may be behind a NAT whose address it knows, or may receive on a separate socket.
 func (m *mediaSocket) sendPacket(packet interface{ Marshal() ([]byte, error) }) {
+	datagram, err := packet.Marshal()
 	m.mutex.Lock()
 	offered, destination, local := m.offered, cmp.Or(m.latched, m.offered), m.local
+	if err == nil && m.outbound.context != nil {
+		datagram, err = m.outbound.context.EncryptRTP(nil, datagram, nil)
+	}
 	m.mutex.Unlock()
-	datagram, err := packet.Marshal()
 	if err != nil || destination.Addr().IsUnspecified() { // That address means call hold, but would reach this host.
 		return
 	}

@@ -64,7 +64,7 @@ func (o *Offer) buildDescription(origin Origin, direction sdp.Direction) []byte 
 }
 
 func (o *Offer) describeAudio(port uint16) []string {
-	lines := []string{fmt.Sprintf("m=audio %d RTP/AVP", port)}
+	lines := []string{fmt.Sprintf("m=audio %d %s", port, strings.ToUpper(o.audio.protocol))}
 	for _, listed := range o.formats {
 		lines[0] += fmt.Sprintf(" %d", listed.payloadType)
 		lines = append(lines, fmt.Sprintf("a=rtpmap:%d %s", listed.payloadType, listed.encoding))
@@ -74,7 +74,7 @@ func (o *Offer) describeAudio(port uint16) []string {
 			lines = append(lines, fmt.Sprintf("a=fmtp:%d 0-15", listed.payloadType))
 		}
 	}
-	return append(lines, "a=ptime:20")
+	return append(append(lines, o.describeKey()...), "a=ptime:20")
 }
 
 // describeFloor grants the offered parameters (TS 24.380, section 12.1.2). The group's limits apply to each request.

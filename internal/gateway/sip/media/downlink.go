@@ -84,6 +84,10 @@ func (d *Downlink) GeneratePacket(now time.Time) *rtp.Packet {
 	return d.buildPacket(now, frameCount, d.transcoder.encodeFrame(d.Session.Codec, samples))
 }
 
+// DiscardPacket frees the sequence number of the latest packet, which is not sent. After a long hold, SRTP could
+// otherwise mistake the index of the next one.
+func (d *Downlink) DiscardPacket() { d.header.SequenceNumber-- }
+
 func (d *Downlink) countElapsedFrames(now time.Time) uint32 {
 	return uint32(max(1, now.Sub(d.sentAt).Round(FrameDuration)/FrameDuration))
 }

@@ -10,7 +10,7 @@ import (
 
 // NewFirstOffer returns the gateway's offer for a new call. Its session carries no audio.
 func NewFirstOffer() *Offer {
-	audio := &stream{}
+	audio := &stream{protocol: plainProtocol}
 	events := []format{{101, eventEncodingPrefix + "8000"}, {102, eventEncodingPrefix + "48000"}}
 	return &Offer{
 		Session: Session{Codec: PCMU}, streams: []*stream{audio}, audio: audio,
@@ -43,6 +43,9 @@ func (o *Offer) AcceptOfferedEncodings() {
 // caller may send any format of the offer (RFC 3264, section 6.1), and some phones use their own payload types.
 func (o *Offer) ParseAnswer(body []byte) (*Offer, error) {
 	answer, err := parseDescription(body, o.formats, o.listCommonCodecs)
+	if err == nil {
+		err = answer.acceptAnswerKey(o)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("unusable SDP answer: %w", err)
 	}

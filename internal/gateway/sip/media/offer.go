@@ -36,6 +36,8 @@ type Session struct {
 	// events or comfort noise. It is not modified.
 	UplinkEncodings map[uint8]string
 	AudioAddress    netip.AddrPort
+	// CallerKey protects the packets from the caller, and GatewayKey those to it.
+	CallerKey, GatewayKey Key
 	// CallerSends and CallerReceives give the direction of the audio. Hold clears one or both.
 	CallerSends, CallerReceives bool
 	// FloorAddress is valid if the caller offered MCPTT floor control.
@@ -87,6 +89,8 @@ type Offer struct {
 	audio, floor *stream
 	// formats are those in the gateway's description of audio.
 	formats []format
+	// keyTag numbers the crypto attribute of GatewayKey.
+	keyTag string
 }
 
 // ParseOffer selects the first usable audio stream and the first MCPTT stream of body.
@@ -103,12 +107,11 @@ func parseDescription(body []byte, offered []format, rankCodecs func([]format) [
 	}
 	offer := &Offer{streams: streams}
 	for _, candidate := range streams {
-		isAudio := candidate.kind == "audio" && strings.EqualFold(candidate.protocol, "RTP/AVP")
 		isFloor := candidate.kind == "application" && strings.EqualFold(candidate.protocol, "udp") &&
 			slices.Contains(candidate.formats, "MCPTT")
 		switch {
 		case !candidate.address.IsValid():
-		case isAudio && offer.audio == nil:
+		case candidate.isSupportedAudio() && offer.audio == nil:
 			formats := listFormats(candidate, offered)
 			offer.selectAudio(candidate, formats, rankCodecs(formats))
 		case isFloor && offer.floor == nil:
@@ -116,7 +119,8 @@ func parseDescription(body []byte, offered []format, rankCodecs func([]format) [
 		}
 	}
 	if offer.audio == nil {
-		return nil, errors.New("no RTP/AVP audio stream with Opus, PCMU or PCMA and a unicast IP address")
+		return nil, errors.New(
+			"no RTP/AVP audio stream, or RTP/SAVP with a supported key, has Opus, PCMU or PCMA and a unicast IP address")
 	}
 	return offer, nil
 }
@@ -133,6 +137,9 @@ func (o *Offer) selectAudio(audio *stream, formats []format, rankedCodecs []*Cod
 			o.formats = append(o.formats, events)
 		}
 		o.UplinkEncodings = mapEncodings(staticFormats, formats)
+		if o.keyTag, o.CallerKey = audio.findKey(); o.IsEncrypted() {
+			o.GatewayKey = generateKey(o.CallerKey.suite)
+		}
 		direction := audio.getDirection()
 		o.audio, o.AudioAddress = audio, audio.address
 		o.CallerSends = direction == sdp.DirectionSendRecv || direction == sdp.DirectionSendOnly

@@ -33,12 +33,13 @@ type flow struct {
 	remote netip.AddrPort
 	// local is the address that the peer used, if the UDP socket has several.
 	local netip.Addr
-	isTCP bool
+	// isTLS implies isTCP.
+	isTCP, isTLS bool
 	// connected is the peer's end of a TCP connection that is used instead of one to remote, while it is open.
 	connected netip.AddrPort
 }
 
-// Agent serves SIP on one port, over UDP and TCP. It is safe for concurrent use.
+// Agent serves SIP on one port, over UDP and TCP, and optionally on another over TLS. It is safe for concurrent use.
 type Agent struct {
 	// Resolver finds the addresses of routes and contacts. It may be replaced before Serve.
 	Resolver  Resolver
@@ -46,10 +47,13 @@ type Agent struct {
 	socket    *UDPSocket
 	// listener is nil if another program has the TCP port.
 	listener *net.TCPListener
-	tagKey   []byte
-	handle   func(*Request)
-	lifetime context.Context
-	cancel   context.CancelFunc
+	// tlsListener and advertiseTLS are set by ListenTLS.
+	tlsListener  net.Listener
+	advertiseTLS netip.AddrPort
+	tagKey       []byte
+	handle       func(*Request)
+	lifetime     context.Context
+	cancel       context.CancelFunc
 
 	mutex       sync.Mutex
 	connections map[netip.AddrPort]*connection
@@ -90,7 +94,10 @@ func (a *Agent) Address() netip.AddrPort { return a.advertise }
 func (a *Agent) Serve(handle func(*Request)) error {
 	a.handle = handle
 	if a.listener != nil {
-		go a.acceptConnections()
+		go a.acceptConnections(a.listener)
+	}
+	if a.tlsListener != nil {
+		go a.acceptConnections(a.tlsListener)
 	}
 	buffer := make([]byte, maxMessageSize)
 	for {
@@ -109,6 +116,9 @@ func (a *Agent) Close() error {
 	err := a.socket.Close()
 	if a.listener != nil {
 		err = errors.Join(err, a.listener.Close())
+	}
+	if a.tlsListener != nil {
+		err = errors.Join(err, a.tlsListener.Close())
 	}
 	return err
 }

@@ -21,11 +21,8 @@ func (a *Agent) runClientTransaction(ctx context.Context, request *sip.Request, 
 		defer a.mutex.Unlock()
 		delete(a.responses, branch)
 	}()
-	transport := "UDP"
-	if destination.isTCP {
-		transport = "TCP"
-	}
-	request.PrependHeader(sip.NewHeader("Via", "SIP/2.0/"+transport+" "+a.advertise.String()+";rport;branch="+branch))
+	transport, address := a.describeTransport(destination)
+	request.PrependHeader(sip.NewHeader("Via", "SIP/2.0/"+transport+" "+address.String()+";rport;branch="+branch))
 	message := []byte(request.String())
 	var sentOn *connection
 	for interval, timer := timerT1, time.NewTimer(0); ctx.Err() == nil; {

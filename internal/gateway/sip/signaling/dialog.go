@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,21 +54,26 @@ func NewDialog(invite *Request) (*Dialog, error) {
 
 // BuildContact returns the agent's Contact header in the dialog.
 func (d *Dialog) BuildContact() *sip.ContactHeader {
-	address := d.invite.agent.advertise
+	source := d.invite.getReplyFlow()
+	transport, address := d.invite.agent.describeTransport(source)
 	contact := &sip.ContactHeader{
 		Address: sip.Uri{User: "ringtalk", Host: address.Addr().String(), Port: int(address.Port())},
 	}
-	if d.invite.getReplyFlow().isTCP {
-		contact.Address.UriParams.Add("transport", "tcp")
+	if source.isTLS && d.invite.Recipient.Scheme == "sips" {
+		contact.Address.Scheme = "sips"
+	} else if source.isTCP {
+		contact.Address.UriParams.Add("transport", strings.ToLower(transport))
 	}
 	return contact
 }
 
-// ObserveRequest takes each request of the peer.
+// ObserveRequest takes each request of the peer. A dialog never leaves TLS.
 func (d *Dialog) ObserveRequest(request *Request) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.latest = request.getReplyFlow()
+	if request.IsEncrypted() || !d.latest.isTLS {
+		d.latest = request.getReplyFlow()
+	}
 }
 
 // RefreshTarget takes an INVITE or UPDATE that succeeds. Its Contact replaces the target, but the routes stay.
@@ -116,6 +122,9 @@ func (d *Dialog) startLookup() <-chan struct{} {
 // listFlows returns the ways to the next hop, the most likely first. The sender of the latest request is among them,
 // because it is known to work behind a NAT and without a resolver. It requires d.mutex.
 func (d *Dialog) listFlows() (flows []flow) {
+	if d.latest.isTLS {
+		return []flow{d.latest}
+	}
 	for _, resolved := range d.resolved {
 		if resolved.local = d.latest.local; resolved.remote == d.latest.remote && resolved.isTCP == d.latest.isTCP {
 			resolved = d.latest

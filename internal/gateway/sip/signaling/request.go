@@ -216,7 +216,7 @@ func (r *Request) retransmitResponse() {
 func (r *Request) repeatResponse(latest flow) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if latest.remote.Addr() == r.Source.Addr() {
+	if latest.remote.Addr() == r.Source.Addr() && latest.isTLS == r.replyFlow.isTLS {
 		r.replyFlow = latest
 	}
 	if r.response != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,7 @@ type connection struct {
 	ctx       context.Context
 	close     context.CancelFunc
 	createdAt time.Time
+	isTLS     bool
 	// isTrusted means that it was dialed, or has had a retained request. It requires the agent's mutex.
 	isTrusted bool
 }
@@ -47,9 +49,9 @@ func (c *connection) queueMessage(message []byte) {
 	}
 }
 
-func (a *Agent) acceptConnections() {
+func (a *Agent) acceptConnections(listener net.Listener) {
 	for {
-		socket, err := a.listener.AcceptTCP()
+		socket, err := listener.Accept()
 		if err != nil {
 			if !clock.Sleep(a.lifetime, timerT1) { // The process may be out of file descriptors.
 				return
@@ -59,7 +61,9 @@ func (a *Agent) acceptConnections() {
 		remote := unmapAddress(socket.RemoteAddr().(*net.TCPAddr).AddrPort())
 		a.mutex.Lock()
 		if len(a.connections) < maxConnections || a.evictConnection() {
-			go a.runConnection(a.addConnection(remote), socket, remote)
+			accepted := a.addConnection(remote)
+			_, accepted.isTLS = socket.(*tls.Conn)
+			go a.runConnection(accepted, socket, remote)
 		} else {
 			socket.Close()
 		}
@@ -97,16 +101,16 @@ func (a *Agent) addConnection(remote netip.AddrPort) *connection {
 	return added
 }
 
-// findConnection returns nil after Close, and if there is no connection and mayConnect is false.
+// findConnection returns nil after Close, and if there is no connection and mayConnect is false or it needs TLS.
 func (a *Agent) findConnection(destination flow, mayConnect bool) *connection {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, remote := range []netip.AddrPort{destination.connected, destination.remote} {
-		if open := a.connections[remote]; open != nil && open.ctx.Err() == nil {
+		if open := a.connections[remote]; open != nil && open.ctx.Err() == nil && open.isTLS == destination.isTLS {
 			return open
 		}
 	}
-	if !mayConnect || a.lifetime.Err() != nil {
+	if !mayConnect || destination.isTLS || a.lifetime.Err() != nil {
 		return nil
 	}
 	dialed := a.addConnection(destination.remote)
@@ -149,7 +153,7 @@ func (a *Agent) runConnection(open *connection, socket net.Conn, remote netip.Ad
 			continue
 		}
 		message, err := sip.ParseMessage(content)
-		a.handleMessage(message, err, flow{remote: remote, isTCP: true, connected: remote})
+		a.handleMessage(message, err, flow{remote: remote, isTCP: true, isTLS: open.isTLS, connected: remote})
 	}
 }
 
