@@ -38,7 +38,8 @@ func (h *Handset) Resume(group string, request RequestID, priority Priority, nex
 	started, err := h.startPress(group, request, priority)
 	if err == nil {
 		started.isResumed, started.firstSequence = true, nextSequence%wire.SequenceLimit
-		started.entry.HasAlarm = started.entry.HasAlarm && h.alarms.HasResumedAlarm()
+		// A burst that continues was granted before, and any missing alarm was raised then.
+		started.entry.HasAlarm = started.entry.HasAlarm && (nextSequence > 0 || h.alarms.HasResumedAlarm())
 		h.lastResumedRequest = max(h.lastResumedRequest, request)
 	}
 	return err

@@ -187,6 +187,30 @@ func BenchmarkAlarmSurge(b *testing.B) {
 	b.ReportMetric(float64(frameCount-len(sequences)), "lost_frames")
 }
 
+// The page has dismissed its alarm, so the second gateway gets none.
+func TestEmergencyBurstThatChangesGatewaysRaisesNoSecondAlarm(t *testing.T) {
+	const press = `{"type":"press","group":"north","request":1,"priority":3,"nextSequence":%d}`
+	cluster, credentials, _ := startCall(t)
+	first, second := attachPage(t, cluster.ListURLs()[0], credentials), attachPage(t, cluster.ListURLs()[1], credentials)
+	console := attachConsole(t, cluster, cluster.ListURLs()[0], "console")
+	raised := client.Alarm{ID: "0123456789abcdef", Sequence: 1, PressCount: 1, Group: "north", RaisedAt: time.Now()}
+	require.NoError(t, wsjson.Write(first.ctx, first.socket, map[string]any{"type": "alarm", "alarm": raised}))
+	first.sendText(fmt.Sprintf(press, 0))
+	first.readUntil(`"granted"`)
+	second.sendText(fmt.Sprintf(press, 10))
+	second.readUntil(`"granted"`)
+
+	require.NoError(t, connectSenders(t, cluster, 1)()) // Its alarm follows any of the press.
+	for hasSender := false; !hasSender; {
+		alarms, err := console.readAlarms()
+		require.NoError(t, err)
+		for _, listed := range alarms {
+			hasSender = hasSender || listed.Handset == "sender-0"
+			require.True(t, listed.Handset == "sender-0" || listed.ID == raised.ID, "unexpected alarm %+v", listed)
+		}
+	}
+}
+
 func TestOnlyCurrentDispatchersGetAlarms(t *testing.T) {
 	cluster, crewCredentials, _ := startCall(t)
 	url := cluster.ListURLs()[0]

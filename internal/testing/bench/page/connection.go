@@ -197,7 +197,7 @@ func (c *connection) sendDelegation(request gatewayMessage) {
 		"version": protocolVersion, "sentAt": client.Now() / 1000, "delegation": delegation,
 		"instance": formatToken(page.instance), "selection": page.buildSelection(), "lastTokens": page.listLastTokens(),
 	})
-	if page.alarm.ID != "" && page.alarm.State != client.AlarmAcknowledged {
+	if page.alarm.ID != "" {
 		c.send(message{"type": "alarm", "alarm": page.alarm})
 	}
 }
@@ -215,8 +215,8 @@ func (c *connection) applyEvent(event browser.EventFields) {
 	case client.EventBurstEnded:
 		delete(c.activeGroups, event.Group)
 	case client.EventAlarmChanged:
-		if event.Alarm.ID == c.page.alarm.ID {
-			c.page.alarm.State = event.Alarm.State
+		if event.Alarm.ID == c.page.alarm.ID && c.page.alarm.State != client.AlarmAcknowledged {
+			c.page.alarm = *event.Alarm
 		}
 	case client.EventBurstStored, client.EventBurstNotStored:
 		c.page.handleStorageOutcome(event)
