@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/gateway/floorproxy"
 )
 
-const helpText = "Send alarm to raise an alarm. The other commands are withdraw, status, replay and acknowledge."
+const helpText = "Send alarm to raise an alarm. The other commands are withdraw, status, replay, acknowledge and call."
 
 var (
 	markupPattern = regexp.MustCompile(`(?is)<style.*?</style>|<[^<>]*>`)
@@ -45,12 +45,14 @@ func (s *session) handleCommand(message string) {
 		if clear(s.alarmTexts); !s.announceAlarms(func(client.Alarm) bool { return true }) {
 			s.sendText("You have no alarm at this gateway.")
 		}
-	case (command == "replay" || command == "acknowledge") && s.hasRequest:
+	case s.hasRequest && slices.Contains([]string{"replay", "acknowledge", "call"}, command):
 		s.refuseAction("The previous command is still waiting for the servers.")
 	case command == "replay":
 		s.replayBurst()
 	case command == "acknowledge":
 		s.acknowledgeOrder()
+	case command == "call":
+		s.callDispatcher()
 	default:
 		s.refuseAction("Your text was not delivered, because Ringtalk carries only speech. " + helpText)
 	}
@@ -126,6 +128,20 @@ func (s *session) acknowledgeOrder() {
 			}
 			s.playTone(floorproxy.ToneStored)
 			s.sendText(fmt.Sprintf("You have acknowledged the order in %s.", group))
+		}
+	})
+}
+
+// callDispatcher starts a private call, whose EventSelectionChanged moves the client.
+func (s *session) callDispatcher() {
+	s.startRequest(func(ctx context.Context, handset *client.Handset) func() {
+		call, err := handset.StartCall(ctx, "")
+		return func() {
+			if err != nil {
+				s.refuseAction(fmt.Sprintf("The call has failed: %s. %s", err, s.describeChannel()))
+			} else if !call.IsPeerReached {
+				s.sendText(fmt.Sprintf("%s may not hear you now, and then gets a recording.", call.Peer))
+			}
 		}
 	})
 }

@@ -125,6 +125,11 @@ func (f *fixture) restartGateway() {
 func (f *fixture) connectCrew() {
 	credentials, err := f.cluster.IssueHandset("crew", identity.RoleCrew)
 	require.NoError(f, err)
+	f.connectCrewAs(credentials)
+}
+
+func (f *fixture) connectCrewAs(credentials *client.Credentials) {
+	var err error
 	f.crew, err = client.Connect(client.Config{
 		Credentials: credentials, Servers: f.cluster.ListAddressStrings(), AlarmStore: &client.MemoryAlarmStore{},
 		Selection: client.Selection{Selected: "north", Scanned: []string{"south"}},

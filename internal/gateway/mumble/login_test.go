@@ -105,10 +105,7 @@ func TestErrorsNameTheSettingOrFile(t *testing.T) {
 func TestIdleAccountIsRenewed(t *testing.T) {
 	t.Parallel()
 	f := createFixture(t, localcluster.Config{Options: serverconfig.Options{CertificateLifetime: 10 * time.Second}})
-	added, err := f.admin.ChangeHandset(t.Context(), directory.HandsetChange{Name: "ann", IssueCode: true})
-	require.NoError(t, err)
-	enrolled, err := client.Enroll(t.Context(), client.EnrollmentConfig{URLs: f.cluster.ListURLs()}, added.EnrollmentCode)
-	require.NoError(t, err)
+	enrolled := f.enrollHandset(directory.HandsetChange{Name: "ann"})
 	require.NoError(t, enrolled.Save(f.getPath("accounts/ann.credentials")))
 	f.password = f.resetPassword("ann")
 	f.startGateway()

@@ -30,6 +30,11 @@ func (s *session) describeChannel() string {
 	if s.view.ownGroup == "" {
 		return "You are in no group."
 	}
+	for _, call := range s.selection.Calls {
+		if call.Group == s.view.ownGroup {
+			return fmt.Sprintf("You talk privately with %s.", call.Peer)
+		}
+	}
 	return fmt.Sprintf("You talk in %s.", s.view.ownGroup)
 }
 
