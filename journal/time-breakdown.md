@@ -59,3 +59,39 @@ So the cure is less work per frame, and above all fewer datagrams. Without admis
 | The same, idle | 2,500 | 1,900 | |
 
 With 72 servers, a gateway has about one page of a small group. So nearly each datagram to a page also costs one between servers, which the nine servers of `pages.json` hide.
+
+## After the first changes
+
+The pages acknowledge only overdue batches and run on their own loop ([browser-gateway](browser-gateway.md)). Three further changes concern large rings. None was measured by itself on the cluster.
+
+| Change | Reason |
+|---|---|
+| A gateway steers one page per second, not one in 25 | A move costs 6.5 ms and saves about 16 µs per second. Idle hosts used 1.23 cores while the pages moved, and 0.79 without steering |
+| Pages leave a gateway whose load exceeds the ring's median, instead of a fixed limit | No gateway took pages once the median exceeded 0.5 |
+| Gateways block a burst only if most of it lacks room | A group of 30 pages touches up to 30 servers |
+
+| Run | Server cores per host in steady talk | Listener-frames per second | Missed |
+|---|---|---|---|
+| The first 30 s, without admission | 2.0 (before: 3.1, and saturated) | 1.4 million, all that was offered | 4.6%. Over half of those had their listener or talker on three generator hosts that stalled |
+| The whole target | 1.8 | 1.3 million | **62%**, 86% of them by `overloaded`. Invalid: generator lag 105 ms at p99 |
+
+### What stands in the way
+
+- **The surge needs about twice what these hosts carry.** They carry 1.4 million listener-frames per second at 33 µs each, and 800 presses per second ask for about 3 million (scaled from the pairs).
+- **A site's return saturates the surviving servers for about 6 s.** Played frames fall from 680,000 to 115,000 per second, and 630 presses get `no_quorum`. Hosts then have 1.3 to 1.6 idle cores and 7 to 10
+  threads in their run queues. The servers' loops spend a fifth of their time on the layouts of their 2,900 streams, which each of the 24 returning servers changes again, and the rest is flat: subscriptions, handshakes, allocation.
+  Frames wait behind that work, because timers and the queue between servers have no priorities. The handshakes of the returning handsets are about half of the 365 extra core-seconds.
+- **The generators stall too**, so no run on these hosts was valid.
+
+### Tried without a clear gain
+
+A shorter workload has the site's loss, its return and the surge in 40 s. One run each, on the same hosts; the generators' lag (1,128, 239 and 3,122 ms at p99) explains more than the variants do.
+
+| Variant | `no_quorum` | Missed |
+|---|---|---|
+| Unchanged | 342 | 86% |
+| Each event loop at nice -9 | 178 | 85% |
+| Also only as many send workers as the load needs | 427 | 85% |
+
+One datagram per 20 ms to each other server saved 3% of them, since an unsaturated server sends each peer only 69 per second. That comparison had half of the groups: our script
+let the next run create its groups on the previous run's servers.
