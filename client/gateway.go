@@ -59,6 +59,12 @@ func (h *InlineHandset) ReleaseRequest(group string, request RequestID) {
 	h.core.ReleaseRequest(group, handset.RequestID(request))
 }
 
+// DeclineGrant says that the user has not used the grant of token to request, and never will. The next Resume then
+// returns the request to the queue. token is that of an EventRefused with ReasonPreempted.
+func (h *InlineHandset) DeclineGrant(group string, request RequestID, token uint64) {
+	h.core.DeclineGrant(group, handset.RequestID(request), token)
+}
+
 // SealBurst says that the user has released the hold of token, and has sent its frames through no other gateway and no
 // second Resume. The next hold then starts as soon as the listeners have played them.
 func (h *InlineHandset) SealBurst(group string, token uint64) { h.core.SealBurst(group, token) }

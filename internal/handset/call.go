@@ -41,6 +41,8 @@ type call struct {
 	// presses has the open press, if any, and those whose release is not yet confirmed.
 	presses []*press
 	retry   retryLimit
+	// declinedGrant is that of the latest Handset.DeclineGrant.
+	declinedGrant grantID
 	// sender transmits the latest burst of this handset.
 	sender *burstSender
 	// openBurst is nil unless the latest hold has ended and its recording has not.

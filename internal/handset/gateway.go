@@ -74,6 +74,19 @@ func (h *Handset) ReleaseRequest(group string, request RequestID) {
 	released.startRelease()
 }
 
+type grantID struct {
+	request RequestID
+	token   uint64
+}
+
+// DeclineGrant promises that the user has not used the grant of token to request, and never will. The next Resume then
+// returns the request to the queue. token is that of an EventRefused with ReasonPreempted.
+func (h *Handset) DeclineGrant(group string, request RequestID, token uint64) {
+	if c := h.findCall(wire.GroupID(group)); c != nil {
+		c.declinedGrant = grantID{request, token}
+	}
+}
+
 // SetRemoteUser makes this the handset of a gateway.
 func (h *Handset) SetRemoteUser(user RemoteUser) { h.remoteUser, h.link.IsReliable = user, true }
 

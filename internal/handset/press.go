@@ -97,6 +97,9 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
 		HasAlarm: priority == PriorityEmergency,
 	}}
+	if c.declinedGrant.request == id {
+		p.declinedToken = c.declinedGrant.token
+	}
 	p.timer = c.handset.env.Scheduler.NewTimer(func() { p.checkDeadlines() })
 	p.exchange = c.handset.exchanges.NewExchange(func() {
 		if p.phase == phaseRequesting {
@@ -128,7 +131,8 @@ func (p *press) remove() {
 }
 
 func (p *press) emitEvent(event Event) {
-	event.Request, event.Token, event.Priority = p.id, p.token, cmp.Or(event.Priority, Priority(p.entry.Priority))
+	event.Request, event.Token = p.id, cmp.Or(event.Token, p.token)
+	event.Priority = cmp.Or(event.Priority, Priority(p.entry.Priority))
 	if !p.isEndReported {
 		p.call.handset.quality.countPressEvent(p, event)
 		p.call.emitEvent(event)
@@ -255,10 +259,14 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 		p.openEpoch = status.Epoch
 		p.handleGrant(status)
 	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
-		switch {
+		switch isRevoked := status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED; {
 		case p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && !p.isResumed:
 			p.declineGrant(status.Token)
-		case p.isResumed && p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED:
+		case p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && isRevoked:
+			// The user may have this grant from another gateway, so only it can decline; see Handset.DeclineGrant.
+			p.emitEvent(Event{Type: EventRefused, Reason: ReasonPreempted, Token: status.Token})
+			p.phase = phaseStopped
+		case p.isResumed && p.phase == phaseHolding && isRevoked:
 			p.stopRemoteUser(convertReason(status.Reason))
 		case p.isOpen():
 			p.end(convertReason(status.Reason))

@@ -146,3 +146,17 @@ func TestPreemptedPageLosesNoFrameInTransit(t *testing.T) {
 	require.Equal(t, 12, talker.readStoredFrameCount())
 	checkResponse(t, cluster.ListURLs()[0]+"/metrics", http.StatusOK, `ringtalk_websockets{kind="page"} 1`)
 }
+
+func TestPageThatDeclinesAPreemptedGrantGetsTheNextTurn(t *testing.T) {
+	cluster, talkerCredentials, otherCredentials := startCall(t)
+	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
+	other := attachPage(t, cluster.ListURLs()[1], otherCredentials)
+	talker.press(1, client.PriorityNormal)
+	talker.readUntil(`"granted"`)
+	other.press(1, client.PriorityEmergency)
+	talker.readUntil(`"preempted"`)
+	talker.sendText(`{"type":"press","group":"north","request":1,"priority":1,"declinedToken":"1"}`)
+	other.readUntil(`"granted"`)
+	other.release()
+	require.Contains(t, talker.readUntil(`"granted"`), `"token":"3"`)
+}

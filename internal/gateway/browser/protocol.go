@@ -94,7 +94,9 @@ type pressFields struct {
 	NextSequence uint32           `json:"nextSequence"`
 	// SealedToken belongs to the last "release" of a hold that the page has had through this connection alone.
 	SealedToken uint64 `json:"sealedToken,string"`
-	IsOrder     bool   `json:"isOrder"`
+	// DeclinedToken belongs to a "press" whose grant was pre-empted before it reached the page.
+	DeclinedToken uint64 `json:"declinedToken,string"`
+	IsOrder       bool   `json:"isOrder"`
 }
 
 type callFields struct {

@@ -49,6 +49,7 @@ func (a *audioOutput) GetSilence() time.Duration {
 func (s *session) openPress(press pressFields) {
 	s.handset.Post(func(inline *client.InlineHandset) {
 		inline.Abandon(press.Group)
+		inline.DeclineGrant(press.Group, press.Request, press.DeclinedToken)
 		s.pressInputs[press.Group] = &pressInput{request: press.Request}
 	})
 	var err error

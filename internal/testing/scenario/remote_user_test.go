@@ -68,3 +68,31 @@ func TestGatewayHandsetFollowsItsUser(t *testing.T) {
 	})
 	f.requireWithin(time.Second, next.IsGranted)
 }
+
+func TestRemoteUserReturnsToTheQueueByDecliningAPreemptedGrant(t *testing.T) {
+	const group = "north"
+	f := startSmallGroup(t)
+	gateway, latest := f.members[0], map[handset.EventType]handset.Event{}
+	gateway.OnEvent = func(event handset.Event) { latest[event.Type] = event }
+	resume := func() { require.NoError(t, gateway.Core.Resume(group, 1, handset.PriorityNormal, 0)) }
+
+	// The first gateway fails with the grant, so that the pre-emption is the first that the second one hears.
+	gateway.Call(resume)
+	f.requireWithin(time.Second, func() bool { return latest[handset.EventGranted].Token != 0 })
+	lostToken := latest[handset.EventGranted].Token
+	gateway.Call(func() { gateway.Core.Abandon(group) })
+	emergency := f.members[1].PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency, Duration: time.Second})
+	f.RunFor(300 * time.Millisecond)
+	gateway.Call(resume)
+	f.requireWithin(time.Second, func() bool { return latest[handset.EventRefused].Reason == handset.ReasonPreempted })
+	require.Equal(t, lostToken, latest[handset.EventRefused].Token)
+	f.RunFor(300 * time.Millisecond)
+	require.False(t, emergency.IsGranted(), "the user may still hold the floor")
+
+	gateway.Call(func() {
+		gateway.Core.DeclineGrant(group, 1, lostToken)
+		resume()
+	})
+	f.requireWithin(time.Second, emergency.IsGranted)
+	f.requireWithin(3*time.Second, func() bool { return latest[handset.EventGranted].Token == lostToken+2 })
+}

@@ -37,7 +37,7 @@ type press struct {
 	request                 client.RequestID
 	priority                client.Priority
 	phase                   pressPhase
-	token                   uint64
+	token, declinedToken    uint64
 	phaseStart, leaseExpiry client.Time
 	ticket                  []byte
 	payloads                [][]byte
@@ -81,10 +81,14 @@ func (p *press) openRoute(c *connection) {
 	nextSequence := p.countFramesOlderThan(resendWindow)
 	p.routeCount++
 	p.routes[c] = &route{firstSequence: nextSequence, nextSequence: nextSequence}
-	c.send(message{
+	opening := message{
 		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority,
 		"nextSequence": nextSequence,
-	})
+	}
+	if p.declinedToken != 0 {
+		opening["declinedToken"] = formatToken(p.declinedToken)
+	}
+	c.send(opening)
 }
 
 func (p *press) closeRoute(c *connection, messageType string) {
@@ -205,7 +209,8 @@ func (p *press) handleEvent(c *connection, event browser.EventFields) {
 	if event.Type == browser.EventFramesConfirmed && event.Token == p.token && p.routes[c] != nil {
 		p.confirmedCount = max(p.confirmedCount, event.FrameCount)
 	}
-	if p.checkDeadlines(); p.routes[c] == nil || event.Request != p.request {
+	isDeclined := event.LeaseExpiry != 0 && event.Token <= p.declinedToken
+	if p.checkDeadlines(); p.routes[c] == nil || event.Request != p.request || isDeclined {
 		return
 	}
 	if c == p.target {
@@ -223,7 +228,7 @@ func (p *press) handleEvent(c *connection, event browser.EventFields) {
 		p.phase = phaseQueued
 		p.group.emitEvent(client.Event{Type: client.EventQueued})
 	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
-		p.handleEnd(c, event.Reason)
+		p.handleEnd(c, event.Reason, event.Token)
 		return
 	}
 	for previous := range p.routes {
@@ -233,10 +238,13 @@ func (p *press) handleEvent(c *connection, event browser.EventFields) {
 	}
 }
 
-func (p *press) handleEnd(c *connection, reason client.Reason) {
+func (p *press) handleEnd(c *connection, reason client.Reason, token uint64) {
 	switch {
 	case c != p.target:
 		p.closeRoute(c, "abandon")
+	case reason == client.ReasonPreempted && p.phase < phaseHolding && token != 0:
+		p.declinedToken = max(p.declinedToken, token)
+		p.openRoute(c)
 	case reason == client.ReasonNoQuorum && (p.phase == phaseQueued || p.phase == phaseHolding):
 		p.openRoute(c)
 	default:

@@ -73,6 +73,8 @@ export class Press {
   private closedAt: number | undefined;
   /** Undefined while the press is open. */
   private repeatReleaseUntil: number | undefined;
+  /** The press never holds this token or a lower one, whichever gateway grants it. */
+  private declinedToken = 0n;
   private confirmedCount = 0;
   private copiedCount = 0;
   private openedRouteCount = 0;
@@ -206,6 +208,7 @@ export class Press {
     if (route && isOwnToken && event.type === "frames_confirmed")
       this.confirmedCount = Math.max(this.confirmedCount, event.frameCount ?? 0);
     if (!route || event.request !== this.request) return;
+    if (event.leaseExpiry !== undefined && BigInt(event.token) <= this.declinedToken) return;
     if (connection === this.target) this.answeredAt = readUptime();
     if (event.leaseExpiry !== undefined) this.lease.extendExpiry(connection.offset, event.leaseExpiry);
     if (event.type === "granted") {
@@ -218,15 +221,18 @@ export class Press {
       this.position = event.position ?? 0;
       if (this.phase === "requesting") this.setPhase("queued");
     } else if (event.type === "refused" || event.type === "floor_ended") {
-      this.handleEnd(connection, event.reason);
+      this.handleEnd(connection, event);
       return;
     }
     if (connection === this.target) this.abandonPreviousRoutes();
   }
 
-  private handleEnd(connection: PressConnection, reason: string | undefined): void {
+  private handleEnd(connection: PressConnection, { reason, token }: HandsetEvent): void {
     if (connection !== this.target) {
       this.abandonRoute(connection);
+    } else if (reason === "preempted" && this.isOpen && this.token === 0n && BigInt(token) > 0n) {
+      if (BigInt(token) > this.declinedToken) this.declinedToken = BigInt(token);
+      this.openRoute(connection);
     } else if (reason === "no_quorum" && this.isOpen && this.phase !== "requesting") {
       // After a move, the target does not know that the request was acknowledged, so its refusal is not final.
       this.openRoute(connection);
@@ -293,6 +299,7 @@ export class Press {
       request,
       priority,
       nextSequence,
+      ...(this.declinedToken > 0n && { declinedToken: String(this.declinedToken) }),
       ...(this.requestsOrder && { isOrder: true }),
     });
   }

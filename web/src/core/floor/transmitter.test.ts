@@ -16,6 +16,7 @@ class RecordingGateway {
   unsentUpload: { group: string; token: string } | undefined;
   readonly log: (string | number)[] = [];
   sealedToken: string | undefined;
+  declinedToken: string | undefined;
 
   constructor() {
     this.offset.addSample(0, 0, 0);
@@ -23,6 +24,7 @@ class RecordingGateway {
 
   send(message: PageMessage) {
     if (message.type === "release") this.sealedToken = message.sealedToken;
+    if (message.type === "press") this.declinedToken = message.declinedToken;
     this.log.push(
       message.type === "press" ? `press ${message.request} from ${message.nextSequence}` : message.type,
     );
@@ -396,3 +398,20 @@ test.each(["another gateway", "the gateway that is receiving the part"])(
     expect(uploadEnds).toEqual([9100, 9100]);
   },
 );
+
+test("a press that is pre-empted before its grant has arrived declines that grant, and takes the next", async () => {
+  press.moveTo(second);
+  await second.emitEvent("refused", { reason: "preempted" });
+  expect([second.log, second.declinedToken]).toEqual([["press 1 from 0", "press 1 from 0"], String(TOKEN)]);
+  await first.grantFloor();
+  expect([press.phase, microphone.startCapture.mock.calls]).toEqual(["requesting", []]);
+  await second.grantFloor({ token: String(TOKEN + 2n) });
+  expect([press.phase, press.token]).toEqual(["holding", TOKEN + 2n]);
+});
+
+test("a press does not decline a grant that another gateway has delivered", async () => {
+  await first.grantFloor();
+  press.moveTo(second);
+  await second.emitEvent("refused", { reason: "preempted" });
+  expect([press.phase, press.reason, second.declinedToken]).toEqual(["ended", "preempted", undefined]);
+});

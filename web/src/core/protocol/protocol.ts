@@ -311,6 +311,8 @@ export type PageMessage =
       priority: Priority;
       nextSequence: number;
       isOrder?: boolean;
+      /** A grant that was pre-empted before it reached the page. The request returns to the queue. */
+      declinedToken?: string;
     }
   /** request is set if the press was made through another gateway, and sealedToken if no other has had its frames. */
   | { type: "release"; group: string; request?: number; sealedToken?: string }
