@@ -90,10 +90,10 @@ export class JitterBuffer {
   private scaleFrame({ sequence, samples }: DecodedFrame, excessSlack: number): Float32Array {
     if (samples.length !== FRAME_SAMPLES) return samples;
     // The last frames need no reserve, and the next talker waits for them.
-    if (this.hasEnded) return compressFrame(samples);
+    if (this.hasEnded) return compressFrame(samples, true);
     if (excessSlack > 0) return stretchFrame(samples, excessSlack > FRAME_SAMPLES);
     const catchesUp = excessSlack < -DELAY_TOLERANCE && this.queue.length > 1 && sequence % 2 === 1;
-    return catchesUp ? compressFrame(samples) : samples;
+    return catchesUp ? compressFrame(samples, false) : samples;
   }
 }
 

@@ -22,10 +22,10 @@ export function stretchFrame(samples: Float32Array, isUrgent: boolean): Float32A
   return stretched;
 }
 
-/** Shortens a frame by merging its first two pitch periods, unless they differ audibly. */
-export function compressFrame(samples: Float32Array): Float32Array {
+/** Shortens a frame by merging its first two pitch periods, unless they differ audibly. isUrgent accepts that. */
+export function compressFrame(samples: Float32Array, isUrgent: boolean): Float32Array {
   const { period, mismatch } = findPitchPeriod(samples);
-  if (mismatch > MAX_MISMATCH) return samples;
+  if (mismatch > MAX_MISMATCH && !isUrgent) return samples;
   const compressed = samples.slice(period);
   compressed.set(crossfade(samples.subarray(0, period), compressed));
   return compressed;

@@ -18,8 +18,9 @@ const (
 	maxStartSlack     = 270 * time.Millisecond
 	safeSlack         = 170 * time.Millisecond
 	delayTolerance    = 25 * time.Millisecond
-	// scalingStep is the mean by which a scaled frame of real speech is longer or shorter.
-	scalingStep = 5 * time.Millisecond
+	// These are the means by which a scaled frame of real speech is longer or shorter.
+	scalingStep       = 5 * time.Millisecond
+	urgentScalingStep = 7 * time.Millisecond
 )
 
 // linkSpread is by how much frames arrive later than the fastest ones of their burst.
@@ -91,7 +92,11 @@ func (b *jitterBuffer) startFrame(start client.Time) (frame bufferedFrame, isPla
 	}
 	b.outputEnd = start.Add(client.FrameDuration)
 	switch excessSlack := slack - max(b.pathSlack-time.Duration(*b.spread)-reserve, minTargetSlack); {
-	case b.endedAt != 0, excessSlack < -delayTolerance && len(b.queue) > 1 && frame.Sequence%2 == 1:
+	case b.endedAt != 0:
+		b.outputEnd = b.outputEnd.Add(-urgentScalingStep)
+	case excessSlack > client.FrameDuration:
+		b.outputEnd = b.outputEnd.Add(urgentScalingStep)
+	case excessSlack < -delayTolerance && len(b.queue) > 1 && frame.Sequence%2 == 1:
 		b.outputEnd = b.outputEnd.Add(-scalingStep)
 	case excessSlack > 0:
 		b.outputEnd = b.outputEnd.Add(scalingStep)
