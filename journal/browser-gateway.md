@@ -8,7 +8,6 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 - **`pages.json` met its target in one valid run of the final code, and there is no second.** See "Refusals after a fault" (gateway-1). Shedding is too slow for a failover.
 - **One-core servers refuse presses at a third of their CPU time.** One run, with a generator that was not pinned. Suspect `nominalSocketRate`, which dates from the old design, and the host's busy share.
 - **`target_small.json` missed 0.95% against 0.5%**, with one violation: 2.4 s of one handset's audio, 70 s into the run. It was not traced.
-- **Chromium's failover tests exceeded their 200 ms in 2 of the last 12 runs of the crash and the drain** (220 and 280 ms), on a loaded host. In the first, every frame had arrived. The cause is unknown.
 - **K51 is open**; its [entry](bugs/bug-K51-pages-on-a-full-link.md) has a new upper bound.
 - **40,000 pages were scaled, not run**, and a large ring was tried with only 18 servers.
 - **Each connection still has a `client.Handset`**, for its subscriptions, press, receipts and profile. It has no buffer, player or repair, but a socket

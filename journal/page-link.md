@@ -12,9 +12,10 @@ Session 2.
 - **A talker sends about 230 kbit/s** (computed), on clean links too. The gateway could say that it sees no loss, and a frame could omit its header of 29 bytes.
 - **Without UDP, K85 remains**: behind a proxy, or in a browser without `RTCRtpScriptTransform`. The benchmark has no key that blocks a page's UDP.
 - **Phones and Safari are untested**, and so is the battery's cost of two silent tracks. A page whose sound is off cannot send datagrams, and uses the WebSocket.
-- **K120 was not started.** The stream numbers all messages on the main thread. The cure is to move `Link`, the encoder and the sending half of `Press`
-  into the worker of `transform.ts`. The tests' `network.ts` must then impair the worker.
-- **K63 and fix-60 were not started.** A cached page that takes code from another server needs signed bundles. The alarms of fix-60 exceed what their link carries in 1 s.
+- **K120 has no cure that keeps the promises** (Session 3, by reasoning). A worker could encode and send during a stall of the main thread, but only that thread gets the release.
+  The worker would thus broadcast what the user says after it, for as long as the stall lasts. `stalls.test.ts` forbids that, and K120's test allows 200 ms of loss in a stall of 1.1 s.
+- **K63 needs signed bundles.** Taking a bundle that most of the known servers offer was considered and not built: two of three servers could then use every page's key.
+- **The alarms of fix-60 exceed what their link carries in 1 s.** The test's 300 alarms get 13 bytes each, and an ID has 16. Sending only their count first would pass it, and deliver nothing sooner.
 
 ## Problem
 

@@ -2,8 +2,7 @@
 
 ## Open
 
-- The page's reserve on a remote link cannot fall below a delay of 215 ms, because its mixer schedules frames on arrival and so cannot
-  hold one for its successor. Its first late frame in a minute now causes a pause, which the former 285 ms hid.
+- The page has [its own entry](page-playout.md).
 - Short pauses have tripled on `conversation.json`, to 3.4 per minute above 45 ms. Nobody has listened to the result.
 - A Go application that does not scale its audio has short gaps while the delay grows. The SIP gateway leaves that to the phone.
 - The link's history is kept per group, so each group learns by itself that repairs are frequent.
