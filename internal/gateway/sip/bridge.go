@@ -42,6 +42,7 @@ type bridge struct {
 	fallback     client.Fallback
 	// incidents are those of the account, oldest first.
 	incidents []client.Membership
+	audible   audibleGroup
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
@@ -223,7 +224,11 @@ func (b *bridge) handleFrame(frame client.Frame) client.Reason {
 	if !b.downlink.Session.CallerReceives {
 		return client.ReasonSoundOff
 	}
-	packet := b.downlink.ConvertFrame(time.Now(), frame.Token, frame.Sequence, frame.Payload)
+	now := time.Now()
+	if !b.selectFrame(frame, now) {
+		return client.ReasonOtherGroup
+	}
+	packet := b.downlink.ConvertFrame(now, frame.Token, frame.Sequence, frame.Payload)
 	if packet == nil {
 		return client.ReasonFramesLost
 	}

@@ -57,5 +57,6 @@ func (s *sharedHandset) isIncidentRefusal(listener *groupListener, event client.
 func (s *sharedHandset) isHeardByOtherCall(listener *groupListener) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(listener.connection.listOtherListeners(listener)) > 0
+	connection := listener.connection
+	return len(connection.listOtherListeners(listener)) > 0 || slices.Contains(connection.broadcastGroups, listener.group)
 }

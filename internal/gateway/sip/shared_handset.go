@@ -55,6 +55,8 @@ type handsetConnection struct {
 	listeners map[string]*groupListener
 	// fallbackTalker is the listener whose call may press in the fallback group, or nil.
 	fallbackTalker *groupListener
+	// broadcastGroups are joined for all calls.
+	broadcastGroups []string
 	// refusal is why the servers refuse the handset's certificate, or nil.
 	refusal error
 }
@@ -121,6 +123,7 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 	}
 	listener.connection, listener.detached = s.connection, make(chan struct{})
 	s.connection.listeners[listener.group] = listener
+	s.connection.updateBroadcastGroups()
 	return s.connection.handset, nil
 }
 
@@ -136,6 +139,7 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	} else {
 		delete(connection.listeners, listener.group)
 	}
+	connection.updateBroadcastGroups()
 	s.closeIfUnused()
 }
 
@@ -235,7 +239,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 	}
 	config.OnFrame = func(frame client.Frame) {
 		unheardReason := client.ReasonOtherGroup
-		for _, listener := range s.listListeners(connection, frame.Group) {
+		for _, listener := range s.listFrameListeners(connection, frame.Group) {
 			if reason := listener.onFrame(frame); unheardReason != "" {
 				unheardReason = reason
 			}
@@ -285,6 +289,8 @@ func (s *sharedHandset) handleEvent(connection *handsetConnection, event client.
 		connection.refusal = refusal
 	case event.Type == client.EventDisconnected && event.Err != nil:
 		s.logger.Warn("a server refused the handshake", "error", event.Err)
+	case event.Type == client.EventProfileChanged:
+		connection.updateBroadcastGroups()
 	case event.Type == client.EventAlarmChanged:
 		s.logger.Info("alarm changed", "group", event.Alarm.Group, "state", event.Alarm.State,
 			"is_withdrawn", event.Alarm.IsWithdrawn)

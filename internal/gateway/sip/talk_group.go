@@ -83,6 +83,7 @@ func (s *sharedHandset) moveListener(listener *groupListener, groups []string) s
 			connection.handset.Leave(listener.group)
 			delete(connection.listeners, listener.group)
 			listener.group, connection.listeners[group] = group, listener
+			connection.updateBroadcastGroups()
 			return group
 		}
 	}

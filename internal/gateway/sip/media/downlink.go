@@ -66,6 +66,9 @@ func (d *Downlink) ConvertFrame(now time.Time, token uint64, sequence uint32, fr
 	return packet
 }
 
+// EndTalkspurt precedes a frame of another group, whose token may equal that of the latest frame.
+func (d *Downlink) EndTalkspurt() { d.token = 0 }
+
 // GeneratePacket returns the next packet of a tone or of silence, or nil while frames arrive. The
 // caller calls it once per FrameDuration.
 func (d *Downlink) GeneratePacket(now time.Time) *rtp.Packet {

@@ -1,0 +1,91 @@
+package sip
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/client"
+)
+
+// hangTime is how long after its latest frame a broadcast or an emergency mutes the call's other groups.
+const hangTime = 500 * time.Millisecond
+
+// burstRank orders the bursts that a call could hear, as the handset's priority scan does.
+type burstRank int
+
+const (
+	rankOrdinary burstRank = iota
+	rankBroadcast
+	rankEmergency
+)
+
+// audibleGroup describes the latest frame that a call has selected.
+type audibleGroup struct {
+	name     string
+	rank     burstRank
+	playedAt time.Time
+}
+
+// selectFrame reports whether frame wins against the burst that the caller hears. It requires b.mutex.
+func (b *bridge) selectFrame(frame client.Frame, now time.Time) bool {
+	rank := rankOrdinary
+	if frame.Group == b.proxy.Group && b.proxy.GetHeardBurst().Priority == client.PriorityEmergency {
+		rank = rankEmergency
+	} else if b.account.isBroadcastGroup(b.listener, frame.Group) {
+		rank = rankBroadcast
+	}
+	if frame.Group != b.audible.name {
+		if b.audible.rank >= max(rank, rankBroadcast) && now.Sub(b.audible.playedAt) < hangTime {
+			return false
+		}
+		b.downlink.EndTalkspurt()
+	}
+	b.audible = audibleGroup{frame.Group, rank, now}
+	return true
+}
+
+func (s *sharedHandset) isBroadcastGroup(listener *groupListener, group string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(listener.connection.broadcastGroups, group)
+}
+
+// listFrameListeners returns the calls in group. If a broadcast group has none, it returns all calls.
+func (s *sharedHandset) listFrameListeners(connection *handsetConnection, group string) []*groupListener {
+	listeners := s.listListeners(connection, group)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(listeners) == 0 && slices.Contains(connection.broadcastGroups, group) {
+		return connection.listCalls()
+	}
+	return listeners
+}
+
+func (c *handsetConnection) listCalls() (calls []*groupListener) {
+	for _, listener := range c.listeners {
+		if listener.bridge != nil {
+			calls = append(calls, listener)
+		}
+	}
+	return calls
+}
+
+// updateBroadcastGroups keeps the profile's broadcast groups joined while the account has a call. It follows each change
+// of the profile or of the listeners, and requires the mutex of the account.
+func (c *handsetConnection) updateBroadcastGroups() {
+	calls, previous := c.listCalls(), c.broadcastGroups
+	c.broadcastGroups = nil
+	if len(calls) > 0 {
+		for _, group := range c.handset.Profile().Assigned.BroadcastGroups {
+			if c.handset.Join(group) == nil {
+				c.broadcastGroups = append(c.broadcastGroups, group)
+			}
+		}
+	}
+	for _, group := range previous {
+		isUsed := slices.ContainsFunc(calls, func(call *groupListener) bool { return call.group == group })
+		if !isUsed && c.listeners[group] == nil && !slices.Contains(c.broadcastGroups, group) {
+			c.handset.Leave(group)
+		}
+	}
+}

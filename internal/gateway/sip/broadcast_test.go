@@ -1,0 +1,75 @@
+package sip
+
+import (
+	"testing"
+	"time"
+
+	"github.com/emiago/sipgo/sip"
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/presence"
+	"ringtalk/internal/gateway/sip/media"
+	"ringtalk/internal/testing/gatewaytest"
+)
+
+func TestCallHearsABroadcastGroupThatItHasNotDialed(t *testing.T) {
+	const broadcastGroup = "all-call"
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	admin, err := network.cluster.NewAdminClient()
+	require.NoError(t, err)
+	require.NoError(t, admin.ChangeGroup(t.Context(), directory.GroupChange{
+		Name: broadcastGroup, IsBroadcast: new(true), Members: directory.NewMembers(testUser, nativeUser),
+	}))
+	requireBroadcast := func(listener *caller, label string) {
+		gatewaytest.WaitUntil(t, "both members listen to the broadcast group", func() bool {
+			group, _ := admin.ShowGroup(t.Context(), broadcastGroup)
+			return len(group.Presence) == 2 && group.Presence[0].State == presence.Listening && group.Presence[1].State == presence.Listening
+		})
+		_, err := network.native.Press(broadcastGroup, client.PriorityNormal)
+		require.NoError(t, err)
+		network.native.waitForEvent(t, client.EventGranted)
+		frames := createFrames(label, 20)
+		send := func(index int) { require.NoError(t, network.native.SendFrame(broadcastGroup, frames[index])) }
+		requireLiveFrames(t, frames, send, listener.audio.datagrams, func(datagram []byte) []byte {
+			var packet rtp.Packet
+			if require.NoError(t, packet.Unmarshal(datagram)); len(packet.Payload) < len(frames[0]) {
+				return nil
+			}
+			return packet.Payload
+		})
+		network.native.Release(broadcastGroup)
+	}
+	requireBroadcast(console, "first")
+	dialed := connectCaller(t, network.gateway, broadcastGroup)
+	requireBroadcast(dialed, "dialed")
+	dialed.sendRequest(sip.BYE, "")
+	gatewaytest.WaitUntil(t, "the dialed call has left", func() bool {
+		account := network.gateway.handsets[testUser]
+		account.mutex.Lock()
+		defer account.mutex.Unlock()
+		return account.connection.listeners[broadcastGroup] == nil
+	})
+	requireBroadcast(console, "after the BYE")
+}
+
+func TestBroadcastMutesTheDialedGroupExceptItsEmergency(t *testing.T) {
+	now := time.Now()
+	b := newEndedBridge(testGroup, &sharedHandset{})
+	b.downlink = media.NewDownlink(now)
+	b.listener = &groupListener{connection: &handsetConnection{broadcastGroups: []string{"all-call", "region"}}}
+	isSelected := func(group string) bool { return b.selectFrame(client.Frame{Group: group}, now) }
+	require.True(t, isSelected(testGroup))
+	require.True(t, isSelected("all-call"))
+	require.False(t, isSelected(testGroup))
+	require.False(t, isSelected("region"))
+	now = now.Add(hangTime)
+	require.True(t, isSelected(testGroup))
+	require.True(t, isSelected("region"))
+	b.proxy.HandleEvent(client.Event{Type: client.EventBurstStarted, Token: 1, Priority: client.PriorityEmergency})
+	require.True(t, isSelected(testGroup))
+	require.False(t, isSelected("region"))
+}
