@@ -98,3 +98,7 @@ every join. Neither was built; the case stays a known issue.
 
 **K25** has no exact solution: a registrar that fails may or may not have counted its last report. Counting only after the handset's confirmation
 would lose that report instead. `handset_bursts_inherited_total` now bounds the excess.
+
+**Seed 9370387** (at 4f858a84): an order's status had none of three stored acknowledgements, and was not partial. A cut-off store had put the second copy on a
+server that joined beyond the partition, and both then failed. One failed store had counted as harmless, since its partner would answer. An order's status is
+now partial if a silent store had not failed before the order. `heard` keeps the old rule, or one lost server would make all earlier answers `unknown`.

@@ -71,6 +71,8 @@ type evidence struct {
 	// unreachable names the servers that may have further receipts.
 	unreachable    []string
 	mayLackReports bool
+	// hasSilentStore says that a store which may have run during the burst did not answer.
+	hasSilentStore bool
 	// ambiguousDates surround the steps of the stores' clocks.
 	ambiguousDates []*wire.DateInterval
 	// members are those at the grant, sorted. It is empty if they are unknown.
@@ -177,7 +179,7 @@ func (s *Service) collectReceipts(
 		}
 	}), func(silent []wire.ID) {
 		var err error
-		if s.Store.MayHideRecords(silent) {
+		if e.hasSilentStore = s.Store.MayHaveRunSince(silent, info.StartedAtMs); s.Store.MayHideRecords(silent) {
 			e.unreachable, err = s.Store.NameServers(silent)
 			e.mayLackReports = s.Store.MayHideBothCopies(silent)
 		}

@@ -167,7 +167,7 @@ func (e *evidence) describeOrder() *wire.OrderStatusReply {
 		MemberCount: uint32(totals.MemberCount), HeardCount: uint32(totals.HeardCount),
 		AcknowledgedCount: uint32(totals.AcknowledgedCount), ReadBackCount: uint32(totals.ReadBackCount),
 		// One silent store suffices, because a server that has been cut off may not know the other one yet.
-		IsPartial: len(e.members) == 0 || e.mayLackReports || len(e.unreachable) > 0,
+		IsPartial: len(e.members) == 0 || e.hasSilentStore || len(e.unreachable) > 0,
 	}
 	rankDelivery := func(delivery Delivery) int {
 		return slices.Index([]bool{!delivery.IsHeard(), delivery.AcknowledgedAt.IsZero(), true}, true)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -28,12 +29,14 @@ type awaitedCopies struct {
 	failedVersions map[wire.ID]uint64
 	// currentFailedVersions is the next value of stored.FailedVersions.
 	currentFailedVersions map[wire.ID]uint64
+	// failedAtMillis has the Unix time at which this run first saw each of those as failed.
+	failedAtMillis map[wire.ID]int64
 }
 
 func (s *Store) initializeAwaitedCopies() {
 	s.awaited = awaitedCopies{
 		requests: replacementRequests{}, currentFailedVersions: map[wire.ID]uint64{},
-		timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers),
+		failedAtMillis: map[wire.ID]int64{}, timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers),
 	}
 	for _, member := range s.Overlay.Members() {
 		s.updateFailedVersion(member.ID)
@@ -48,8 +51,10 @@ func (s *Store) updateFailedVersion(peer wire.ID) {
 	a := &s.awaited
 	if member, _ := s.Overlay.GetMember(peer); member.IsFailed {
 		a.currentFailedVersions[peer] = member.Version
+		a.failedAtMillis[peer] = cmp.Or(a.failedAtMillis[peer], s.Overlay.GetRingTime().UnixMilli())
 	} else {
 		delete(a.currentFailedVersions, peer)
+		delete(a.failedAtMillis, peer)
 	}
 	s.scheduleFailedVersionsWrite()
 }

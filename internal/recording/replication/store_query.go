@@ -195,6 +195,15 @@ func (s *Store) MayHideRecords(silent []wire.ID) bool {
 	return !member.IsFailed
 }
 
+// MayHaveRunSince reports whether one of silent was not known to have failed at the Unix time millis. It may then have
+// placed a second copy on a server that joined beyond a partition, and that no query knows.
+func (s *Store) MayHaveRunSince(silent []wire.ID, millis int64) bool {
+	return slices.ContainsFunc(silent, func(server wire.ID) bool {
+		failedAt, hasFailed := s.awaited.failedAtMillis[server]
+		return !hasFailed || failedAt >= millis
+	})
+}
+
 // MayHideBothCopies reports whether the silent servers of a query may be the two stores of a record.
 func (s *Store) MayHideBothCopies(silent []wire.ID) bool {
 	return slices.ContainsFunc(silent, func(server wire.ID) bool {
