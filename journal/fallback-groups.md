@@ -5,9 +5,10 @@ Session 2.
 ## Still open
 
 - A handset learns of a cut only from a server of its own site. It may have no session there until the first refresh of its registration.
-- A console that reaches both sides moves to a connected gateway, and so does not hear the group. A Go dispatcher does.
+- A console that reaches both sides moves to a connected gateway, and so does not hear the group (fallback-2). A Go dispatcher does.
+  The page takes audio, presses and receipts through one primary gateway, and would need a second for that group.
 - Calls of one SIP account share its only press in the group. One is refused as `queue_full` while another talks, also for an emergency, whose alarm does not wait.
-- The trigger is a cut of the site. A single group without a majority, or sites that run but cannot vote, start no fallback.
+- A single group without a majority starts no fallback, nor do servers that cannot vote while every site answers.
 - Every enrolled handset is a member, and the settings are fixed. `heard` knows only the handsets that reported. A group cannot be deleted.
 - A disk from when the whole overlay had one server, started beyond a partition, takes itself for the only voter of the ring's ranges, as at dcdc0b6.
 - A site that grows from one server keeps that server's group until an operator runs `fallback add`.
@@ -88,3 +89,9 @@ With over three sites, or without a group, the answer to each refresh of a regis
 session to it. That is a replica of one of its groups if there is one, which needs no further handshake. It costs those handsets one exchange per
 refresh, and the others nothing. The first answer names none, so that a mass connection gets no further handshakes. In the simulator, 20 handsets
 without a group and those of five sites now enter within 2.8 s; the test before allowed 30 s.
+
+## Session 3: a second site that cannot vote
+
+On real processes, two sites lost power and one returned, without `marker_directory`. The crews had talked in the fallback group, and left it 0.4 s after that
+return, although no range had a leader: 157 of 158 presses were then refused. A server now also counts as cut off while a site is unreachable and over three
+quarters of its replicas have no live leader. The loss of one site takes a third of the leaders, for one election.

@@ -7,6 +7,8 @@
 - The command of dcdc0b6 sends no import plan, so with it the servers still resend the directory.
 - A repair pass is all or nothing: one scan that times out repeats all. Digests per pair of ranges would spare nearly all
   of its 2.4 million memberships. After `recover` at this size the command ends with the warning that the repair continues.
+- After `recover` right after such an import, the repair's read of the audit log takes 90% of the survivor's event loop for about 20 s. That cost 19 of 108 presses
+  (`overloaded`) and up to 7 frames in 343 of 3,031 pairs. Pacing it would leave removed members their access for longer.
 - Encoding one of 64 ranges at that size stops the event loop for 50 to 90 ms. More ranges, or an incremental snapshot, would shorten that.
 - Both remaining archivists send an erased server the same records. One sender, or two that start at different ends, would halve its 96 s.
 

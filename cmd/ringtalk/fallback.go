@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/status"
 )
@@ -68,7 +70,9 @@ func addFallbackGroups(s *adminSession, sites []string) error {
 	var failures error
 	changes := []admin.FallbackChange{}
 	for _, site := range sites {
-		if change, err := s.client.AddFallbackGroup(s.ctx, site); err != nil {
+		if change, err := s.client.AddFallbackGroup(s.ctx, site); httpapi.GetStatus(err) == http.StatusNotFound {
+			return fmt.Errorf("%w; fallback groups need every server to run this release", err)
+		} else if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("site %q: %w", site, err))
 		} else {
 			changes = append(changes, change)

@@ -10,6 +10,7 @@ import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/network/transport"
 )
 
@@ -24,17 +25,21 @@ const (
 	promptNoticePeriod   = 3 * time.Second
 )
 
-// announcer is one server's source of notices and answers. It has no timer while the site is connected.
+// announcer is one server's source of notices and answers. It has no timer while it reaches every site.
 type announcer struct {
 	env      machine.Environment
 	endpoint *transport.Endpoint
 	ring     *overlay.Overlay
+	host     *replica.Host
 	timer    *clock.Timer
 	// failedAt is when a peer was last found to be down.
 	failedAt, assessedAt clock.Time
-	// cutOffSince is zero unless unreachableSites are at least as many as reachableSites and the own site.
+	// cutOffSince is zero unless unreachableSites are at least as many as reachableSites and the own site, or
+	// isLeaderless is set.
 	cutOffSince                      clock.Time
 	reachableSites, unreachableSites []string
+	// isLeaderless says that the reachable sites would be a majority, but wait for an unreachable one.
+	isLeaderless bool
 	// groups are the fallback groups of this site during a cut.
 	groups []string
 	// hasQueried has the sessions that need no further notice in this round.
@@ -42,8 +47,8 @@ type announcer struct {
 }
 
 // StartAnnouncer serves the handsets of endpoint.
-func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay) {
-	a := &announcer{env: env, endpoint: endpoint, ring: ring, hasQueried: map[*transport.Session]bool{}}
+func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host) {
+	a := &announcer{env: env, endpoint: endpoint, ring: ring, host: host, hasQueried: map[*transport.Session]bool{}}
 	a.timer = env.Scheduler.NewTimer(a.sendNotices)
 	ring.OnMemberChange(func(server wire.ID) {
 		if !ring.IsAlive(server) && len(ring.ListPinnedRanges()) > 0 {
@@ -56,12 +61,27 @@ func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring 
 
 func (a *announcer) updateVerdict() {
 	a.assessedAt = a.env.Scheduler.Now()
-	if a.reachableSites, a.unreachableSites = a.ring.AssessSites(); len(a.unreachableSites) <= len(a.reachableSites) {
+	a.reachableSites, a.unreachableSites = a.ring.AssessSites()
+	reachesMostSites := len(a.unreachableSites) <= len(a.reachableSites)
+	a.isLeaderless = reachesMostSites && len(a.unreachableSites) > 0 && a.lacksMostLeaders()
+	if reachesMostSites && !a.isLeaderless {
 		a.cutOffSince = 0
 	} else if a.groups = a.ring.ListFallbackGroups(a.ring.Self().Site); a.cutOffSince == 0 {
 		a.cutOffSince = a.env.Scheduler.Now()
 		a.timer.ResetIfEarlier(a.cutOffSince.Add(promptNoticeInterval))
 	}
+}
+
+func (a *announcer) hasLeader(local *replica.Range) bool {
+	return local != nil && !local.Leader().IsZero() && a.ring.IsAlive(local.Leader())
+}
+
+// lacksMostLeaders is true, for example, while rebooted servers cannot vote without a site that has no power. The
+// failure of one site takes only its share of the leaders, and only for an election.
+func (a *announcer) lacksMostLeaders() bool {
+	ranges := a.host.ListLocalRanges()
+	rangeCount := len(ranges)
+	return 4*len(slices.DeleteFunc(ranges, a.hasLeader)) > 3*rangeCount
 }
 
 // findOfferedGroup returns the fallback group that this server offers to its handsets, or the empty string.
@@ -94,7 +114,7 @@ func (a *announcer) sendNotices() {
 	// The verdict may change for promptNoticePeriod after a failure, while the other peers fall silent.
 	if a.env.Scheduler.Since(max(a.cutOffSince, a.failedAt)) < promptNoticePeriod {
 		a.timer.ResetAfter(promptNoticeInterval)
-	} else if a.cutOffSince != 0 {
+	} else if len(a.unreachableSites) > 0 {
 		a.timer.ResetAfter(noticeInterval)
 	}
 	if a.findOfferedGroup() != "" {
@@ -120,7 +140,8 @@ func (a *announcer) handleQuery(session *transport.Session, query *wire.Fallback
 	if answer.FallbackGroup != "" {
 		a.hasQueried[session], answer.Site = true, a.ring.Self().Site
 		answer.AvailableGroups = slices.DeleteFunc(query.Groups, func(group []byte) bool {
-			return !a.reachesMajority(wire.ParseID(group).Range(a.ring.RangeCount()))
+			rangeID := wire.ParseID(group).Range(a.ring.RangeCount())
+			return !a.reachesMajority(rangeID) || a.isLeaderless && !a.hasLeader(a.host.GetRange(rangeID))
 		})
 	}
 	session.SendProto(wire.KindFallbackAnswer, answer)

@@ -183,6 +183,22 @@ func TestHandsetThatStartsDuringTheCutEntersFallback(t *testing.T) {
 	f.requireBurst(500 * time.Millisecond)
 }
 
+func TestCrewsStayInFallbackWhileARebootedSiteCannotVote(t *testing.T) {
+	f := startFallbackFixture(t, sim.Config{ServerCount: 6, RangeCount: 16, HasFallbackGroups: true})
+	second := f.InjectServerFault(sim.ActionPowerLoss, f.ListSiteServers(1)...)
+	third := f.InjectServerFault(sim.ActionPowerLoss, f.ListSiteServers(2)...)
+	f.RunFor(10 * time.Second)
+	second.End()
+	f.RunFor(10 * time.Second)
+	for _, crew := range f.crews {
+		require.Equal(t, handset.Fallback{Group: f.fallback.Name, IsActive: true}, crew.Core.Fallback())
+	}
+	f.requireBurst(500 * time.Millisecond)
+	third.End()
+	f.requireWithin(fallbackTimeout, func() bool { return !slices.ContainsFunc(f.Handsets, isInFallback) })
+	require.NoError(t, f.VerifyBurst(f.group))
+}
+
 func TestSoleVoterStartsANewGenerationOnAnyDisk(t *testing.T) {
 	for _, action := range []workload.Action{workload.ActionKill, sim.ActionPowerLoss, workload.ActionRollback} {
 		t.Run(string(action), func(t *testing.T) {
