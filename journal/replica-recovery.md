@@ -4,6 +4,7 @@
 
 - Without `marker_directory`, K47 to K49 remain in a narrower form: a reboot within 10 s of another failure, and a second failure
   while the first voter is suspended. The second is new for outages between 8 s and the hold-down period, and is the price of the first.
+  The two exclude each other: see "Session 3".
 - Nothing verifies that `marker_directory` is on another volume. A device number would not prove it: a snapshot of a virtual machine covers all its disks.
 - A run of dcdc0b6, or one on the directory beneath a volume that failed to mount, leaves the former marker valid. Only the peers' lineage records cover that.
 - A mass failure is judged from the peers that one server watches, so before the hold-down period a server may undercount it and suspend a voter.
@@ -136,3 +137,45 @@ still did: a replica that waits answers no subscription, so there was no traffic
 that it heard last, and asks its transport for an echo after 11 s. A keepalive from the server was rejected, because it would have
 ended the handset's backoff for silent peers.
 After a power loss in all sites, of which two returned, 600 real handsets reported 234 disconnections and 234 connections, against 12,000 events in 30 s before.
+
+## Session 3: a long pause, and then a crash
+
+Issue 40 asks for two things that exclude each other in a range of three voters without `marker_directory`. C has been silent for 10 s.
+
+- If B then reboots, A and B must continue without C.
+- If B then crashes and C resumes, A and C must continue without B, as at dcdc0b6. A and B are interchangeable, so B and C must continue without A.
+
+Let A be cut off instead. B and C continue and grant token 8. C falls silent again, B returns on an old disk, and the link heals. A and B now see exactly
+what they see in the first case, and grant token 8 again. A silence cannot show whether C is paused or without power, so the suspension
+chooses the first case after 7.5 s, and the second before. `marker_directory` gives both, and a fourth server would, at the cost of moving replicas at each short outage.
+
+core-51 stays too: three writes of 600 ms in a row do not fit into the 2 s of P5 (see [the bug](bugs/bug-core-50-51-slow-disks.md)).
+
+## Session 3: the conditions of issue 40 on real processes
+
+300 Go handsets, 6 to 8 presses/s, 15 ms between sites, one run each. The first five ran on two cores, and the rest on 13; the host's load was about 100.
+Power losses discard unsynced writes, except with 400,000 handsets. No run had two holders or a repeated token.
+
+| Condition | Result | Holds |
+|---|---|---|
+| A site of two servers is alone for 20 s | Its Go handsets entered the fallback group after 2.3 to 2.4 s. A Chromium page showed its notice after 2.3 s and talked after 2.6 s. A SIP console pressed at 3.5 s, queued behind the page, and talked after 4.1 s. They returned 0.6 to 0.8 s after the healing, and all three bursts were then stored | Yes. No console was open; `web/e2e/fallback.test.ts` has one, without load |
+| Revocation | One that was revoked before the cut never entered the group. One that was revoked during it was disconnected 0.2 s after the healing | Yes |
+| One of three servers is down for 10 s, and another reboots | First grant 0.7 s after its start | Yes |
+| A pause, and a crash of another at its end | After 5 s, no refusal and no lost frame. After 11 s, 73 of 79 presses were refused until the crashed server returned | **No**, beyond 7.5 s |
+| Two sites lose power, and one returns | With `marker_directory`, the first grant came after 0.7 s. Without, `status` named the silent servers and the command | Yes |
+| `recover` | One command. First grant after 5.8 to 5.9 s in three runs, and after 6.8 s with 400,000 handsets and their audit log. Lost recordings were called lost, except that a survivor's first frames were returned as an incomplete recording (up to three per run), and one fetch took over 12 s | Yes |
+| Replay after that `recover` with 400,000 handsets | All 343 missed bursts were fetched; before, fetches still timed out after 90 s | |
+| Backup of 400,000 handsets | 21 s, without a lost frame | Yes |
+| An erased disk at that size | No frame was lost in the 72 s until the next step. The server was not yet ready, because it was still copying the audit log | Yes |
+| A reboot of all at that size | First grant after 5.6 s; all ready after 23 s | Yes |
+| Connection events | None in any outage, except for the revoked handsets, and one pair for 60 handsets in the reboot of all | Yes |
+| The outages' row of the bugs | K47 to K49, fix-100 and fix-123 remain without `marker_directory`; core-51 remains | **No** |
+
+## Session 3: failing seeds
+
+| Seed, at 4f858a84 | Cause |
+|---|---|
+| 7116780, 8200680, 9370440 (`audio_loss`) | A site of a large ring fails 2.4 to 3.3 s after all handsets began to connect. In the first two, the listener's two established parents were both in that site, and its handshakes with the others were still unanswered. The third was not traced. Open |
+| 8215525 (`planned_gap`) | The listener had been cut off from one replica for 1 s, without noticing it. When the frames came only from that one, it needed four unanswered requests, 360 ms, to ask another. An addition was in progress. Open |
+| 7105027, 8213427, 7106073, 9370387 | Fixed: see [lost-ranges](lost-ranges.md) and [heard-receipts](heard-receipts.md) |
+| 5200479 | Passes at 4f858a84, c8ad1f69, a208fb41 and 02c61b46, so it was not traced |

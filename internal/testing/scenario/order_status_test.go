@@ -15,21 +15,22 @@ import (
 func TestOrderStatusIsPartialOnlyIfAFailedStoreMayHaveRunDuringTheOrder(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	talker := f.members[0]
-	sendOrder := func() uint64 {
-		press := talker.PressButton(f.group, sim.PressConfig{Priority: handset.PriorityHigh, Duration: time.Second})
-		talker.Call(func() { talker.Core.RequestOrder(f.group.Name) })
+	sendOrder := func() *sim.Press {
+		order := sim.PressConfig{Priority: handset.PriorityHigh, IsOrder: true, Duration: time.Second}
+		press := talker.PressButton(f.group, order)
 		f.RunFor(5 * time.Second)
-		return press.Token
+		return press
 	}
-	isPartial := func(token uint64) bool {
+	isPartial := func(order *sim.Press) bool {
 		status, err := awaitCall(f.fixture, talker.Call, func(done func(*wire.OrderStatusReply, error)) {
-			talker.Core.Recordings().FetchOrderStatus(f.group.Name, token, done)
+			talker.Core.Recordings().FetchOrderStatus(f.group.Name, order.Token, done)
 		})
 		require.NoError(t, err)
 		return status.IsPartial
 	}
 	earlier := sendOrder()
-	f.InjectServerFault(workload.ActionKill, f.Servers[0])
+	f.RunFor(7 * time.Minute) // The index then names the stores.
+	f.InjectServerFault(workload.ActionKill, f.listStorageServers(earlier)[0])
 	f.RunFor(90 * time.Second)
 	require.True(t, isPartial(earlier))
 	require.False(t, isPartial(sendOrder()))
