@@ -2,6 +2,7 @@ package recordingclient
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -35,34 +36,44 @@ func (c *Client) saveReceipts() {
 			saved.Groups = append(saved.Groups, g.encodeReceipts())
 		}
 	}
-	saved.Checksum = computeChecksum(saved)
-	encoded, _ := proto.Marshal(saved) // The names of groups are valid UTF-8.
+	// Concatenated messages merge, so the checksum follows the only encoding of the rest. The names are valid UTF-8.
+	const checksumSize = 5
+	options := proto.MarshalOptions{Deterministic: true}
+	encoded, _ := options.MarshalAppend(make([]byte, 0, options.Size(saved)+checksumSize), saved)
+	*saved = wire.SavedReceipts{Checksum: crc32.ChecksumIEEE(encoded)}
+	encoded, _ = options.MarshalAppend(encoded, saved)
 	c.config.SaveReceipts(encoded)
 }
 
 func (g *groupState) encodeReceipts() *wire.SavedReceipts_Group {
-	c, due := g.client, slices.Clone(g.receipts)
+	c, saved := g.client, &wire.SavedReceipts_Group{Name: g.name}
+	getDate := func(queued queuedReceipt) int64 {
+		return c.env.WallClock().Add(-c.env.Scheduler.Since(queued.createdAt)).UnixMilli()
+	}
+	addCopies := func(due []queuedReceipt) {
+		for _, queued := range due {
+			receipt := queued.Receipt
+			if receipt.HasTime() {
+				receipt = &wire.Receipt{
+					Type: receipt.Type, Token: receipt.Token, ReadBackToken: receipt.ReadBackToken, Join: receipt.Join,
+					ChangedAtMs: getDate(queued),
+				}
+			}
+			saved.Receipts = append(saved.Receipts, receipt)
+		}
+	}
+	addCopies(g.receipts)
 	for _, acknowledged := range g.provisional {
-		due = append(due, acknowledged.receipts...)
+		addCopies(acknowledged.receipts)
 	}
 	if g.join != nil && c.mayReportAbsence() {
-		due = append(due, g.join.describeEnd()...)
+		for _, end := range g.join.describeEnd() {
+			end.ChangedAtMs, saved.Receipts = getDate(end), append(saved.Receipts, end.Receipt)
+		}
 	}
 	for _, token := range g.listUncountedTokens() {
 		uncounted := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOINED, Token: token, Join: g.identifyLatestJoin()}
-		due = append(due, queuedReceipt{Receipt: uncounted})
-	}
-	saved := &wire.SavedReceipts_Group{Name: g.name}
-	for _, queued := range due {
-		receipt := queued.Receipt
-		if receipt.HasTime() {
-			changedAt := c.env.WallClock().Add(-c.env.Scheduler.Since(queued.createdAt))
-			receipt = &wire.Receipt{
-				Type: receipt.Type, Token: receipt.Token, ReadBackToken: receipt.ReadBackToken, Join: receipt.Join,
-				ChangedAtMs: changedAt.UnixMilli(),
-			}
-		}
-		saved.Receipts = append(saved.Receipts, receipt)
+		saved.Receipts = append(saved.Receipts, uncounted)
 	}
 	return saved
 }
