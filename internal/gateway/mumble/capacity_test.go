@@ -21,17 +21,17 @@ import (
 var (
 	clientCount  = flag.Int("clients", 1000, "number of clients of BenchmarkCapacity")
 	groupSize    = flag.Int("group-size", 20, "members of each group of BenchmarkCapacity")
+	burstPause   = flag.Duration("pause", 500*time.Millisecond, "time between two bursts of 5 s in BenchmarkCapacity")
 	gatewayCores = flag.String("gateway-cores", "", "argument of taskset for the gateway of BenchmarkCapacity")
 )
 
 const (
 	capacityBurstCount, capacityBurstFrames = 6, 250
-	capacityPause                           = 500 * time.Millisecond
 	// capacityFrameSize is that of Mumble's default of 40 kbit/s.
 	capacityFrameSize = 100
 )
 
-// BenchmarkCapacity lets the members of every group talk in turn, so that each client talks or listens 90% of the time.
+// BenchmarkCapacity lets the members of every group talk in turn, by default 90% of the time.
 // A delay lasts from the talker's write to the listener's read.
 func BenchmarkCapacity(b *testing.B) {
 	f := createFixture(b, localcluster.Config{})
@@ -113,7 +113,7 @@ func (f *fixture) connectCapacityApps(passwords []string, onVoice func(string, p
 }
 
 func talkInTurns(members []*testApp, start time.Time) {
-	time.Sleep(rand.N(2 * time.Second))
+	time.Sleep(rand.N(max(2*time.Second, 2**burstPause)))
 	for turn := range capacityBurstCount {
 		talker := members[turn%len(members)]
 		gatewaytest.PlayInRealTime(make([]struct{}, capacityBurstFrames), func(struct{}) {
@@ -121,6 +121,6 @@ func talkInTurns(members []*testApp, start time.Time) {
 			talker.sendVoice(protocol.Voice{Opus: append(frame, make([]byte, capacityFrameSize-len(frame))...)})
 		})
 		talker.sendVoice(protocol.Voice{IsLast: true})
-		time.Sleep(capacityPause)
+		time.Sleep(*burstPause)
 	}
 }
