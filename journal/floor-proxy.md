@@ -4,9 +4,7 @@ Session 1.
 
 ## Still open
 
-- `BuffersUntilGrant` has only the model test as its user. It is meant for the headless radio and the Mumble gateway. They also need the
-  account's handset and the speech file (`sip/shared_handset.go`, `saved_speech.go`, `speech_file.go`), which are still in `sip` and use no SIP type
-  but `statusError`.
+- The SIP gateway moves one proxy between groups, while the radio and the Mumble gateway keep one for each (`proxyset`).
 - A crash loses the speech that was queued since the latest periodic save, up to 1 s. A backlog of at most 0.5 s is in neither file after its grant.
 - A crash between the two writes of a transfer repeats that speech. Only one file for both would prevent it.
 - The order of the writes is not kept while the speech file is unreadable, or after a write of the burst file has failed. From reading the code:

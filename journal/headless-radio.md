@@ -6,8 +6,7 @@ Session 1.
 
 - No hardware was used. The serial driver has run only against `/dev/null`, and the CM108's report layout is unverified. A kernel under QEMU can
   test serial lines, uinput and uhid in 8 s.
-- Relaying is one setting that is passed to the client, and has no test here. The systemd unit and arm64 have not been run.
-- SIP has no keying by voice yet. `audio.VoiceDetector` works at any sample rate; the pre-roll in `radio/talk.go` would move beside it.
+- Relaying is one setting that is passed to the client, and has no test here. arm64 has not been run, and neither has systemd itself.
 - An evdev key that is down at the start, or an event that the kernel drops, is not noticed until the key's next event.
 - A voice detector that is stuck on noise counts as released after 0.8 s of output, and then keys again until `talk_timeout`.
 - The selected group and the list of bursts to replay are not saved. The radio reports no location, and its presence does not show a failed
@@ -40,3 +39,9 @@ The tests count the frames of one `espeak-ng` sentence that exceed a level. Thes
 
 A wrong guess: SvxLink returned 46 of 78 frames above -35 dBFS, which looked like a loss. The envelope showed the whole sentence at a lower level,
 so that test counts frames above -54 dBFS.
+
+## Session 3: the unit's settings
+
+This machine runs no systemd, so `unshare` and `setpriv` applied the unit's user, capabilities, read-only root, private `/tmp`, hidden home and umask,
+but not its address families. The radio's restart test passed under them, as did three tests of the Mumble gateway. The SvxLink test failed with
+`open squelch: permission denied`, because only SvxLink's user may open its pseudo-terminals. With one user for both it passed. The docs now say so.

@@ -26,3 +26,24 @@ The gateway now uses only the parser of sipgo; see [SIP signaling](sip-signaling
 - pion/sdp 3.0.20 rejects `m=application PORT udp MCPTT` because the protocol is in lower case. The offer is normalized first.
 - Fuzzing the payloads seemed to stop after 449 inputs. With `-fuzzminimizetime 1x` it ran 102,000 in a minute without a failure; the
   time had gone into minimizing an input.
+
+## Session 3: voice, incidents and encryption
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| The 0.3 s before the voice | RTP packets, which go through the ordinary uplink | Samples, as in the radio: Opus would be encoded again |
+| A stuck carrier | The maximum burst ends it, and only silence permits the next | The radio's `talk_timeout`: one more setting |
+| Following an incident | A setting of the account. It uses the fallback group's redirection, and one call claims each incident | The default: a console would stop hearing a dialed group after an upgrade. All calls: a handset has one press in each group |
+| SRTP keys | In the SDP, which baresip offers in both of its SRTP modes. A new key of the caller gets a new one of the gateway | One key for the call: the peer after a transfer does not know the rollover counter |
+| Requests in a TLS dialog | Only on the caller's connection | Dialing: it needs trust in the phones' certificates. Falling back to UDP: it exposes the dialog's secret tag |
+
+Packets that were withheld during a hold used up sequence numbers. After 11 minutes SRTP could have misjudged their index, so they no longer do. That
+is from reading RFC 3711, and no test holds a call that long.
+
+A wrong guess: baresip's empty recording after a hold showed a fault in SRTP. It is empty with plain RTP too.
+
+Open:
+
+- No radio gateway was used. Speech that starts while the call plays audio is dropped without a notice, until 0.4 s after that audio.
+- A call in an incident does not hear its dialed group, where it shows as `sound_off`.
+- MCPTT floor messages have no SRTCP. A late offer with SRTP has only a unit test, and TLS through a proxy has none.
