@@ -33,6 +33,11 @@ A locked phone plays nothing from a page, and no Android toolchain is available.
 A wrong guess: an app whose UDP gets no answer uses TCP at once. Mumble switches only at the first ping after 20 s, so without Force TCP the first
 speech vanished silently. The proof of concept had that setting.
 
+Consecutive bursts of one talker lost the first word of one burst in Debian's app, in three of three runs, while the stand-in got every frame. It
+was the burst that added a user. That message flushed a part of the first batch, and preceded the voice by too little for the app's interface thread.
+Each stream now has its own batch, and `EventBurstStarted` adds the user. The two changes were not measured separately. All 30 first words of three further
+runs were whole; at a few turns the app overlapped the two bursts by about 60 ms.
+
 Mumble 1.3.4 once started without opening its PulseAudio output, which its log shows. The test restarts it then.
 
 ## Capacity
@@ -53,3 +58,6 @@ was 60 to 120. Processors is `GOMAXPROCS`.
 The first two rows failed with a third of the CPU idle. Every handset writes its receipts about twice per burst, which is the likely cause: a blocked
 system call keeps its processor. More processors alone removed the loss. In the fifth row's profile the loops have 46%, TLS writes 16%, the callbacks
 16% and the receipts 8%; no function but the system call exceeds 2%.
+
+With `-pause 5s`, which is 50% of the time, three runs at a load of 110 to 144 used 0.93 to 0.95 cores. They lost 0, 611 and 244 frames, and 136, 30,728 and
+32,523 were late. The gateway was then half idle, so the host causes much of the lateness.

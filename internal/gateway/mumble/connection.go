@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// framesPerWrite adds up to 40 ms of delay, and saves two thirds of the writes. See journal/mumble-gateway.md.
-	framesPerWrite = 3
 	// maxPendingBytes may wait for the socket before the connection is aborted.
 	maxPendingBytes = 256 << 10
 	// flushTimeout bounds the last write before a connection closes.
@@ -43,10 +41,9 @@ type connection struct {
 	socket *countingSocket
 	stream *tls.Conn
 
-	mutex             sync.Mutex
-	pending           []byte
-	pendingFrameCount int
-	isClosing         bool
+	mutex     sync.Mutex
+	pending   []byte
+	isClosing bool
 	// hasOutput wakes writePending.
 	hasOutput chan struct{}
 	// awaitedCount bytes had been written at awaitedAt, and were not all acknowledged at checkedAt.
@@ -86,26 +83,16 @@ func (c *connection) sendMessage(message proto.Message) {
 	c.startWrite()
 }
 
-// queueVoice leaves a packet for the next write, and does not count it.
-func (c *connection) queueVoice(voice protocol.Voice) {
+func (c *connection) sendEncoded(messages []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.pending = protocol.AppendVoice(c.pending, voice)
-}
-
-// sendVoice leaves a packet for the next write unless it completes framesPerWrite, or ends its transmission.
-func (c *connection) sendVoice(voice protocol.Voice) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.pending = protocol.AppendVoice(c.pending, voice)
-	if c.pendingFrameCount++; c.pendingFrameCount >= framesPerWrite || voice.IsLast {
-		c.startWrite()
-	}
+	c.pending = append(c.pending, messages...)
+	c.startWrite()
 }
 
 // startWrite requires c.mutex.
 func (c *connection) startWrite() {
-	if c.pendingFrameCount = 0; len(c.pending) > maxPendingBytes {
+	if len(c.pending) > maxPendingBytes {
 		c.pending = nil
 		c.abort()
 	}

@@ -19,6 +19,8 @@ import (
 const (
 	// sequencePerFrame converts frames to Mumble's units of 10 ms.
 	sequencePerFrame = 2
+	// framesPerWrite adds up to 40 ms of delay, and saves two thirds of the writes. See journal/mumble-gateway.md.
+	framesPerWrite = 3
 	// maxLead is how much speech a client may have ahead of its playback. Buffered speech arrives at 1.5 times its rate,
 	// and a client would mix its rest with the next burst, or drop it.
 	maxLead = 200 * time.Millisecond
@@ -33,6 +35,10 @@ var encodedTones sync.Map
 type voiceStream struct {
 	speaker   *speaker
 	nextFrame uint32
+	// batch has batchFrameCount frames. No other message may flush it: a client that started to play part of the first
+	// batch would drop the next ones as late.
+	batch           []byte
+	batchFrameCount int
 }
 
 // speechSource identifies the audio of the speech stream.
@@ -63,29 +69,34 @@ type downlink struct {
 	toneFrames     [][]byte
 }
 
-func (v *voiceStream) buildVoice(frame []byte) protocol.Voice {
-	return protocol.Voice{User: v.speaker.user, Sequence: v.nextFrame * sequencePerFrame, Opus: frame}
+func (v *voiceStream) appendFrame(frame []byte, isLast bool) {
+	v.batch = protocol.AppendVoice(v.batch,
+		protocol.Voice{User: v.speaker.user, Sequence: v.nextFrame * sequencePerFrame, Opus: frame, IsLast: isLast})
 }
 
 // startStream sends a frame of silence before the frame with firstIndex. A client fades in its first packet, and
 // starts to play without a margin for jitter.
 func (s *session) startStream(stream *voiceStream, name, group string, firstIndex uint32) {
-	*stream = voiceStream{speaker: s.view.startSpeaker(name, group), nextFrame: firstIndex}
-	s.connection.queueVoice(stream.buildVoice(floorproxy.SilenceFrame))
+	*stream = voiceStream{speaker: s.view.prepareSpeaker(name, group), nextFrame: firstIndex}
+	stream.speaker.isActive = true
+	stream.appendFrame(floorproxy.SilenceFrame, false)
 }
 
 func (s *session) sendFrame(stream *voiceStream, frameIndex uint32, frame []byte) {
 	stream.nextFrame = frameIndex + 1
-	s.connection.sendVoice(stream.buildVoice(frame))
+	stream.appendFrame(frame, false)
+	if stream.batchFrameCount++; stream.batchFrameCount >= framesPerWrite {
+		s.connection.sendEncoded(stream.batch)
+		stream.batch, stream.batchFrameCount = stream.batch[:0], 0
+	}
 }
 
 // endStream appends a frame of silence, because a client fades out the last packet.
 func (s *session) endStream(stream *voiceStream) {
 	if ended := stream.speaker; ended != nil {
 		stream.nextFrame++
-		last := stream.buildVoice(floorproxy.SilenceFrame)
-		last.IsLast = true
-		s.connection.sendVoice(last)
+		stream.appendFrame(floorproxy.SilenceFrame, true)
+		s.connection.sendEncoded(stream.batch)
 		ended.isActive, ended.endedAt, *stream = false, time.Now(), voiceStream{}
 	}
 }
@@ -149,6 +160,9 @@ func (s *session) endBurst(event client.Event) {
 	}
 }
 
+// getTalkerName takes an EventBurstStarted or the zero event. A client rejects a user without a name.
+func getTalkerName(started client.Event, group string) string { return cmp.Or(started.Talker, group) }
+
 // handleLiveFrame lets an emergency overtake the queued speech of other bursts.
 func (a *account) handleLiveFrame(frame client.Frame) {
 	s, now, burst := a.session, time.Now(), proxyset.BurstID{Group: frame.Group, Token: frame.Token}
@@ -167,7 +181,7 @@ func (a *account) handleLiveFrame(frame client.Frame) {
 		a.handset.ReportUnheard(frame.Group, frame.Token, client.ReasonFramesLost)
 	case len(frame.Payload) > 0:
 		a.history.addLiveBurst(burst)
-		s.queueSpeech(now, speechFrame{speechSource{BurstID: burst}, cmp.Or(started.Talker, frame.Group), frame.Sequence, frame.Payload})
+		s.queueSpeech(now, speechFrame{speechSource{BurstID: burst}, getTalkerName(started, frame.Group), frame.Sequence, frame.Payload})
 	}
 }
 

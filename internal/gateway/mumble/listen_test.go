@@ -29,7 +29,7 @@ func TestSpeechAheadOfRealTimeIsPacedAndNeverOverlaps(t *testing.T) {
 	}
 	var users []uint32
 	sentCount := 0
-	for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += client.FrameDuration {
+	for elapsed := time.Duration(0); elapsed <= 4*time.Second; elapsed += client.FrameDuration {
 		s.sendDueSpeech(start.Add(elapsed))
 		for _, voice := range takeVoice(t, s.connection) {
 			if !slices.Contains(users, voice.User) {
@@ -45,6 +45,17 @@ func TestSpeechAheadOfRealTimeIsPacedAndNeverOverlaps(t *testing.T) {
 	}
 	assert.Equal(t, 2*len(frames), sentCount)
 	assert.Len(t, users, 2, "a client discards the start of a user's transmission while it plays the previous one")
+}
+
+func TestOtherMessagesFlushNoPartOfTheFirstBatch(t *testing.T) {
+	s := &session{account: &account{}, connection: &connection{}}
+	s.view = newView(s.connection)
+	for index, frame := range createFrames(1, framesPerWrite) {
+		s.sendText("text")
+		require.Empty(t, takeVoice(t, s.connection))
+		s.queueSpeech(time.Now(), speechFrame{talker: "crew", index: uint32(index), payload: frame})
+	}
+	require.Len(t, takeVoice(t, s.connection), 1+framesPerWrite)
 }
 
 func takeVoice(t *testing.T, c *connection) (packets []protocol.Voice) {

@@ -161,6 +161,7 @@ func (s *session) handleEvent(event client.Event) {
 		s.logger.Error("alarms may not survive a restart", "error", event.Err)
 	case client.EventBurstStarted:
 		s.downlink.bursts[event.Group] = event
+		s.view.prepareSpeaker(getTalkerName(event, event.Group), event.Group)
 	case client.EventBurstEnded, client.EventReplayEnded:
 		s.endBurst(event)
 	}

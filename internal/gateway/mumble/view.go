@@ -100,28 +100,27 @@ func (v *view) findGroup(channel uint32) string {
 	return ""
 }
 
-// startSpeaker returns an active speaker with name in the channel of group. It lists name twice while the client may
-// still play the previous transmission.
-func (v *view) startSpeaker(name, group string) *speaker {
-	started := &speaker{name: name, channel: v.channels[group]}
+// prepareSpeaker returns an idle speaker with name in the channel of group. It lists name twice while the client may
+// still play the previous transmission. Call it early: a client drops voice until its interface has added the user.
+func (v *view) prepareSpeaker(name, group string) *speaker {
+	prepared := &speaker{name: name, channel: v.channels[group]}
 	index := slices.IndexFunc(v.speakers, func(listed *speaker) bool {
 		return listed.name == name && !listed.isActive && time.Since(listed.endedAt) >= drainTime
 	})
 	if index < 0 {
 		v.lastUser++
-		started.user = v.lastUser
-		v.connection.sendMessage(&protocol.UserState{User: &started.user, Name: &name, Channel: &started.channel})
+		prepared.user = v.lastUser
+		v.connection.sendMessage(&protocol.UserState{User: &prepared.user, Name: &name, Channel: &prepared.channel})
 	} else {
-		if started.user = v.speakers[index].user; v.speakers[index].channel != started.channel {
-			v.moveUser(started.user, started.channel)
+		if prepared.user = v.speakers[index].user; v.speakers[index].channel != prepared.channel {
+			v.moveUser(prepared.user, prepared.channel)
 		}
 		v.speakers = slices.Delete(v.speakers, index, index+1)
 	}
-	started.isActive, v.speakers = true, append(v.speakers, started)
-	if len(v.speakers) > maxSpeakers {
+	if v.speakers = append(v.speakers, prepared); len(v.speakers) > maxSpeakers {
 		index = slices.IndexFunc(v.speakers, func(listed *speaker) bool { return !listed.isActive && listed.user != gatewayUser })
 		v.connection.sendMessage(&protocol.UserRemove{User: &v.speakers[index].user})
 		v.speakers = slices.Delete(v.speakers, index, index+1)
 	}
-	return started
+	return prepared
 }
