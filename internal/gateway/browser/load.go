@@ -56,6 +56,7 @@ type loadMeter struct {
 
 	// While isCongested, neither the gateway nor its pages react to late audio, since that would add to the load.
 	isShedding, isCongested atomic.Bool
+	stalls                  stallMeter
 	// keepaliveCount counts those that were due since the latest sample.
 	keepaliveCount atomic.Int64
 	// standbyCount is the number of sessions that are not their page's primary one.
@@ -128,9 +129,18 @@ func (m *loadMeter) addLoad(
 
 func (g *Gateway) sampleLoad() {
 	var nodeLoad, typicalLoad float64
-	if g.config.CallNode(func() { nodeLoad, typicalLoad = g.config.Node.GetLoad() }) == nil {
-		g.applyLoadSample(g.loops.sampleUtilization(), nodeLoad, typicalLoad)
+	var hasStalled bool
+	err := g.config.CallNode(func() {
+		nodeLoad, typicalLoad = g.config.Node.GetLoad()
+		hasStalled = g.config.Port.Environment().Scheduler.HasStalled(loadSampleInterval)
+	})
+	if err != nil {
+		return
 	}
+	g.applyLoadSample(g.loops.sampleUtilization(), nodeLoad, typicalLoad)
+	// The lateness of a saturated server is its load, for which pages move at a limited rate.
+	socketCount, _ := g.config.Acceptor.GetUsage()
+	g.load.stalls.addSample(hasStalled && socketCount >= minSignificantSocketCount && g.Utilization() < maxStallUtilization)
 }
 
 // applyLoadSample asks pages to move, or to stay after all. A page leaves only once another gateway serves it.

@@ -103,7 +103,7 @@ func (p *page) receiveMessage(ctx context.Context, session *session) error {
 func (p *page) sendEvent(event EventFields) { p.sendMessage(eventMessage{"event", &event}) }
 
 func (p *page) sendPong(sentAt float64) {
-	p.sendMessage(pongMessage{"pong", sentAt, convertToMillis(client.Now())})
+	p.sendMessage(pongMessage{"pong", sentAt, convertToMillis(client.Now()), p.gateway.load.stalls.isStalling.Load()})
 }
 
 func (p *page) sendMessage(message any) {

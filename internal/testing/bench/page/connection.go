@@ -34,6 +34,7 @@ type gatewayMessage struct {
 	SentAt              float64
 	Now                 int64
 	IsBusy, IsCongested bool
+	IsStalling          bool
 	Request             []byte
 	Servers             []browser.Server
 	Event               browser.EventFields
@@ -53,8 +54,8 @@ type connection struct {
 	watchedCount int
 	calls        []func(gatewayMessage)
 
-	isAttached, isResponsive, isDraining, isBusy, isCongested bool
-	joinedGroups, activeGroups                                map[string]bool
+	isAttached, isResponsive, isDraining, isBusy, isCongested, isStalling bool
+	joinedGroups, activeGroups                                            map[string]bool
 	// activityAt is when the gateway last sent anything of each group's bursts, and receivedAt anything at all.
 	activityAt                                    map[string]client.Time
 	receivedAt, pingedAt, healthyAt, stalledUntil client.Time
@@ -160,6 +161,7 @@ func (c *connection) applyMessage(received gatewayMessage) {
 	case "delegation_request":
 		c.sendDelegation(received)
 	case "pong":
+		c.isStalling = received.IsStalling
 		c.applyPong(client.Time(received.SentAt)*1000, convertMillis(received.Now))
 	case "reply":
 		c.calls[received.ID](received)

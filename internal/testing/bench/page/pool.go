@@ -30,6 +30,7 @@ const (
 	maxKeepaliveInterval = 60 * time.Millisecond
 	announcementGrace    = 40 * time.Millisecond
 	minDelayGain         = 5 * time.Millisecond
+	stallPenalty         = 50 * time.Millisecond
 	listeningDuration    = 500 * time.Millisecond
 )
 
@@ -135,17 +136,29 @@ func (p *pool) choosePrimary() {
 	}
 }
 
-// preferFasterConnection applies after a failover, which leaves the page with a gateway in another site.
+// preferFasterConnection applies after a failover, which leaves the page with a gateway in another site, and
+// while the primary gateway stalls.
 func (p *pool) preferFasterConnection() {
-	if len(p.formerPrimaries) == 0 || !p.primary.isUsable() || slices.ContainsFunc(p.connections, p.carriesPress) {
+	if !p.primary.isUsable() || len(p.formerPrimaries) == 0 && !p.primary.isStalling {
+		return
+	}
+	if slices.ContainsFunc(p.connections, p.carriesPress) {
 		return
 	}
 	for _, c := range p.connections {
 		isCandidate := c.isUsable() && !c.isLeaving() && !slices.Contains(p.formerPrimaries, c) && !c.lacksGroupOf(p.primary)
-		if isCandidate && c.estimateDelay()+minDelayGain < p.primary.estimateDelay() {
+		hasEqualPath := c.link.stream.UsesDatagrams() || !p.primary.link.stream.UsesDatagrams()
+		if isCandidate && hasEqualPath && c.estimateAudioDelay()+minDelayGain < p.primary.estimateAudioDelay() {
 			p.primary = c
 		}
 	}
+}
+
+func (c *connection) estimateAudioDelay() time.Duration {
+	if c.isStalling {
+		return c.estimateDelay() + stallPenalty
+	}
+	return c.estimateDelay()
 }
 
 // computeRank accepts nil for c and for selected.

@@ -117,6 +117,8 @@ export class Connection {
   private isWatchingAlarms = false;
   fallback: FallbackState = {};
   isDraining = false;
+  /** Whether the gateway has said that its host stalls repeatedly. */
+  isStalling = false;
   private isBusy = false;
   private hasSentHello = false;
   private reportedDelay = 0;
@@ -324,6 +326,7 @@ export class Connection {
   private applyMessage(message: GatewayMessage): void {
     switch (message.type) {
       case "pong":
+        this.isStalling = message.isStalling ?? false;
         this.applyPong(message.sentAt, message.now);
         break;
       case "reply":

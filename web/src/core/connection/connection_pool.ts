@@ -36,6 +36,8 @@ const UNPROBED_ATTEMPT_INTERVAL = 50;
 
 /** A link must be this much faster in each direction to make a page that has lost its first gateway move again. */
 const MIN_DELAY_GAIN_MS = 5;
+/** A gateway that stalls counts as this much slower, which exceeds the detour through another site. */
+const STALL_PENALTY_MS = 50;
 
 /** What the pool must know of the latest press. */
 export interface PressActivity {
@@ -95,7 +97,8 @@ export class ConnectionPool {
         this.attemptCounts.delete(connection.server.url);
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
-    if (this.hasChangedPrimary && !this.connections.some(carriesPress)) this.preferFasterConnection();
+    const mayBeSlow = this.hasChangedPrimary || this.primary?.isStalling;
+    if (mayBeSlow && !this.connections.some(carriesPress)) this.preferFasterConnection();
     const unreachableServers = selectCutOffServers(this.connections).filter((server) => this.canDial(server));
     this.cutOffServers.maintainConnections(unreachableServers, this.connections, elapsedTime);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
@@ -143,7 +146,10 @@ export class ConnectionPool {
     this.primary = this.connections.find(reachesFloor) ?? this.primary;
   }
 
-  /** A standby is in another site, so after a failover the replacement of the first gateway may be the faster one. */
+  /**
+   * A standby is in another site, so after a failover the replacement of the first gateway may be the faster one.
+   * So may the standby itself, while the primary gateway stalls.
+   */
   private preferFasterConnection(): void {
     const { primary } = this;
     if (!primary?.isUsable) return;
@@ -152,7 +158,8 @@ export class ConnectionPool {
       !other.isLeaving &&
       !this.formerPrimaries.has(other) &&
       hasAllGroups(other, primary) &&
-      other.offset.estimateDelay() + MIN_DELAY_GAIN_MS < primary.offset.estimateDelay();
+      (other.link.usesDatagrams || !primary.link.usesDatagrams) &&
+      estimateAudioDelay(other) + MIN_DELAY_GAIN_MS < estimateAudioDelay(primary);
     this.primary = this.connections.find(isFaster) ?? primary;
     if (this.primary !== primary) this.formerPrimaries.add(primary);
   }
@@ -286,4 +293,8 @@ function rankConnection(connection: Connection | undefined, group: string): numb
   if (!connection?.isUsable) return 0;
   const isAvoided = connection.isLeaving || readClock() < connection.stalledUntil;
   return 1 + (connection.joinedGroups.has(group) ? 2 : 0) + (isAvoided ? 0 : 1);
+}
+
+function estimateAudioDelay({ offset, isStalling }: Connection): number {
+  return offset.estimateDelay() + (isStalling ? STALL_PENALTY_MS : 0);
 }

@@ -47,6 +47,10 @@ export class Link {
     audioContext?.addEventListener("statechange", fallBack, options);
   }
 
+  get usesDatagrams(): boolean {
+    return this.stream.usesDatagrams;
+  }
+
   /** The messages of one task share a datagram. Binary messages are always urgent. */
   send(message: Message, isUrgent: boolean): void {
     this.stream.queue(message);

@@ -76,6 +76,10 @@ export class Stream {
 
   constructor(private readonly output: StreamOutput) {}
 
+  get usesDatagrams(): boolean {
+    return this.state === "up";
+  }
+
   openPath(now: number): void {
     this.state = "down";
     this.testAt = this.socketUseAt = now;

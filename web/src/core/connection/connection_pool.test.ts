@@ -1,0 +1,40 @@
+import { expect, test } from "vitest";
+import type { Connection, ConnectionListener } from "./connection";
+import { ConnectionPool } from "./connection_pool";
+
+function createConnection(name: string, delayMs: number): Connection {
+  return {
+    server: { name, site: name, url: `https://${name}` },
+    isAttached: true,
+    isResponsive: true,
+    isUsable: true,
+    joinedGroups: new Set(["north"]),
+    link: { usesDatagrams: true },
+    offset: { estimateDelay: () => delayMs },
+    checkLiveness: () => undefined,
+  } as unknown as Connection;
+}
+
+test("a page leaves a stalling gateway once, between presses, for a standby that uses datagrams and does not stall", () => {
+  const [near, far] = [createConnection("near", 35), createConnection("far", 50)];
+  const pool = new ConnectionPool(near.server, [], {} as ConnectionListener);
+  [pool.connections, pool.primary] = [[near, far], near];
+  const selectPrimary = (isPressOpen = false) => {
+    pool.maintainConnections({
+      awaitsGateway: false,
+      usesConnection: () => isPressOpen,
+      isStalledAt: () => false,
+    });
+    return pool.primary?.server.name;
+  };
+  near.isStalling = far.isStalling = true;
+  expect(selectPrimary()).toBe("near");
+  far.isStalling = false;
+  expect(selectPrimary(true)).toBe("near");
+  Object.assign(far.link, { usesDatagrams: false });
+  expect(selectPrimary()).toBe("near");
+  Object.assign(far.link, { usesDatagrams: true });
+  expect(selectPrimary()).toBe("far");
+  [near.isStalling, far.isStalling] = [false, true];
+  expect(selectPrimary()).toBe("far");
+});
