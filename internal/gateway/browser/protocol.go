@@ -131,6 +131,8 @@ type pongMessage struct {
 	Type   string  `json:"type"`
 	SentAt float64 `json:"sentAt"`
 	Now    int64   `json:"now"`
+	// IsStalling is the verdict of the stallMeter.
+	IsStalling bool `json:"isStalling,omitempty"`
 }
 
 // EventFields is a client.Event whose lease is an absolute time.

@@ -9,6 +9,7 @@ function createConnection(name: string, delayMs: number): Connection {
     isResponsive: true,
     isUsable: true,
     joinedGroups: new Set(["north"]),
+    unreachable: { servers: [] },
     link: { usesDatagrams: true },
     offset: { estimateDelay: () => delayMs },
     checkLiveness: () => undefined,

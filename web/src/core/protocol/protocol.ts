@@ -204,7 +204,7 @@ export interface Profile {
 }
 
 export type GatewayMessage =
-  | { type: "pong"; sentAt: number; now: number }
+  | { type: "pong"; sentAt: number; now: number; isStalling?: boolean }
   | { type: "servers"; servers: Server[] }
   | { type: "event"; event: HandsetEvent }
   | ({ type: "profile" } & Profile)
