@@ -38,3 +38,13 @@ func TestFallbackCommands(t *testing.T) {
 	assert.Contains(t, s.runCommand(0, "status"), group)
 	require.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), "no fallback group that its servers share")
 }
+
+func TestRecoveryOfASitesFallbackGroupNeedsALostMajorityAndEveryServer(t *testing.T) {
+	t.Parallel()
+	s := newOperatorShell(t, clustertest.Start(t, localcluster.Config{ServerCount: 4}))
+	lost := s.cluster.Servers()[3]
+	s.waitUntil("all are ready", func() bool { return strings.Count(s.runCommand(0, "fallback list"), "ready") == 3 })
+	assert.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), "needs no recovery")
+	lost.Kill()
+	require.Contains(t, s.runCommand(2, "fallback recover "+lost.Site), lost.Name+" did not answer")
+}

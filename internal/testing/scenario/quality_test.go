@@ -164,6 +164,6 @@ func TestQualityNamesTheBurstsThatAFailedRegistrarMayHaveCounted(t *testing.T) {
 		}
 	}
 	listenerCount := uint64(len(f.members) - 1)
-	assert.Greater(t, burstCount, listenerCount)
+	assert.Equal(t, listenerCount+1, burstCount, "only the unacknowledged report counts twice")
 	assert.LessOrEqual(t, burstCount-inheritedCount, listenerCount)
 }
