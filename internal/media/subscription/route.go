@@ -161,9 +161,9 @@ func removesOnlyReplicas(next, current *wire.Route) bool {
 // does not matter; that of a fan-out server and its standby does.
 func hasSameAssignment(a, b *wire.Route) bool {
 	listServers := func(route *wire.Route) []wire.ID {
-		servers := make([]wire.ID, len(route.Parents))
-		for index, named := range route.Parents {
-			servers[index] = wire.ParseID(named.Id)
+		servers := make([]wire.ID, 0, 4) // A constant capacity keeps it on the stack.
+		for _, named := range route.Parents {
+			servers = append(servers, wire.ParseID(named.Id))
 		}
 		if !route.Delegated {
 			slices.SortFunc(servers, wire.ID.Compare)

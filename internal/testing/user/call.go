@@ -102,7 +102,8 @@ func (u *User) followCalls(event handset.Event) {
 		return
 	}
 	if config := u.PlanAnswer(u.calls.joined[index].Peer); config != nil {
-		u.calls.talkedGroups = append(u.calls.talkedGroups, event.Group)
-		u.device.CallAfter(answerDelay, func() { u.pressInCall(event.Group, *config) })
+		group := event.Group // A closure that captures event would move every event to the heap.
+		u.calls.talkedGroups = append(u.calls.talkedGroups, group)
+		u.device.CallAfter(answerDelay, func() { u.pressInCall(group, *config) })
 	}
 }
