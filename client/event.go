@@ -43,6 +43,8 @@ type Event struct {
 	IsTruncated bool
 	// IsBurstOpen is set in EventFloorEnded, and only for a gateway; see Handset.SetBacklog.
 	IsBurstOpen bool
+	// VoiceMessage is set in EventVoiceMessageStored and EventVoiceMessageRefused.
+	VoiceMessage *VoiceMessage
 }
 
 // EventType says what an Event reports.
@@ -112,5 +114,6 @@ func convertEvent(event handset.Event) Event {
 		Ticket:           Ticket(event.Ticket),
 		IsTruncated:      event.IsTruncated,
 		IsBurstOpen:      event.IsBurstOpen,
+		VoiceMessage:     convertVoiceMessage(event.VoiceMessage),
 	}
 }

@@ -85,6 +85,8 @@ type RecordingInfo struct {
 	IsOrder  bool
 	// StartedAt and ExpiresAt are on the servers' clocks. ExpiresAt is zero unless IsAvailable.
 	StartedAt, ExpiresAt time.Time
+	// CapturedAt is zero unless this is a voice message, which was spoken then and reached the servers at StartedAt.
+	CapturedAt time.Time
 	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
 	FrameCount, MissingFrameCount int
 	// IsComplete is false while the talker has not uploaded all of its frames.
@@ -122,6 +124,7 @@ func convertRecordingInfo(info *wire.BurstInfo) *RecordingInfo {
 		StartedAt: time.UnixMilli(info.StartedAtMs), FrameCount: int(info.FrameCount),
 		MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
 		IsComplete:        info.IsComplete(), IsAvailable: info.IsRecorded(), IsOrder: info.IsOrder,
+		CapturedAt: info.GetCaptureTime(),
 	}
 	if info.IsRecorded() {
 		converted.ExpiresAt = time.UnixMilli(info.ExpiresAtMs)

@@ -4,7 +4,7 @@ Session 2.
 
 ## Still open
 
-- **Private calls and voice messages are not built.** Their designs are the last two sections.
+- The last two sections are the first designs of private calls and [voice messages](voice-messages.md), which session 3 built.
 - A SIP caller follows no profile, hears no broadcast and cannot answer an order: each call is bound to one group.
 - A member that neither selects nor scans a group gets no notice of its orders. The talker sees it as missing.
 - An order in a group whose recording is off has no receipts, because reports take the group's retention.

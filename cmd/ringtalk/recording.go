@@ -82,12 +82,16 @@ func newRecordingListCommand() *cobra.Command {
 				"recordings that may have matched have expired, the last at", formatLocalTime(page.LatestExpiry))
 		}
 		return s.printResult(page, func(w io.Writer) {
-			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE\tDISPLAY NAME\tORDER")
+			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE\tDISPLAY NAME\tORDER\tVOICE MESSAGE CAPTURED")
 			for _, entry := range page.Recordings {
-				fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%t\t%s\t%t\n",
+				capturedAt := "-"
+				if !entry.CapturedAt.IsZero() {
+					capturedAt = formatLocalTime(entry.CapturedAt)
+				}
+				fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%t\t%s\t%t\t%s\n",
 					formatLocalTime(entry.StartedAt), entry.Group, entry.Token, entry.Talker, entry.Priority,
 					time.Duration(entry.FrameCount)*wire.FrameDuration, entry.IsComplete, entry.TalkerDisplayName,
-					entry.IsOrder)
+					entry.IsOrder, capturedAt)
 			}
 		})
 	})

@@ -199,10 +199,14 @@ func grantHead(state *wire.FloorState, previousToken, generation, removedToken u
 	if state.Held || state.Token != previousToken || len(state.Queue) == 0 {
 		return false
 	}
-	state.Token = max(state.Token, generation<<generationTokenShift, removedToken) + 1
+	state.Token = computeNextToken(state, generation, removedToken)
 	state.Grantee, state.Held = state.Queue[0], true
 	state.Queue = slices.Delete(state.Queue, 0, 1)
 	return true
+}
+
+func computeNextToken(state *wire.FloorState, generation, removedToken uint64) uint64 {
+	return max(GetLatestToken(state), generation<<generationTokenShift, removedToken) + 1
 }
 
 func revokeHolder(state *wire.FloorState, token uint64, reason wire.Reason) {

@@ -16,9 +16,8 @@ const (
 	maxSpanCount = 2 * spansPerRetention
 )
 
-// TrackRecording adds the latest burst of state to its spans, and drops those that have expired.
-func TrackRecording(state *wire.FloorState) {
-	burst := state.Burst
+// TrackRecording adds burst, which has the latest token, to the spans of state, and drops those that have expired.
+func TrackRecording(state *wire.FloorState, burst *wire.BurstInfo) {
 	if !burst.IsRecorded() {
 		return
 	}

@@ -23,7 +23,7 @@ func TestSpansExpectOnlyUnexpiredRecordingsAndNearlyAllOfThem(t *testing.T) {
 				state.Burst.ExpiresAtMs = now + retention
 			}
 			bursts[state.Token] = state.Burst
-			TrackRecording(state)
+			TrackRecording(state, state.Burst)
 			require.LessOrEqual(t, len(state.RecordedSpans), maxSpanCount)
 			for token := range state.Token + 2 {
 				remaining := bursts[token].GetExpiresAtMs() - now

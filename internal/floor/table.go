@@ -66,6 +66,8 @@ func (t *Table) Apply(command *wire.FloorCommand) {
 		extendFrameLifetime(state, command.Entry)
 	case wire.FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES:
 		state.Emergencies = nil
+	case wire.FloorCommand_OPERATION_ADD_VOICE_MESSAGE:
+		addVoiceMessage(state, command)
 	}
 }
 
@@ -102,6 +104,9 @@ func (t *Table) Snapshot() *wire.FloorSnapshot {
 	}
 	for _, group := range t.ListGroups() {
 		snapshot.Floors = append(snapshot.Floors, t.floors[group])
+		if len(t.floors[group].VoiceMessages) > 0 {
+			snapshot.FormatVersion = snapshotFormatVersion
+		}
 	}
 	return snapshot
 }

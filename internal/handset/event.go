@@ -1,11 +1,11 @@
 package handset
 
 import (
-	"strings"
 	"time"
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/recordingclient"
 )
 
 // Priority orders floor requests; a higher value wins.
@@ -42,9 +42,7 @@ const (
 	ReasonOffline      Reason = "offline"       // The handset was closed.
 )
 
-func convertReason(reason wire.Reason) Reason {
-	return Reason(strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_")))
-}
+func convertReason(reason wire.Reason) Reason { return Reason(reason.GetName()) }
 
 // EventType says what an Event reports.
 type EventType string
@@ -101,6 +99,8 @@ type Event struct {
 	Ticket []byte
 	// IsTruncated says that capture stopped before the release, in EventBurstStored and EventBurstNotStored.
 	IsTruncated bool
+	// VoiceMessage is set in the events about one.
+	VoiceMessage *recordingclient.VoiceMessage
 }
 
 // Frame is 20 ms of audio, delivered at the moment when it must be played.

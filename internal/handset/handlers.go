@@ -47,7 +47,9 @@ func (h *Handset) registerHandlers() {
 	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers,
 		func(session *transport.Session, status *wire.FloorStatus) {
 			c := h.findCall(wire.ParseID(status.Group))
-			if c != nil && status.Entry.GetInstance() == h.config.Instance {
+			if status.IsOfVoiceMessage {
+				h.recordings.HandleMessageStatus(session, status)
+			} else if c != nil && status.Entry.GetInstance() == h.config.Instance {
 				route := c.subscription.Route()
 				if !route.GetDelegated() && status.Epoch.Compare(route.GetEpoch()) > 0 {
 					c.subscription.RefreshParent(session.Peer().ID)

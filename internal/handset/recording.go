@@ -28,6 +28,7 @@ func (h *Handset) startRecordingClient() {
 		MayHaveQueue: h.link.MayHaveQueue, IsLinkBlocked: h.link.IsBlocked,
 		// The handsets of a gateway's user share its instance.
 		SaveReceipts: h.config.SaveReceipts, RunID: h.config.Instance ^ uint64(h.env.WallClock().UnixNano()),
+		OnMessageEnded: h.reportVoiceMessage,
 		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {
 			event := Event{
 				Type: EventBurstStored, Group: outcome.Group, Token: outcome.Token, FrameCount: outcome.FrameCount,

@@ -6,6 +6,7 @@
 //
 //	Step                                                      Handset         Server
 //	The grant defines the burst, and yields a ticket                          controller/ticket.go
+//	A voice message gets its ticket later, without a grant                    controller/voice_message.go
 //	The talker and its replica keep each live frame           upload.go       ingest/life_cycle.go
 //	The talker states the count, and uploads what is missing  upload.go       ingest/upload.go
 //	Without that the burst settles; a later upload amends it  saved.go        ingest/life_cycle.go

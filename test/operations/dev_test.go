@@ -35,6 +35,7 @@ func TestBinaryOutsideCheckoutRunsDev(t *testing.T) {
 	text := readFile(t, output.Name())
 	assert.Contains(t, text, "holds the floor with token")
 	assert.Contains(t, text, "truck-22 has an alarm: stored")
+	waitUntil(t, "a voice message has arrived", func() bool { return strings.Contains(readFile(t, output.Name()), "from truck-13: voice_message") })
 	fetchPage(t, regexp.MustCompile(`(http://127\.0\.0\.1:\d+/)#code=\w`).FindStringSubmatch(text)[1], http.StatusOK)
 	assert.Regexp(t, fmt.Sprint(`server-5 .* 127\.0\.0\.1:`, firstPort+4), text)
 	for port, expected := range map[int]string{firstPort + 4: "server-1 is not available", 65536: "expected 1 to 65535"} {

@@ -135,11 +135,13 @@ test("Emergency requests the floor again while Talk is still down after a refusa
   await talker.enterDeadZone();
   await talker.page.keyboard.down("Space");
   await talker.pressButton("Emergency");
-  await talker.waitForText(".display", "Alarm only");
+  await talker.waitForText(".notice", "Alarm NOT SENT");
+  await talker.waitForText(".display", "Recording a voice message");
   await talker.page.mouse.up();
   await talker.setCoverage(true);
-  await talker.waitForText(".display", "Floor is free");
-  await talker.pressButton("Emergency");
+  await talker.waitForText(".notice", "Alarm sent");
+  await talker.findPrimaryServer();
+  await talker.holdButton("Emergency");
   await expect.poll(() => talker.isMicrophoneOpen()).toBe(true);
   await talker.page.mouse.up();
   await talker.releaseTalkKey();

@@ -114,8 +114,8 @@ test("a talker that hears nothing from the servers stops before the next holder 
   await talker.keepTalking(5);
   await talker.page.evaluate(() => window.setDownlinkStalled(true));
   await other.holdButton("Emergency");
-  expect(await talker.isMicrophoneOpen()).toBe(false);
-  await talker.waitForText(".display", "Connection lost while talking");
+  // This does not wait: the hold must be over already. The speech continues as a voice message.
+  expect(await talker.page.locator(".display").textContent()).toContain("Connection lost while talking");
   await talker.waitForText(".notice", "No server is reachable");
   await checkLayout(talker.page, "handset-offline");
   await talker.page.evaluate(() => window.setDownlinkStalled(false));

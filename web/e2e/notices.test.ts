@@ -49,14 +49,15 @@ test("a talker that returns from a dead zone keeps its outcome, and its notices 
   await talker.pressTalkKey();
   await talker.keepTalking(25);
   await page.evaluate(() => window.setCoverage(false));
-  await talker.waitForText(".display", "Connection lost while talking");
+  await talker.waitForText(".display", "Recording a voice messageConnection lost while talking");
   await talker.releaseTalkKey();
   await other.talkAndStore(25);
   await other.pressTalkKey();
   await page.evaluate(() => window.setCoverage(true));
-  const outcome = page.locator(".notice", { hasText: /The end of your burst is missing.* is stored/ });
+  const outcome = page.locator(".notice", { hasText: "may not all have gone out live. It is stored" });
   await outcome.waitFor();
   await other.releaseTalkKey();
+  await talker.waitForText(".notice", "Voice message stored");
   await page.reload();
   await talker.waitUntilReady();
   await talker.raiseAlarm();

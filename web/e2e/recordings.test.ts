@@ -58,20 +58,29 @@ test("speech that a talker could not send is stored after it reconnects", async 
   await talker.keepTalking(60);
   await talker.page.evaluate(() => window.setCoverage(false));
   await talker.waitForText(".display", "Not going out live");
-  await talker.waitForText(".display", "Connection lost while talking");
+  await talker.waitForText(".display", "Recording a voice messageConnection lost while talking");
   await talker.releaseTalkKey();
   await talker.page.evaluate(() => window.setCoverage(true));
-  await talker.waitForText(".display", "The end of your burst is missing");
-  await talker.waitForText(".display", "The start may not all have gone out live, and is stored");
+  await talker.waitForText(".display", "Your burst may not all have gone out live. It is stored");
   await listener.selectTab("History");
   await listener.waitForText("[aria-label=Missed]", "Partly missed");
+  await listener.waitForText("[aria-label=Missed]", "Voice message");
   await expect.poll(() => listener.page.locator("[aria-label=Missed] .badge").count()).toBe(0);
   await listener.clickButton("Play oldest");
-  const { encodedFrameCount } = await talker.readProbe();
+  const { recordings } = await cluster.runCommand<{ recordings: { frame_count: number }[] }>(
+    "recording",
+    "list",
+    "--group",
+    "Tunnel",
+  );
+  const [messageFrameCount = 0, burstFrameCount = 0] = recordings.map((entry) => entry.frame_count);
+  // The page drops the frames that are captured after the release.
+  expect(burstFrameCount + messageFrameCount).toBeGreaterThanOrEqual(
+    (await talker.readProbe()).encodedFrameCount - 2,
+  );
   const countReplayedFrames = async () =>
     (await listener.readProbe()).replayLevels.filter(Boolean).length / 2;
-  // The page drops a frame that is captured as the lease expires.
-  await expect.poll(countReplayedFrames).toBeGreaterThanOrEqual(encodedFrameCount - 2);
+  await expect.poll(countReplayedFrames).toBeGreaterThanOrEqual(burstFrameCount - 1);
 });
 
 test("a burst that lost to another group in the scan is listed as missed", async () => {

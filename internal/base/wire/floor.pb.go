@@ -37,6 +37,8 @@ const (
 	Reason_REASON_NOT_MEMBER    Reason = 9
 	Reason_REASON_NO_SUCH_GROUP Reason = 10
 	Reason_REASON_OVERLOADED    Reason = 11
+	// Only for a voice message.
+	Reason_REASON_RECORDING_OFF Reason = 12
 )
 
 // Enum value maps for Reason.
@@ -54,6 +56,7 @@ var (
 		9:  "REASON_NOT_MEMBER",
 		10: "REASON_NO_SUCH_GROUP",
 		11: "REASON_OVERLOADED",
+		12: "REASON_RECORDING_OFF",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -68,6 +71,7 @@ var (
 		"REASON_NOT_MEMBER":    9,
 		"REASON_NO_SUCH_GROUP": 10,
 		"REASON_OVERLOADED":    11,
+		"REASON_RECORDING_OFF": 12,
 	}
 )
 
@@ -176,21 +180,24 @@ const (
 	FloorCommand_OPERATION_CREATE_ROOT_KEY FloorCommand_Operation = 8
 	// From protocol version 4: raise the frame lifetime of entry to its value, if it is queued.
 	FloorCommand_OPERATION_EXTEND_FRAME_LIFETIME FloorCommand_Operation = 9
+	// From protocol version 4: give voice_message, whose ID is entry.instance, the next token without a grant.
+	FloorCommand_OPERATION_ADD_VOICE_MESSAGE FloorCommand_Operation = 10
 )
 
 // Enum value maps for FloorCommand_Operation.
 var (
 	FloorCommand_Operation_name = map[int32]string{
-		0: "OPERATION_UNSPECIFIED",
-		1: "OPERATION_ENQUEUE",
-		2: "OPERATION_ENQUEUE_AND_GRANT",
-		3: "OPERATION_GRANT",
-		4: "OPERATION_END",
-		5: "OPERATION_REVOKE",
-		6: "OPERATION_ACKNOWLEDGE_EMERGENCIES",
-		7: "OPERATION_REQUEUE",
-		8: "OPERATION_CREATE_ROOT_KEY",
-		9: "OPERATION_EXTEND_FRAME_LIFETIME",
+		0:  "OPERATION_UNSPECIFIED",
+		1:  "OPERATION_ENQUEUE",
+		2:  "OPERATION_ENQUEUE_AND_GRANT",
+		3:  "OPERATION_GRANT",
+		4:  "OPERATION_END",
+		5:  "OPERATION_REVOKE",
+		6:  "OPERATION_ACKNOWLEDGE_EMERGENCIES",
+		7:  "OPERATION_REQUEUE",
+		8:  "OPERATION_CREATE_ROOT_KEY",
+		9:  "OPERATION_EXTEND_FRAME_LIFETIME",
+		10: "OPERATION_ADD_VOICE_MESSAGE",
 	}
 	FloorCommand_Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":             0,
@@ -203,6 +210,7 @@ var (
 		"OPERATION_REQUEUE":                 7,
 		"OPERATION_CREATE_ROOT_KEY":         8,
 		"OPERATION_EXTEND_FRAME_LIFETIME":   9,
+		"OPERATION_ADD_VOICE_MESSAGE":       10,
 	}
 )
 
@@ -230,7 +238,7 @@ func (x FloorCommand_Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FloorCommand_Operation.Descriptor instead.
 func (FloorCommand_Operation) EnumDescriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{4, 0}
+	return file_floor_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // FloorEntry is one press. Handset, instance and request together identify it.
@@ -428,6 +436,8 @@ type FloorRequest struct {
 	UsableReplicas []uint32 `protobuf:"fixed32,31,rep,packed,name=usable_replicas,json=usableReplicas,proto3" json:"usable_replicas,omitempty"`
 	// Asks for FloorEntry.is_order. A controller of protocol version 3 would copy that field to the log.
 	RequestsOrder bool `protobuf:"varint,40,opt,name=requests_order,json=requestsOrder,proto3" json:"requests_order,omitempty"`
+	// From protocol version 4: asks for the ticket of a voice message, not for the floor. entry.instance is its ID.
+	VoiceMessage  *VoiceMessageRequest `protobuf:"bytes,50,opt,name=voice_message,json=voiceMessage,proto3" json:"voice_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +619,75 @@ func (x *FloorRequest) GetRequestsOrder() bool {
 	return false
 }
 
+func (x *FloorRequest) GetVoiceMessage() *VoiceMessageRequest {
+	if x != nil {
+		return x.VoiceMessage
+	}
+	return nil
+}
+
+type VoiceMessageRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FrameCount uint32                 `protobuf:"varint,1,opt,name=frame_count,json=frameCount,proto3" json:"frame_count,omitempty"`
+	// The time since its first frame was captured.
+	AgeMs uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// It is an emergency's, or one waits behind it, so it is not shed.
+	IsUrgent      bool `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoiceMessageRequest) Reset() {
+	*x = VoiceMessageRequest{}
+	mi := &file_floor_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoiceMessageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoiceMessageRequest) ProtoMessage() {}
+
+func (x *VoiceMessageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_floor_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoiceMessageRequest.ProtoReflect.Descriptor instead.
+func (*VoiceMessageRequest) Descriptor() ([]byte, []int) {
+	return file_floor_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VoiceMessageRequest) GetFrameCount() uint32 {
+	if x != nil {
+		return x.FrameCount
+	}
+	return 0
+}
+
+func (x *VoiceMessageRequest) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *VoiceMessageRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
 // FloorStatus is the controller's answer to a FloorRequest. With FLOOR_PHASE_UNKNOWN, a former
 // controller asks the handset to repeat its request to the new one.
 type FloorStatus struct {
@@ -630,14 +709,16 @@ type FloorStatus struct {
 	// With REASON_OVERLOADED: how long the handset must send no further press of this or a lower priority.
 	RetryAfterMs uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// In a grant, since protocol version 4: the replica that has reserved capacity for the burst. It may be absent.
-	Replica       []byte `protobuf:"bytes,31,opt,name=replica,proto3" json:"replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replica []byte `protobuf:"bytes,31,opt,name=replica,proto3" json:"replica,omitempty"`
+	// It answers FloorRequest.voice_message, with token and ticket or with reason. Only REASON_OVERLOADED is temporary.
+	IsOfVoiceMessage bool `protobuf:"varint,50,opt,name=is_of_voice_message,json=isOfVoiceMessage,proto3" json:"is_of_voice_message,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FloorStatus) Reset() {
 	*x = FloorStatus{}
-	mi := &file_floor_proto_msgTypes[3]
+	mi := &file_floor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +730,7 @@ func (x *FloorStatus) String() string {
 func (*FloorStatus) ProtoMessage() {}
 
 func (x *FloorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[3]
+	mi := &file_floor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +743,7 @@ func (x *FloorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorStatus.ProtoReflect.Descriptor instead.
 func (*FloorStatus) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{3}
+	return file_floor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FloorStatus) GetGroup() []byte {
@@ -756,6 +837,13 @@ func (x *FloorStatus) GetReplica() []byte {
 	return nil
 }
 
+func (x *FloorStatus) GetIsOfVoiceMessage() bool {
+	if x != nil {
+		return x.IsOfVoiceMessage
+	}
+	return false
+}
+
 // FloorCommand is a log entry of the floor state machine.
 type FloorCommand struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -774,13 +862,15 @@ type FloorCommand struct {
 	TicketKey   []byte `protobuf:"bytes,10,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
 	// From protocol version 4: a grant also updates FloorState.recorded_spans.
 	TracksRecordings bool `protobuf:"varint,30,opt,name=tracks_recordings,json=tracksRecordings,proto3" json:"tracks_recordings,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The definition without its token.
+	VoiceMessage  *BurstInfo `protobuf:"bytes,50,opt,name=voice_message,json=voiceMessage,proto3" json:"voice_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FloorCommand) Reset() {
 	*x = FloorCommand{}
-	mi := &file_floor_proto_msgTypes[4]
+	mi := &file_floor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +882,7 @@ func (x *FloorCommand) String() string {
 func (*FloorCommand) ProtoMessage() {}
 
 func (x *FloorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[4]
+	mi := &file_floor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +895,7 @@ func (x *FloorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCommand.ProtoReflect.Descriptor instead.
 func (*FloorCommand) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{4}
+	return file_floor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FloorCommand) GetOperation() FloorCommand_Operation {
@@ -885,6 +975,13 @@ func (x *FloorCommand) GetTracksRecordings() bool {
 	return false
 }
 
+func (x *FloorCommand) GetVoiceMessage() *BurstInfo {
+	if x != nil {
+		return x.VoiceMessage
+	}
+	return nil
+}
+
 // FloorOutcome records how the latest finished request of a handset instance ended.
 type FloorOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -896,7 +993,7 @@ type FloorOutcome struct {
 
 func (x *FloorOutcome) Reset() {
 	*x = FloorOutcome{}
-	mi := &file_floor_proto_msgTypes[5]
+	mi := &file_floor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1005,7 @@ func (x *FloorOutcome) String() string {
 func (*FloorOutcome) ProtoMessage() {}
 
 func (x *FloorOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[5]
+	mi := &file_floor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1018,7 @@ func (x *FloorOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorOutcome.ProtoReflect.Descriptor instead.
 func (*FloorOutcome) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{5}
+	return file_floor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FloorOutcome) GetEntry() *FloorEntry {
@@ -962,13 +1059,15 @@ type FloorState struct {
 	TicketKeys [][]byte `protobuf:"bytes,10,rep,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"`
 	// The tokens whose recordings may not have expired yet, in ascending order.
 	RecordedSpans []*RecordedSpan `protobuf:"bytes,30,rep,name=recorded_spans,json=recordedSpans,proto3" json:"recorded_spans,omitempty"`
+	// From format version 2: the latest voice messages, in ascending order of token. The next grant follows the last.
+	VoiceMessages []*NumberedVoiceMessage `protobuf:"bytes,50,rep,name=voice_messages,json=voiceMessages,proto3" json:"voice_messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FloorState) Reset() {
 	*x = FloorState{}
-	mi := &file_floor_proto_msgTypes[6]
+	mi := &file_floor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1079,7 @@ func (x *FloorState) String() string {
 func (*FloorState) ProtoMessage() {}
 
 func (x *FloorState) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[6]
+	mi := &file_floor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1092,7 @@ func (x *FloorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorState.ProtoReflect.Descriptor instead.
 func (*FloorState) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{6}
+	return file_floor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FloorState) GetGroup() []byte {
@@ -1073,6 +1172,65 @@ func (x *FloorState) GetRecordedSpans() []*RecordedSpan {
 	return nil
 }
 
+func (x *FloorState) GetVoiceMessages() []*NumberedVoiceMessage {
+	if x != nil {
+		return x.VoiceMessages
+	}
+	return nil
+}
+
+type NumberedVoiceMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Burst         *BurstInfo             `protobuf:"bytes,2,opt,name=burst,proto3" json:"burst,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NumberedVoiceMessage) Reset() {
+	*x = NumberedVoiceMessage{}
+	mi := &file_floor_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NumberedVoiceMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NumberedVoiceMessage) ProtoMessage() {}
+
+func (x *NumberedVoiceMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_floor_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NumberedVoiceMessage.ProtoReflect.Descriptor instead.
+func (*NumberedVoiceMessage) Descriptor() ([]byte, []int) {
+	return file_floor_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NumberedVoiceMessage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NumberedVoiceMessage) GetBurst() *BurstInfo {
+	if x != nil {
+		return x.Burst
+	}
+	return nil
+}
+
 // RecordedSpan is a run of tokens that were granted while their group was recorded.
 type RecordedSpan struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1086,7 +1244,7 @@ type RecordedSpan struct {
 
 func (x *RecordedSpan) Reset() {
 	*x = RecordedSpan{}
-	mi := &file_floor_proto_msgTypes[7]
+	mi := &file_floor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1256,7 @@ func (x *RecordedSpan) String() string {
 func (*RecordedSpan) ProtoMessage() {}
 
 func (x *RecordedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[7]
+	mi := &file_floor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1269,7 @@ func (x *RecordedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedSpan.ProtoReflect.Descriptor instead.
 func (*RecordedSpan) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{7}
+	return file_floor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordedSpan) GetFirstToken() uint64 {
@@ -1152,7 +1310,7 @@ type FloorSnapshot struct {
 
 func (x *FloorSnapshot) Reset() {
 	*x = FloorSnapshot{}
-	mi := &file_floor_proto_msgTypes[8]
+	mi := &file_floor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1322,7 @@ func (x *FloorSnapshot) String() string {
 func (*FloorSnapshot) ProtoMessage() {}
 
 func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[8]
+	mi := &file_floor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1335,7 @@ func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorSnapshot.ProtoReflect.Descriptor instead.
 func (*FloorSnapshot) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{8}
+	return file_floor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FloorSnapshot) GetFormatVersion() uint32 {
@@ -1231,7 +1389,7 @@ type FloorDescription struct {
 
 func (x *FloorDescription) Reset() {
 	*x = FloorDescription{}
-	mi := &file_floor_proto_msgTypes[9]
+	mi := &file_floor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1401,7 @@ func (x *FloorDescription) String() string {
 func (*FloorDescription) ProtoMessage() {}
 
 func (x *FloorDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[9]
+	mi := &file_floor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1414,7 @@ func (x *FloorDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorDescription.ProtoReflect.Descriptor instead.
 func (*FloorDescription) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{9}
+	return file_floor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FloorDescription) GetEpoch() uint64 {
@@ -1313,7 +1471,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc5\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x89\x06\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1338,7 +1496,13 @@ const file_floor_proto_rawDesc = "" +
 	"\x04seal\x18\x18 \x01(\v2\x13.ringtalk.BurstSealR\x04seal\x12!\n" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\x12'\n" +
 	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\x12%\n" +
-	"\x0erequests_order\x18( \x01(\bR\rrequestsOrder\"\xd3\x03\n" +
+	"\x0erequests_order\x18( \x01(\bR\rrequestsOrder\x12B\n" +
+	"\rvoice_message\x182 \x01(\v2\x1d.ringtalk.VoiceMessageRequestR\fvoiceMessage\"j\n" +
+	"\x13VoiceMessageRequest\x12\x1f\n" +
+	"\vframe_count\x18\x01 \x01(\rR\n" +
+	"frameCount\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1b\n" +
+	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\"\x82\x04\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
@@ -1354,7 +1518,8 @@ const file_floor_proto_rawDesc = "" +
 	" \x01(\bR\x19refusesUnacknowledgedCopy\x12\x16\n" +
 	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
 	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x18\n" +
-	"\areplica\x18\x1f \x01(\fR\areplica\"\xc3\x05\n" +
+	"\areplica\x18\x1f \x01(\fR\areplica\x12-\n" +
+	"\x13is_of_voice_message\x182 \x01(\bR\x10isOfVoiceMessage\"\x9e\x06\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +
@@ -1372,7 +1537,8 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"ticket_key\x18\n" +
 	" \x01(\fR\tticketKey\x12+\n" +
-	"\x11tracks_recordings\x18\x1e \x01(\bR\x10tracksRecordings\"\x9e\x02\n" +
+	"\x11tracks_recordings\x18\x1e \x01(\bR\x10tracksRecordings\x128\n" +
+	"\rvoice_message\x182 \x01(\v2\x13.ringtalk.BurstInfoR\fvoiceMessage\"\xbf\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ENQUEUE\x10\x01\x12\x1f\n" +
@@ -1383,10 +1549,12 @@ const file_floor_proto_rawDesc = "" +
 	"!OPERATION_ACKNOWLEDGE_EMERGENCIES\x10\x06\x12\x15\n" +
 	"\x11OPERATION_REQUEUE\x10\a\x12\x1d\n" +
 	"\x19OPERATION_CREATE_ROOT_KEY\x10\b\x12#\n" +
-	"\x1fOPERATION_EXTEND_FRAME_LIFETIME\x10\t\"d\n" +
+	"\x1fOPERATION_EXTEND_FRAME_LIFETIME\x10\t\x12\x1f\n" +
+	"\x1bOPERATION_ADD_VOICE_MESSAGE\x10\n" +
+	"\"d\n" +
 	"\fFloorOutcome\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12(\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xbb\x03\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\x82\x04\n" +
 	"\n" +
 	"FloorState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
@@ -1403,7 +1571,11 @@ const file_floor_proto_rawDesc = "" +
 	"\vticket_keys\x18\n" +
 	" \x03(\fR\n" +
 	"ticketKeys\x12=\n" +
-	"\x0erecorded_spans\x18\x1e \x03(\v2\x16.ringtalk.RecordedSpanR\rrecordedSpans\"r\n" +
+	"\x0erecorded_spans\x18\x1e \x03(\v2\x16.ringtalk.RecordedSpanR\rrecordedSpans\x12E\n" +
+	"\x0evoice_messages\x182 \x03(\v2\x1e.ringtalk.NumberedVoiceMessageR\rvoiceMessages\"Q\n" +
+	"\x14NumberedVoiceMessage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
+	"\x05burst\x18\x02 \x01(\v2\x13.ringtalk.BurstInfoR\x05burst\"r\n" +
 	"\fRecordedSpan\x12\x1f\n" +
 	"\vfirst_token\x18\x01 \x01(\x04R\n" +
 	"firstToken\x12\x1d\n" +
@@ -1424,7 +1596,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\v2\x14.ringtalk.FloorEntryR\x06holder\x12*\n" +
 	"\x05queue\x18\x04 \x03(\v2\x14.ringtalk.FloorEntryR\x05queue\x126\n" +
 	"\n" +
-	"range_keys\x18\x06 \x01(\v2\x17.ringtalk.FloorSnapshotR\trangeKeysJ\x04\b\x05\x10\x06J\x04\b\x14\x10\x15*\x9d\x02\n" +
+	"range_keys\x18\x06 \x01(\v2\x17.ringtalk.FloorSnapshotR\trangeKeysJ\x04\b\x05\x10\x06J\x04\b\x14\x10\x15*\xb7\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_RELEASED\x10\x01\x12\x14\n" +
@@ -1438,7 +1610,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x11REASON_NOT_MEMBER\x10\t\x12\x18\n" +
 	"\x14REASON_NO_SUCH_GROUP\x10\n" +
 	"\x12\x15\n" +
-	"\x11REASON_OVERLOADED\x10\v*\x86\x01\n" +
+	"\x11REASON_OVERLOADED\x10\v\x12\x18\n" +
+	"\x14REASON_RECORDING_OFF\x10\f*\x86\x01\n" +
 	"\n" +
 	"FloorPhase\x12\x17\n" +
 	"\x13FLOOR_PHASE_UNKNOWN\x10\x00\x12\x16\n" +
@@ -1460,51 +1633,57 @@ func file_floor_proto_rawDescGZIP() []byte {
 }
 
 var file_floor_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_floor_proto_goTypes = []any{
-	(Reason)(0),                 // 0: ringtalk.Reason
-	(FloorPhase)(0),             // 1: ringtalk.FloorPhase
-	(FloorCommand_Operation)(0), // 2: ringtalk.FloorCommand.Operation
-	(*FloorEntry)(nil),          // 3: ringtalk.FloorEntry
-	(*FloorEpoch)(nil),          // 4: ringtalk.FloorEpoch
-	(*FloorRequest)(nil),        // 5: ringtalk.FloorRequest
-	(*FloorStatus)(nil),         // 6: ringtalk.FloorStatus
-	(*FloorCommand)(nil),        // 7: ringtalk.FloorCommand
-	(*FloorOutcome)(nil),        // 8: ringtalk.FloorOutcome
-	(*FloorState)(nil),          // 9: ringtalk.FloorState
-	(*RecordedSpan)(nil),        // 10: ringtalk.RecordedSpan
-	(*FloorSnapshot)(nil),       // 11: ringtalk.FloorSnapshot
-	(*FloorDescription)(nil),    // 12: ringtalk.FloorDescription
-	(*BurstSeal)(nil),           // 13: ringtalk.BurstSeal
-	(*BurstInfo)(nil),           // 14: ringtalk.BurstInfo
+	(Reason)(0),                  // 0: ringtalk.Reason
+	(FloorPhase)(0),              // 1: ringtalk.FloorPhase
+	(FloorCommand_Operation)(0),  // 2: ringtalk.FloorCommand.Operation
+	(*FloorEntry)(nil),           // 3: ringtalk.FloorEntry
+	(*FloorEpoch)(nil),           // 4: ringtalk.FloorEpoch
+	(*FloorRequest)(nil),         // 5: ringtalk.FloorRequest
+	(*VoiceMessageRequest)(nil),  // 6: ringtalk.VoiceMessageRequest
+	(*FloorStatus)(nil),          // 7: ringtalk.FloorStatus
+	(*FloorCommand)(nil),         // 8: ringtalk.FloorCommand
+	(*FloorOutcome)(nil),         // 9: ringtalk.FloorOutcome
+	(*FloorState)(nil),           // 10: ringtalk.FloorState
+	(*NumberedVoiceMessage)(nil), // 11: ringtalk.NumberedVoiceMessage
+	(*RecordedSpan)(nil),         // 12: ringtalk.RecordedSpan
+	(*FloorSnapshot)(nil),        // 13: ringtalk.FloorSnapshot
+	(*FloorDescription)(nil),     // 14: ringtalk.FloorDescription
+	(*BurstSeal)(nil),            // 15: ringtalk.BurstSeal
+	(*BurstInfo)(nil),            // 16: ringtalk.BurstInfo
 }
 var file_floor_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.FloorRequest.entry:type_name -> ringtalk.FloorEntry
-	13, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
-	3,  // 2: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
-	4,  // 3: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
-	1,  // 4: ringtalk.FloorStatus.phase:type_name -> ringtalk.FloorPhase
-	0,  // 5: ringtalk.FloorStatus.reason:type_name -> ringtalk.Reason
-	2,  // 6: ringtalk.FloorCommand.operation:type_name -> ringtalk.FloorCommand.Operation
-	3,  // 7: ringtalk.FloorCommand.entry:type_name -> ringtalk.FloorEntry
-	0,  // 8: ringtalk.FloorCommand.reason:type_name -> ringtalk.Reason
-	3,  // 9: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
-	0,  // 10: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
-	3,  // 11: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
-	0,  // 12: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
-	3,  // 13: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
-	8,  // 14: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
-	14, // 15: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
-	10, // 16: ringtalk.FloorState.recorded_spans:type_name -> ringtalk.RecordedSpan
-	9,  // 17: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
-	3,  // 18: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
-	3,  // 19: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
-	11, // 20: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
+	6,  // 2: ringtalk.FloorRequest.voice_message:type_name -> ringtalk.VoiceMessageRequest
+	3,  // 3: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
+	4,  // 4: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
+	1,  // 5: ringtalk.FloorStatus.phase:type_name -> ringtalk.FloorPhase
+	0,  // 6: ringtalk.FloorStatus.reason:type_name -> ringtalk.Reason
+	2,  // 7: ringtalk.FloorCommand.operation:type_name -> ringtalk.FloorCommand.Operation
+	3,  // 8: ringtalk.FloorCommand.entry:type_name -> ringtalk.FloorEntry
+	0,  // 9: ringtalk.FloorCommand.reason:type_name -> ringtalk.Reason
+	16, // 10: ringtalk.FloorCommand.voice_message:type_name -> ringtalk.BurstInfo
+	3,  // 11: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
+	0,  // 12: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
+	3,  // 13: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
+	0,  // 14: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
+	3,  // 15: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
+	9,  // 16: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
+	16, // 17: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
+	12, // 18: ringtalk.FloorState.recorded_spans:type_name -> ringtalk.RecordedSpan
+	11, // 19: ringtalk.FloorState.voice_messages:type_name -> ringtalk.NumberedVoiceMessage
+	16, // 20: ringtalk.NumberedVoiceMessage.burst:type_name -> ringtalk.BurstInfo
+	10, // 21: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
+	3,  // 22: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
+	3,  // 23: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
+	13, // 24: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_floor_proto_init() }
@@ -1520,7 +1699,7 @@ func file_floor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_floor_proto_rawDesc), len(file_floor_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

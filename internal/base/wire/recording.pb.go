@@ -210,7 +210,10 @@ type BurstInfo struct {
 	// In the answer to a lookup: the burst went out live, and its listeners wait for its completion for another second.
 	IsAwaited bool `protobuf:"varint,14,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	// Part of the definition, from protocol version 4.
-	IsOrder       bool `protobuf:"varint,20,opt,name=is_order,json=isOrder,proto3" json:"is_order,omitempty"`
+	IsOrder bool `protobuf:"varint,20,opt,name=is_order,json=isOrder,proto3" json:"is_order,omitempty"`
+	// Part of the definition of a voice message, from protocol version 4: when its first frame was captured, by its
+	// talker's statement. started_at_ms is when it got its token.
+	CapturedAtMs  int64 `protobuf:"varint,21,opt,name=captured_at_ms,json=capturedAtMs,proto3" json:"captured_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +351,13 @@ func (x *BurstInfo) GetIsOrder() bool {
 		return x.IsOrder
 	}
 	return false
+}
+
+func (x *BurstInfo) GetCapturedAtMs() int64 {
+	if x != nil {
+		return x.CapturedAtMs
+	}
+	return 0
 }
 
 // UploadFrames carries consecutive frames that an UploadReply asked for. It has no reply.
@@ -2270,7 +2280,9 @@ type SavedUpload struct {
 	IsFinal       bool     `protobuf:"varint,6,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	IsTruncated   bool     `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// The CRC-32 of the other fields' encoding. Earlier releases omit and ignore it.
-	Checksum      *uint32 `protobuf:"fixed32,8,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	Checksum *uint32 `protobuf:"fixed32,8,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	// From format version 2. token is zero until the message has a ticket.
+	VoiceMessage  *SavedVoiceMessage `protobuf:"bytes,9,opt,name=voice_message,json=voiceMessage,proto3" json:"voice_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2361,6 +2373,74 @@ func (x *SavedUpload) GetChecksum() uint32 {
 	return 0
 }
 
+func (x *SavedUpload) GetVoiceMessage() *SavedVoiceMessage {
+	if x != nil {
+		return x.VoiceMessage
+	}
+	return nil
+}
+
+type SavedVoiceMessage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Priority uint32                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	// By the handset's wall clock.
+	CapturedAtMs  int64 `protobuf:"varint,3,opt,name=captured_at_ms,json=capturedAtMs,proto3" json:"captured_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedVoiceMessage) Reset() {
+	*x = SavedVoiceMessage{}
+	mi := &file_recording_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedVoiceMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedVoiceMessage) ProtoMessage() {}
+
+func (x *SavedVoiceMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedVoiceMessage.ProtoReflect.Descriptor instead.
+func (*SavedVoiceMessage) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SavedVoiceMessage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SavedVoiceMessage) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *SavedVoiceMessage) GetCapturedAtMs() int64 {
+	if x != nil {
+		return x.CapturedAtMs
+	}
+	return 0
+}
+
 type SavedUploads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -2371,7 +2451,7 @@ type SavedUploads struct {
 
 func (x *SavedUploads) Reset() {
 	*x = SavedUploads{}
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2463,7 @@ func (x *SavedUploads) String() string {
 func (*SavedUploads) ProtoMessage() {}
 
 func (x *SavedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[23]
+	mi := &file_recording_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2476,7 @@ func (x *SavedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedUploads.ProtoReflect.Descriptor instead.
 func (*SavedUploads) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{23}
+	return file_recording_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedUploads) GetFormatVersion() uint32 {
@@ -2426,7 +2506,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2518,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[24]
+	mi := &file_recording_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2531,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{24}
+	return file_recording_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedReceipts) GetFormatVersion() uint32 {
@@ -2493,7 +2573,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2585,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[25]
+	mi := &file_recording_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2598,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{25}
+	return file_recording_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeliveryReport) GetGroup() []byte {
@@ -2584,7 +2664,7 @@ type ArchiveRecord struct {
 
 func (x *ArchiveRecord) Reset() {
 	*x = ArchiveRecord{}
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2676,7 @@ func (x *ArchiveRecord) String() string {
 func (*ArchiveRecord) ProtoMessage() {}
 
 func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[26]
+	mi := &file_recording_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2689,7 @@ func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
 func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{26}
+	return file_recording_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ArchiveRecord) GetInfo() *BurstInfo {
@@ -2689,7 +2769,7 @@ type OrderStatusReply_Member struct {
 
 func (x *OrderStatusReply_Member) Reset() {
 	*x = OrderStatusReply_Member{}
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2781,7 @@ func (x *OrderStatusReply_Member) String() string {
 func (*OrderStatusReply_Member) ProtoMessage() {}
 
 func (x *OrderStatusReply_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[27]
+	mi := &file_recording_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2844,7 @@ type ArchiveCall_Lookup struct {
 
 func (x *ArchiveCall_Lookup) Reset() {
 	*x = ArchiveCall_Lookup{}
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2856,7 @@ func (x *ArchiveCall_Lookup) String() string {
 func (*ArchiveCall_Lookup) ProtoMessage() {}
 
 func (x *ArchiveCall_Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[28]
+	mi := &file_recording_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2904,7 @@ type ArchiveCall_Read struct {
 
 func (x *ArchiveCall_Read) Reset() {
 	*x = ArchiveCall_Read{}
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2916,7 @@ func (x *ArchiveCall_Read) String() string {
 func (*ArchiveCall_Read) ProtoMessage() {}
 
 func (x *ArchiveCall_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[29]
+	mi := &file_recording_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2964,7 @@ type ArchiveCall_Copy struct {
 
 func (x *ArchiveCall_Copy) Reset() {
 	*x = ArchiveCall_Copy{}
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2976,7 @@ func (x *ArchiveCall_Copy) String() string {
 func (*ArchiveCall_Copy) ProtoMessage() {}
 
 func (x *ArchiveCall_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[30]
+	mi := &file_recording_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3048,7 @@ type ArchiveCall_Search struct {
 
 func (x *ArchiveCall_Search) Reset() {
 	*x = ArchiveCall_Search{}
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3060,7 @@ func (x *ArchiveCall_Search) String() string {
 func (*ArchiveCall_Search) ProtoMessage() {}
 
 func (x *ArchiveCall_Search) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[31]
+	mi := &file_recording_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3125,7 @@ type ArchiveCall_Receipts struct {
 
 func (x *ArchiveCall_Receipts) Reset() {
 	*x = ArchiveCall_Receipts{}
-	mi := &file_recording_proto_msgTypes[32]
+	mi := &file_recording_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3137,7 @@ func (x *ArchiveCall_Receipts) String() string {
 func (*ArchiveCall_Receipts) ProtoMessage() {}
 
 func (x *ArchiveCall_Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[32]
+	mi := &file_recording_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3199,7 @@ type ArchiveCall_Ticket struct {
 
 func (x *ArchiveCall_Ticket) Reset() {
 	*x = ArchiveCall_Ticket{}
-	mi := &file_recording_proto_msgTypes[33]
+	mi := &file_recording_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3211,7 @@ func (x *ArchiveCall_Ticket) String() string {
 func (*ArchiveCall_Ticket) ProtoMessage() {}
 
 func (x *ArchiveCall_Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[33]
+	mi := &file_recording_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3254,7 @@ type ArchiveCall_Digests struct {
 
 func (x *ArchiveCall_Digests) Reset() {
 	*x = ArchiveCall_Digests{}
-	mi := &file_recording_proto_msgTypes[34]
+	mi := &file_recording_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3266,7 @@ func (x *ArchiveCall_Digests) String() string {
 func (*ArchiveCall_Digests) ProtoMessage() {}
 
 func (x *ArchiveCall_Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[34]
+	mi := &file_recording_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3309,7 @@ type ArchiveCall_Reports struct {
 
 func (x *ArchiveCall_Reports) Reset() {
 	*x = ArchiveCall_Reports{}
-	mi := &file_recording_proto_msgTypes[35]
+	mi := &file_recording_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3321,7 @@ func (x *ArchiveCall_Reports) String() string {
 func (*ArchiveCall_Reports) ProtoMessage() {}
 
 func (x *ArchiveCall_Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[35]
+	mi := &file_recording_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3375,7 @@ type ArchiveCall_Extend struct {
 
 func (x *ArchiveCall_Extend) Reset() {
 	*x = ArchiveCall_Extend{}
-	mi := &file_recording_proto_msgTypes[36]
+	mi := &file_recording_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3387,7 @@ func (x *ArchiveCall_Extend) String() string {
 func (*ArchiveCall_Extend) ProtoMessage() {}
 
 func (x *ArchiveCall_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[36]
+	mi := &file_recording_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3420,7 @@ type ArchiveCall_CatchUp struct {
 
 func (x *ArchiveCall_CatchUp) Reset() {
 	*x = ArchiveCall_CatchUp{}
-	mi := &file_recording_proto_msgTypes[37]
+	mi := &file_recording_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3432,7 @@ func (x *ArchiveCall_CatchUp) String() string {
 func (*ArchiveCall_CatchUp) ProtoMessage() {}
 
 func (x *ArchiveCall_CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[37]
+	mi := &file_recording_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3466,7 @@ type SavedReceipts_Group struct {
 
 func (x *SavedReceipts_Group) Reset() {
 	*x = SavedReceipts_Group{}
-	mi := &file_recording_proto_msgTypes[39]
+	mi := &file_recording_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3478,7 @@ func (x *SavedReceipts_Group) String() string {
 func (*SavedReceipts_Group) ProtoMessage() {}
 
 func (x *SavedReceipts_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[39]
+	mi := &file_recording_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3491,7 @@ func (x *SavedReceipts_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts_Group.ProtoReflect.Descriptor instead.
 func (*SavedReceipts_Group) Descriptor() ([]byte, []int) {
-	return file_recording_proto_rawDescGZIP(), []int{24, 0}
+	return file_recording_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *SavedReceipts_Group) GetName() string {
@@ -3432,7 +3512,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\xd3\x03\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xf9\x03\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3452,7 +3532,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x06age_ms\x18\r \x01(\rR\x05ageMs\x12\x1d\n" +
 	"\n" +
 	"is_awaited\x18\x0e \x01(\bR\tisAwaited\x12\x19\n" +
-	"\bis_order\x18\x14 \x01(\bR\aisOrder\"y\n" +
+	"\bis_order\x18\x14 \x01(\bR\aisOrder\x12$\n" +
+	"\x0ecaptured_at_ms\x18\x15 \x01(\x03R\fcapturedAtMs\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +
@@ -3674,7 +3755,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x0famended_version\x18\x05 \x01(\x06R\x0eamendedVersion\"c\n" +
 	"\tLocations\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
-	"\x06groups\x18\x02 \x03(\v2\x17.ringtalk.GroupLocationR\x06groups\"\xfc\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x17.ringtalk.GroupLocationR\x06groups\"\xbe\x02\n" +
 	"\vSavedUpload\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3683,8 +3764,13 @@ const file_recording_proto_rawDesc = "" +
 	"\x06frames\x18\x05 \x03(\fR\x06frames\x12\x19\n" +
 	"\bis_final\x18\x06 \x01(\bR\aisFinal\x12!\n" +
 	"\fis_truncated\x18\a \x01(\bR\visTruncated\x12\x1f\n" +
-	"\bchecksum\x18\b \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
-	"\t_checksum\"f\n" +
+	"\bchecksum\x18\b \x01(\aH\x00R\bchecksum\x88\x01\x01\x12@\n" +
+	"\rvoice_message\x18\t \x01(\v2\x1b.ringtalk.SavedVoiceMessageR\fvoiceMessageB\v\n" +
+	"\t_checksum\"e\n" +
+	"\x11SavedVoiceMessage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\rR\bpriority\x12$\n" +
+	"\x0ecaptured_at_ms\x18\x03 \x01(\x03R\fcapturedAtMs\"f\n" +
 	"\fSavedUploads\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\xd5\x01\n" +
@@ -3755,7 +3841,7 @@ func file_recording_proto_rawDescGZIP() []byte {
 }
 
 var file_recording_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_recording_proto_goTypes = []any{
 	(RecordingRefusal)(0),           // 0: ringtalk.RecordingRefusal
 	(ReceiptType)(0),                // 1: ringtalk.ReceiptType
@@ -3782,23 +3868,24 @@ var file_recording_proto_goTypes = []any{
 	(*GroupLocation)(nil),           // 22: ringtalk.GroupLocation
 	(*Locations)(nil),               // 23: ringtalk.Locations
 	(*SavedUpload)(nil),             // 24: ringtalk.SavedUpload
-	(*SavedUploads)(nil),            // 25: ringtalk.SavedUploads
-	(*SavedReceipts)(nil),           // 26: ringtalk.SavedReceipts
-	(*DeliveryReport)(nil),          // 27: ringtalk.DeliveryReport
-	(*ArchiveRecord)(nil),           // 28: ringtalk.ArchiveRecord
-	(*OrderStatusReply_Member)(nil), // 29: ringtalk.OrderStatusReply.Member
-	(*ArchiveCall_Lookup)(nil),      // 30: ringtalk.ArchiveCall.Lookup
-	(*ArchiveCall_Read)(nil),        // 31: ringtalk.ArchiveCall.Read
-	(*ArchiveCall_Copy)(nil),        // 32: ringtalk.ArchiveCall.Copy
-	(*ArchiveCall_Search)(nil),      // 33: ringtalk.ArchiveCall.Search
-	(*ArchiveCall_Receipts)(nil),    // 34: ringtalk.ArchiveCall.Receipts
-	(*ArchiveCall_Ticket)(nil),      // 35: ringtalk.ArchiveCall.Ticket
-	(*ArchiveCall_Digests)(nil),     // 36: ringtalk.ArchiveCall.Digests
-	(*ArchiveCall_Reports)(nil),     // 37: ringtalk.ArchiveCall.Reports
-	(*ArchiveCall_Extend)(nil),      // 38: ringtalk.ArchiveCall.Extend
-	(*ArchiveCall_CatchUp)(nil),     // 39: ringtalk.ArchiveCall.CatchUp
-	nil,                             // 40: ringtalk.ArchiveResult.DigestsEntry
-	(*SavedReceipts_Group)(nil),     // 41: ringtalk.SavedReceipts.Group
+	(*SavedVoiceMessage)(nil),       // 25: ringtalk.SavedVoiceMessage
+	(*SavedUploads)(nil),            // 26: ringtalk.SavedUploads
+	(*SavedReceipts)(nil),           // 27: ringtalk.SavedReceipts
+	(*DeliveryReport)(nil),          // 28: ringtalk.DeliveryReport
+	(*ArchiveRecord)(nil),           // 29: ringtalk.ArchiveRecord
+	(*OrderStatusReply_Member)(nil), // 30: ringtalk.OrderStatusReply.Member
+	(*ArchiveCall_Lookup)(nil),      // 31: ringtalk.ArchiveCall.Lookup
+	(*ArchiveCall_Read)(nil),        // 32: ringtalk.ArchiveCall.Read
+	(*ArchiveCall_Copy)(nil),        // 33: ringtalk.ArchiveCall.Copy
+	(*ArchiveCall_Search)(nil),      // 34: ringtalk.ArchiveCall.Search
+	(*ArchiveCall_Receipts)(nil),    // 35: ringtalk.ArchiveCall.Receipts
+	(*ArchiveCall_Ticket)(nil),      // 36: ringtalk.ArchiveCall.Ticket
+	(*ArchiveCall_Digests)(nil),     // 37: ringtalk.ArchiveCall.Digests
+	(*ArchiveCall_Reports)(nil),     // 38: ringtalk.ArchiveCall.Reports
+	(*ArchiveCall_Extend)(nil),      // 39: ringtalk.ArchiveCall.Extend
+	(*ArchiveCall_CatchUp)(nil),     // 40: ringtalk.ArchiveCall.CatchUp
+	nil,                             // 41: ringtalk.ArchiveResult.DigestsEntry
+	(*SavedReceipts_Group)(nil),     // 42: ringtalk.SavedReceipts.Group
 }
 var file_recording_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.UploadReply.refusal:type_name -> ringtalk.RecordingRefusal
@@ -3813,38 +3900,39 @@ var file_recording_proto_depIdxs = []int32{
 	11, // 9: ringtalk.Receipt.join:type_name -> ringtalk.JoinInterval
 	12, // 10: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
 	0,  // 11: ringtalk.OrderStatusReply.refusal:type_name -> ringtalk.RecordingRefusal
-	29, // 12: ringtalk.OrderStatusReply.members:type_name -> ringtalk.OrderStatusReply.Member
-	30, // 13: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
-	30, // 14: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
-	31, // 15: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
-	32, // 16: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
-	33, // 17: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
-	34, // 18: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
-	35, // 19: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
-	36, // 20: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
-	37, // 21: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
-	38, // 22: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
-	39, // 23: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
-	32, // 24: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
+	30, // 12: ringtalk.OrderStatusReply.members:type_name -> ringtalk.OrderStatusReply.Member
+	31, // 13: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
+	31, // 14: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
+	32, // 15: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
+	33, // 16: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
+	34, // 17: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
+	35, // 18: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
+	36, // 19: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
+	37, // 20: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
+	38, // 21: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
+	39, // 22: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
+	40, // 23: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
+	33, // 24: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
 	0,  // 25: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
 	2,  // 26: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
 	12, // 27: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	40, // 28: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	41, // 28: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
 	20, // 29: ringtalk.ArchiveResult.ambiguous_dates:type_name -> ringtalk.DateInterval
 	21, // 30: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
 	22, // 31: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	24, // 32: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	41, // 33: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
-	2,  // 34: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	27, // 35: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 36: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	27, // 37: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	12, // 38: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 32: ringtalk.SavedUpload.voice_message:type_name -> ringtalk.SavedVoiceMessage
+	24, // 33: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	42, // 34: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
+	2,  // 35: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	28, // 36: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 37: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	28, // 38: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	12, // 39: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -3873,7 +3961,7 @@ func file_recording_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recording_proto_rawDesc), len(file_recording_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,7 @@ const (
 	//   - the consent to a suspension, FloorCommand.tracks_recordings, and the audit log's offers and packed transfers.
 	//   - pinned ranges, and the notices, queries and answers about fallback groups.
 	//   - private calls: their requests, CallChange, the policy, and FloorSnapshot.removed_token.
+	//   - voice messages: FloorRequest.voice_message, its command, and BurstInfo.captured_at_ms.
 	ProtocolVersion4 ProtocolVersion = 4
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

@@ -17,11 +17,12 @@ const (
 	maxMissedCount = 16
 )
 
-// leaveRepeatedly leaves the group from time to time, and asks for what was said meanwhile.
-func (c *crew) leaveRepeatedly(ctx context.Context, handset *client.Handset) {
+// leaveRepeatedly leaves the group from time to time, records a voice message, and asks for what was said meanwhile.
+func (c *crew) leaveRepeatedly(ctx context.Context, handset *client.Handset, frames [][]byte) {
 	for pause := time.Second; clock.Sleep(ctx, pause); pause = absencePeriod - absenceDuration {
 		c.logger.Printf("%-12s %s leaves the group for %v", c.group, c.name, absenceDuration)
 		handset.Leave(c.group)
+		c.leaveVoiceMessage(handset, frames)
 		if !clock.Sleep(ctx, absenceDuration) {
 			return
 		}

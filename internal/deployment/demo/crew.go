@@ -68,7 +68,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	go c.acknowledgeOrders(ctx, handset)
 	go c.answerCalls(ctx, handset, frames)
 	if c.index == absentCrewIndex {
-		go c.leaveRepeatedly(ctx, handset)
+		go c.leaveRepeatedly(ctx, handset, frames)
 	} else {
 		go c.talkRepeatedly(ctx, handset, frames)
 	}
@@ -102,6 +102,8 @@ func (c *crew) handleEvent(event client.Event) {
 		text = fmt.Sprintf("has burst %d stored", event.Token)
 	case client.EventBurstNotStored:
 		text = fmt.Sprintf("could not store burst %d: %s", event.Token, event.Reason)
+	case client.EventVoiceMessageStored:
+		text = fmt.Sprintf("has voice message %d stored", event.Token)
 	case client.EventBurstMissed:
 		text = fmt.Sprintf("missed burst %d from %s: %s", event.Token, event.Talker, event.Reason)
 		c.lastToken.Store(max(c.lastToken.Load(), event.Token))

@@ -162,6 +162,7 @@ func printInstructions(output io.Writer, cluster *localcluster.Cluster, codes ma
 		"Hold Order in %q: its simulated crews acknowledge, and their next bursts are the read-backs.\n"+
 		"The telephone button beside a member starts a private call, which a simulated crew answers.\n",
 		allCallGroup, sampleGroups[1].name)
+	fmt.Fprintln(output, "A page that has no network records a voice message while Talk is held. truck-13 leaves one every 30 s.")
 	fmt.Fprintf(output, "\nAdminister from another terminal:\n  export RINGTALK_URL=%s RINGTALK_CREDENTIALS=%s\n  ringtalk status\n  ringtalk group show %s\n  ringtalk recording list\n  ringtalk alarm list\n",
 		strings.Join(urls[:min(len(urls), 3)], ","), cluster.Deployment.GetOperatorPath(), sampleGroups[1].name)
 	fmt.Fprintln(output, "\nHandset credentials for your own programs:")

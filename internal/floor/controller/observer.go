@@ -32,6 +32,9 @@ func (s *Service) GetFloor(group wire.ID) *wire.FloorState {
 func (f *rangeFloors) observeBurst(command *wire.FloorCommand, previousToken uint64, wasHeld bool) {
 	state, event := f.table.GetFloor(wire.ParseID(command.Group)), HoldReleased
 	switch {
+	case command.Operation == wire.FloorCommand_OPERATION_ADD_VOICE_MESSAGE:
+		addTicketKey(state, command.TicketKey)
+		return
 	case state.Token != previousToken:
 		event = HoldGranted
 		f.defineBurst(state, command)

@@ -25,6 +25,8 @@ type rangeFloors struct {
 	restoredAt clock.Time
 	// earlierProxies has the proxy of each request that this replica has forwarded for another server.
 	earlierProxies recentMap[proxyKey, wire.ID]
+	// messageProposals has the time of each talker's latest proposal of a voice message.
+	messageProposals recentMap[proxyKey, clock.Time]
 }
 
 // mustMarshal encodes a message whose strings are known to be valid UTF-8.

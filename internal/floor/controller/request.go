@@ -67,6 +67,10 @@ func (f *rangeFloors) checkPermission(groupID wire.ID, entry *wire.FloorEntry) (
 
 // handleRequest answers a request as the leader.
 func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
+	if request.VoiceMessage != nil {
+		f.handleVoiceMessage(group, request)
+		return
+	}
 	if request.Seal != nil {
 		f.handleSeal(group, request.FloorRequest)
 		return

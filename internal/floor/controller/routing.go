@@ -51,6 +51,9 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.FloorR
 		request.ProtoReflect().SetUnknown(nil)
 		s.shortenTurnover(group, session, request)
 	}
+	if request.VoiceMessage != nil && !s.acceptsVoiceMessage(transmission{request, session}) {
+		return
+	}
 	s.raiseMissingAlarm(group, request.Entry)
 	if s.isForwardedForRevokedHandset(request) {
 		s.endpoint.CountDrop(transport.DropUnauthorized)

@@ -39,18 +39,22 @@ func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
 	if group := s.directory.GetGroup(groupID); group != nil {
 		command.RetentionS = int64(s.directory.ResolveRetention(group.Retention) / time.Second)
 	}
+	command.TicketKey = f.selectTicketKey(groupID)
+}
+
+// selectTicketKey returns nil if it needs a random key and gets none.
+func (f *rangeFloors) selectTicketKey(groupID wire.ID) []byte {
 	if keys := f.table.GetFloor(groupID).GetTicketKeys(); len(keys) > 0 {
-		command.TicketKey = keys[len(keys)-1]
-		return
+		return keys[len(keys)-1]
 	}
 	if rootKeys := f.table.GetRootKeys(); len(rootKeys) > 0 {
-		command.TicketKey = deriveTicketKey(rootKeys[len(rootKeys)-1], groupID)
-		return
+		return deriveTicketKey(rootKeys[len(rootKeys)-1], groupID)
 	}
 	key := make([]byte, ticketKeySize)
-	if _, err := io.ReadFull(s.env.Entropy, key); err == nil {
-		command.TicketKey = key
+	if _, err := io.ReadFull(f.service.env.Entropy, key); err != nil {
+		return nil
 	}
+	return key
 }
 
 // defineBurst runs when command has granted the floor.
@@ -62,11 +66,15 @@ func (f *rangeFloors) defineBurst(state *wire.FloorState, command *wire.FloorCom
 	group := f.service.directory.GetGroup(wire.ParseID(state.Group))
 	state.Burst = describeGrant(state, group, command.GrantedAtMs, time.Duration(command.RetentionS)*time.Second)
 	if command.TracksRecordings {
-		floor.TrackRecording(state)
+		floor.TrackRecording(state, state.Burst)
 	}
-	if !containsKey(state.TicketKeys, command.TicketKey) {
+	addTicketKey(state, command.TicketKey)
+}
+
+func addTicketKey(state *wire.FloorState, key []byte) {
+	if len(key) > 0 && !containsKey(state.TicketKeys, key) {
 		keptKeys := state.TicketKeys[max(len(state.TicketKeys)-maxTicketKeyCount+1, 0):]
-		state.TicketKeys = append(slices.Clone(keptKeys), command.TicketKey)
+		state.TicketKeys = append(slices.Clone(keptKeys), key)
 	}
 }
 
@@ -101,7 +109,12 @@ func issueTicket(state *wire.FloorState) []byte {
 	if state.Burst.GetToken() != state.Token {
 		return nil
 	}
-	encoded := mustMarshal(state.Burst)
+	return signTicket(state, state.Burst)
+}
+
+// signTicket requires that state has a ticket key.
+func signTicket(state *wire.FloorState, burst *wire.BurstInfo) []byte {
+	encoded := mustMarshal(burst)
 	return slices.Concat(encoded, computeTicketTag(state.TicketKeys[len(state.TicketKeys)-1], encoded))
 }
 

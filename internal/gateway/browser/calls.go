@@ -64,6 +64,9 @@ func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error
 	if call.Path == startCallPath {
 		return s.startPrivateCall(ctx, call.Body)
 	}
+	if call.Path == messageTicketPath {
+		return s.fetchMessageTicket(ctx, call.Body)
+	}
 	// After an outage, TCP delivers a change that the page has abandoned, and the page's close frame only later.
 	if call.Method != http.MethodGet {
 		if err := s.page.confirmPresence(ctx); err != nil {

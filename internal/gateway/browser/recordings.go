@@ -23,6 +23,7 @@ type recordingFields struct {
 	Priority    client.Priority `json:"priority"`
 	IsOrder     bool            `json:"isOrder,omitempty"`
 	StartedAt   time.Time       `json:"startedAt"`
+	CapturedAt  time.Time       `json:"capturedAt,omitzero"`
 	FrameCount  int             `json:"frameCount"`
 	IsComplete  bool            `json:"isComplete"`
 	IsAvailable bool            `json:"isAvailable"`
@@ -32,6 +33,7 @@ func describeRecording(info client.RecordingInfo) recordingFields {
 	return recordingFields{
 		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: info.Priority, StartedAt: info.StartedAt,
 		FrameCount: info.FrameCount, IsComplete: info.IsComplete, IsAvailable: info.IsAvailable, IsOrder: info.IsOrder,
+		CapturedAt: info.CapturedAt,
 	}
 }
 

@@ -89,6 +89,8 @@ type Config struct {
 	// RunID distinguishes this run from every other of the handset.
 	RunID         uint64
 	OnUploadEnded func(UploadOutcome)
+	// OnMessageEnded reports a voice message that is stored with token, or else the reason why it is not.
+	OnMessageEnded func(message VoiceMessage, token uint64, reason Reason)
 	// OnMissed reports a burst that was not played whole; again if info was not complete at first.
 	OnMissed func(info *wire.BurstInfo, playedFrameCount int, reason Reason)
 	// OnOutcome, if not nil, is called once for each burst that the user should have heard live in this run.
@@ -116,6 +118,8 @@ type Client struct {
 	uploads    []*upload
 	downloads  []*download
 	prefetches []*download
+	// messages has the voice messages, oldest first. They are never in uploads.
+	messages []*upload
 	// partialDownloads has the frame counts of the bursts whose latest download was incomplete.
 	partialDownloads                    map[burstID]int
 	savedVersions                       []savedVersion

@@ -15,7 +15,9 @@ import (
 // nothing.
 const (
 	savedFormatVersion = 1
-	saveInterval       = 500 * time.Millisecond
+	// Only a state with a voice message has messageFormatVersion.
+	messageFormatVersion = 2
+	saveInterval         = 500 * time.Millisecond
 	// A burst is saved when no server has answered for maxUnsavedSilence, or has had all of it for
 	// maxUnsavedWait without confirming it.
 	maxUnsavedSilence = 900 * time.Millisecond
@@ -27,6 +29,11 @@ type savedVersion struct {
 	upload     *upload
 	frameCount int
 	isFinal    bool
+	token      uint64
+}
+
+func (u *upload) getSavedVersion() savedVersion {
+	return savedVersion{u, len(u.frameEnds) + len(u.backlog), u.isFinal, u.token}
 }
 
 func (c *Client) scheduleSave() {
@@ -60,8 +67,8 @@ func (c *Client) SetBacklog(group wire.ID, frames [][]byte) {
 	}
 }
 
-// HasUnconfirmedBursts is like IsBusy, but also counts the bursts in progress.
-func (c *Client) HasUnconfirmedBursts() bool { return c.IsBusy() || len(c.holds) > 0 }
+// HasUnconfirmedBursts is like IsBusy, but also counts the bursts in progress and the voice messages.
+func (c *Client) HasUnconfirmedBursts() bool { return c.IsBusy() || len(c.holds)+len(c.messages) > 0 }
 
 func (u *upload) isAtRisk() bool {
 	c, limit := u.group.client, maxUnsavedSilence
@@ -74,9 +81,9 @@ func (u *upload) isAtRisk() bool {
 // saveUploads passes the bursts that are at risk to Config.Save, if they have changed.
 func (c *Client) saveUploads() {
 	var versions []savedVersion
-	for _, u := range slices.Concat(c.uploads, c.holds) {
+	for _, u := range slices.Concat(c.uploads, c.holds, c.messages) {
 		if u.isSaved = u.isAtRisk(); u.isSaved {
-			versions = append(versions, savedVersion{u, len(u.frameEnds) + len(u.backlog), u.isFinal})
+			versions = append(versions, u.getSavedVersion())
 		} else {
 			c.scheduleSave()
 		}
@@ -85,6 +92,9 @@ func (c *Client) saveUploads() {
 		return
 	}
 	saved := &wire.SavedUploads{FormatVersion: savedFormatVersion}
+	if len(c.messages) > 0 {
+		saved.FormatVersion = messageFormatVersion
+	}
 	for _, version := range versions {
 		saved.Uploads = append(saved.Uploads, version.upload.encode())
 	}
@@ -104,10 +114,11 @@ func (u *upload) encode() *wire.SavedUpload {
 		Group: []byte(u.group.name), Token: u.token, Ticket: u.ticket, FirstSequence: u.firstSequence,
 		IsFinal: u.isFinal, IsTruncated: u.isTruncated || slices.Contains(u.group.client.holds, u),
 	}
-	for sequence := u.firstSequence; sequence < u.getEndSequence(); sequence++ {
-		saved.Frames = append(saved.Frames, u.getFrame(sequence))
+	if message := u.message; message != nil {
+		saved.IsTruncated = u.isTruncated || !u.isFinal
+		saved.VoiceMessage = &wire.SavedVoiceMessage{Id: message.id, Priority: message.priority, CapturedAtMs: message.capturedAtMillis}
 	}
-	saved.Frames = append(saved.Frames, u.backlog...)
+	saved.Frames = append(u.listFrames(), u.backlog...)
 	saved.Checksum = new(computeChecksum(saved))
 	return saved
 }
@@ -122,8 +133,8 @@ func computeChecksum(saved proto.Message) uint32 {
 func decodeUploads(state []byte) (intact []*wire.SavedUpload, err error) {
 	saved := &wire.SavedUploads{}
 	decodeErr := proto.Unmarshal(state, saved)
-	if saved.FormatVersion > savedFormatVersion {
-		return nil, fmt.Errorf("the saved bursts of %d bytes are not in format version %d", len(state), savedFormatVersion)
+	if saved.FormatVersion > messageFormatVersion {
+		return nil, fmt.Errorf("the saved bursts of %d bytes have a format version above %d", len(state), messageFormatVersion)
 	}
 	for index, record := range saved.Uploads {
 		checksum, mayBePartial := record.Checksum, decodeErr != nil && index == len(saved.Uploads)-1
@@ -142,6 +153,10 @@ func decodeUploads(state []byte) (intact []*wire.SavedUpload, err error) {
 func (c *Client) RestoreUploads(state []byte) error {
 	records, err := decodeUploads(state)
 	for _, record := range records {
+		if record.VoiceMessage != nil {
+			c.restoreMessage(record)
+			continue
+		}
 		isKnown := func(u *upload) bool {
 			hasAllFrames := u.firstSequence <= record.FirstSequence &&
 				u.getEndSequence() >= record.FirstSequence+uint32(len(record.Frames))
@@ -154,8 +169,9 @@ func (c *Client) RestoreUploads(state []byte) error {
 		restored := c.newUpload(string(record.Group), record.Token, record.Ticket, record.FirstSequence, record.Frames)
 		restored.isFinal, restored.isTruncated = record.IsFinal, record.IsTruncated
 		restored.isRestored, restored.isSaved = true, true
-		c.savedVersions = append(c.savedVersions, savedVersion{restored, len(restored.frameEnds), restored.isFinal})
+		c.savedVersions = append(c.savedVersions, restored.getSavedVersion())
 		restored.start()
 	}
+	c.sendMessages()
 	return err
 }

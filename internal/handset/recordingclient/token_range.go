@@ -264,6 +264,9 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	if info.IsOrder {
 		r.group.noteOrder(info.Token)
 	}
+	if info.IsVoiceMessage() && !r.isDuplicate() {
+		r.reason = ReasonVoiceMessage
+	}
 	r.mayPrecedeAssignment = false // A later membership must not hide a burst that was listed.
 	age := time.Duration(info.AgeMs) * time.Millisecond
 	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt)
@@ -348,6 +351,9 @@ func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 }
 
 func (r *tokenRange) getReason() Reason {
+	if r.reason == ReasonVoiceMessage {
+		return r.reason
+	}
 	if r.reason == "" && !r.wasJoined && r.group.leftToken < r.lastToken && r.lastToken <= r.group.rejoinToken {
 		return ReasonOtherGroup
 	}
@@ -362,6 +368,9 @@ func (r *tokenRange) getReason() Reason {
 
 // addMissedReceipt reports a burst of frameCount frames that has ended, and was not played whole.
 func (r *tokenRange) addMissedReceipt(frameCount uint32, mayPrecedeRun bool) {
+	if r.reason == ReasonVoiceMessage { // It had no live audio to miss.
+		return
+	}
 	// After ReportMissedAfter, the application has said that no earlier run played the burst whole.
 	if !mayPrecedeRun || r.group.knowsEarlierRuns && r.getPlayedCount() == 0 {
 		r.reportOutcome(frameCount)

@@ -41,6 +41,8 @@ type upload struct {
 	isFinal     bool
 	isTruncated bool
 	isTooLarge  bool
+	// message is nil for the burst of a hold.
+	message *voiceMessage
 
 	// talkSessions has the sessions that have acknowledged live frames.
 	talkSessions []*transport.Session
@@ -159,6 +161,13 @@ func (u *upload) addFrame(payload []byte) {
 	}
 }
 
+func (u *upload) listFrames() (frames [][]byte) {
+	for sequence := u.firstSequence; sequence < u.getEndSequence(); sequence++ {
+		frames = append(frames, u.getFrame(sequence))
+	}
+	return frames
+}
+
 func (u *upload) getEndSequence() uint32 { return u.firstSequence + uint32(len(u.frameEnds)) }
 
 func (u *upload) getFrame(sequence uint32) []byte {
@@ -227,7 +236,7 @@ func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount in
 }
 
 func (u *upload) countOtherDatagrams() (count int) {
-	for _, other := range u.group.client.uploads {
+	for _, other := range slices.Concat(u.group.client.uploads, u.group.client.messages) {
 		if other != u {
 			count += other.sentDatagramCount
 		}
@@ -251,7 +260,7 @@ func (u *upload) handleReply(reply *wire.UploadReply) {
 	switch reason, isKnownRefusal := uploadRefusalReasons[reply.Refusal]; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		u.request.retryElsewhere()
-	case (reason == ReasonDiskFull || reason == ReasonStorageFailed) && !c.config.ReportsPlayout:
+	case (reason == ReasonDiskFull || reason == ReasonStorageFailed) && (!c.config.ReportsPlayout || u.message != nil):
 		u.postpone(reason) // The user of a gateway keeps its own copy.
 	case isKnownRefusal:
 		u.finish(reason)
@@ -287,15 +296,19 @@ func (u *upload) postpone(reason Reason) {
 func (u *upload) finish(reason Reason) {
 	c := u.group.client
 	u.request.close()
-	c.uploads = slices.DeleteFunc(c.uploads, func(candidate *upload) bool { return candidate == u })
+	isFinished := func(candidate *upload) bool { return candidate == u }
+	c.uploads, c.messages = slices.DeleteFunc(c.uploads, isFinished), slices.DeleteFunc(c.messages, isFinished)
 	if u.isSaved {
 		c.saveUploads()
+	}
+	if u.message != nil {
+		u.finishMessage(reason)
 	}
 	u.reportOutcome(reason)
 }
 
 func (u *upload) reportOutcome(reason Reason) {
-	if u.isPostponed && reason != "" {
+	if u.message != nil || u.isPostponed && reason != "" {
 		return
 	}
 	// Only the handset on which a burst ends can tell what became of all of it.

@@ -145,6 +145,7 @@ func TestExportListsEveryRecordingUnderASafeName(t *testing.T) {
 	for index := range source.recordings {
 		entry := &source.recordings[index].Entry
 		entry.StartedAt, entry.TalkerDisplayName = entry.StartedAt.Add(time.Duration(2-index)*time.Millisecond), "Lee, Zoë"
+		entry.CapturedAt = entry.StartedAt.Add(-time.Hour)
 	}
 	assert.Equal(t, 1, source.exportTo(t, outputDirectory).FailureCount)
 
@@ -154,7 +155,7 @@ func TestExportListsEveryRecordingUnderASafeName(t *testing.T) {
 	assert.Equal(t, []string{
 		"2_20300317T174640Z_a-----b_1_Zoë.raw", "2030-03-17T17:46:40.001Z", "80", `a/../"b`, "Zoë", "1", "0", "4", "0",
 		"false", "raw", "2x3 1xmissing 1x5", "", "Lee, Zoë", fmt.Sprintf("%x", sha256.Sum256([]byte("onetwothree"))),
-		"false",
+		"false", "2030-03-17T16:46:40.001Z",
 	}, rows[2])
 	assert.Equal(t, "onetwothree", readFile(t, outputDirectory, rows[2][0]))
 	assert.Contains(t, rows[3][slices.Index(rows[0], "error")], "its servers do not answer")

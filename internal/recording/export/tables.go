@@ -31,7 +31,7 @@ var (
 	indexColumns = []string{
 		"file", "started_at", "duration_ms", "group", "talker", "token", "priority", "frame_count",
 		"missing_frame_count", "is_complete", "format", "frame_sizes", "error", "talker_display_name", "sha256",
-		"is_order",
+		"is_order", "captured_at",
 	}
 	heardColumns = []string{
 		"file", "group", "token", "handset", "display_name", "outcome", "played_frame_count", "frame_count",
@@ -121,6 +121,7 @@ func listIndexRows(items []*item, exports []incompleteExport) (rows [][]string, 
 			strconv.Itoa(item.FrameCount), strconv.Itoa(item.MissingFrameCount), strconv.FormatBool(item.IsComplete),
 			strings.TrimPrefix(path.Ext(item.File), "."),
 			item.FrameSizes, item.Failure, item.TalkerDisplayName, item.SHA256, strconv.FormatBool(item.IsOrder),
+			formatTime(item.CapturedAt),
 		})
 		if item.Failure != "" {
 			failureCount++

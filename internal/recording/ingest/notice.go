@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/recording/replication"
 )
@@ -55,9 +56,9 @@ func (s *Service) HandleParentReply(id wire.ID, reply *wire.SubscribeReply) {
 func (s *Service) CompleteReply(id wire.ID, reply *wire.SubscribeReply) {
 	if s.Locations.HasCurrentReplica(id) {
 		state, location := s.Controller.GetFloor(id), s.Locations.GetLocation(id)
-		endedToken := state.GetToken()
+		endedToken := floor.GetLatestToken(state)
 		if state.GetHeld() {
-			endedToken--
+			endedToken = state.Token - 1
 		}
 		reply.EndedToken, reply.IsHeld = &endedToken, state.GetHeld()
 		reply.AmendmentCount, reply.AmendedToken = location.GetAmendmentCount(), location.GetAmendedToken()

@@ -146,7 +146,7 @@ func (s *Service) serveTicket(request *wire.ArchiveCall_Ticket) *wire.ArchiveRes
 }
 
 func (b *Burst) getUploadFrameLimit() uint32 {
-	if b.info.Priority >= floor.EmergencyPriority {
+	if b.info.Priority >= floor.EmergencyPriority && !b.info.IsVoiceMessage() {
 		return b.info.FrameLimit + uint32(floor.MaxEmergencyBacklog/wire.FrameDuration)
 	}
 	return b.info.FrameLimit

@@ -45,6 +45,8 @@ type Entry struct {
 	IsOrder           bool      `json:"is_order,omitempty"`
 	StartedAt         time.Time `json:"started_at"`
 	ExpiresAt         time.Time `json:"expires_at"`
+	// CapturedAt is zero unless the recording is a voice message, whose StartedAt is when it reached the servers.
+	CapturedAt time.Time `json:"captured_at,omitzero"`
 	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
 	FrameCount        int  `json:"frame_count"`
 	MissingFrameCount int  `json:"missing_frame_count"`
@@ -77,7 +79,7 @@ func describeEntry(info *wire.BurstInfo) Entry {
 		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: int(info.Priority),
 		StartedAt: time.UnixMilli(info.StartedAtMs).UTC(), ExpiresAt: time.UnixMilli(info.ExpiresAtMs).UTC(),
 		FrameCount: int(info.FrameCount), MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
-		IsComplete: info.IsComplete(), IsOrder: info.IsOrder,
+		IsComplete: info.IsComplete(), IsOrder: info.IsOrder, CapturedAt: info.GetCaptureTime(),
 	}
 }
 

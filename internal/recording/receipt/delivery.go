@@ -31,6 +31,8 @@ const (
 	OutcomeTalker     Outcome = "talker"
 	OutcomeNotMember  Outcome = "not_member"
 	OutcomeUnknown    Outcome = "unknown"
+	// OutcomeNotReplayed applies only to a voice message.
+	OutcomeNotReplayed Outcome = "not_replayed"
 )
 
 // reportDuration is how long after a burst the receipts of a handset with coverage are stored.

@@ -32,6 +32,9 @@ func (e *evidence) judge(handset string) Delivery {
 		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), IsMembershipUnknown: len(e.members) == 0,
 		MayLackReports: e.mayLackReports, PlayedFrameCount: e.countPlayedFrames(receipts),
 	}
+	if e.info.IsVoiceMessage() {
+		return e.judgeVoiceMessage(delivery)
+	}
 	live := e.explainLiveAudio(delivery, receipts)
 	if delivery.Outcome = live.outcome; live.state != nil {
 		delivery.Since = time.UnixMilli(live.state.ChangedAtMs).UTC()

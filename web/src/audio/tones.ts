@@ -13,6 +13,7 @@ export const TONES = {
   groupChanged: { waveform: "sine", noteSeconds: 0.16, frequencies: [988, 784, 0, 988, 784] },
   fallback: { waveform: "triangle", noteSeconds: 0.12, frequencies: [1000, 500, 0, 1000, 500, 0, 1000, 500] },
   notLive: { waveform: "sawtooth", noteSeconds: 0.07, frequencies: [330, 0, 330, 0, 330] },
+  voiceMessage: { waveform: "sawtooth", noteSeconds: 0.07, frequencies: [220, 220, 0, 880] },
   alarmSent: { waveform: "sine", noteSeconds: 0.06, frequencies: [523, 0, 523] },
   acknowledged: { waveform: "sine", noteSeconds: 0.18, frequencies: [523, 659, 784] },
   order: { waveform: "triangle", noteSeconds: 0.1, frequencies: [1175, 0, 1175, 0, 1568] },

@@ -125,6 +125,7 @@ function convertEntry({ started_at, frame_count, is_complete, ...entry }: Record
     isOrder: entry.is_order,
     talkerLabel: formatBothNames(entry.talker, entry.talker_display_name),
     startedAt: started_at,
+    capturedAt: entry.captured_at,
     frameCount: frame_count,
     isComplete: is_complete,
     isAvailable: true,

@@ -264,6 +264,7 @@ export interface Recording {
   is_order?: boolean;
   started_at: string;
   expires_at: string;
+  captured_at?: string;
   frame_count: number;
   missing_frame_count: number;
   is_complete: boolean;
@@ -279,6 +280,7 @@ export interface RecordingEntry {
   is_order?: boolean;
   started_at: string;
   expires_at: string;
+  captured_at?: string;
   frame_count: number;
   missing_frame_count: number;
   is_complete: boolean;

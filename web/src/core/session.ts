@@ -12,10 +12,11 @@ import { PrivateCalls } from "./call/private_calls";
 import type { Connection, ConnectionListener } from "./connection/connection";
 import { ConnectionPool } from "./connection/connection_pool";
 import { BurstOutcomes } from "./floor/burst_outcomes";
-import { BurstStore } from "./floor/burst_store";
+import { BurstStore, MESSAGE_DATABASE } from "./floor/burst_store";
 import { HeadsetButton } from "./floor/headset_button";
 import type { Press } from "./floor/press";
 import { Transmitter } from "./floor/transmitter";
+import { isCallGroup } from "./group/call_groups";
 import { DisplayNames } from "./group/display_names";
 import { FloorWatch } from "./group/floor_watch";
 import { Membership, type MembershipListener } from "./group/membership";
@@ -106,6 +107,11 @@ export class Session implements ConnectionListener, MembershipListener {
     this.headsetButton = new HeadsetButton(this.transmitter, (control) => this.pressTalk(control), signal);
     this.transmitter.bursts.onOutcome = (outcome) => this.outcomes.applyOutcome(outcome);
     this.transmitter.bursts.attachStore(new BurstStore(getBurstOwnerId(account), signal));
+    const { recorder } = this.transmitter;
+    recorder.messages.attachStore(new BurstStore(getBurstOwnerId(account), signal, MESSAGE_DATABASE));
+    recorder.messages.onStored = (group, token) => this.reception.catchUp.tokens.closeToken(group, token);
+    recorder.mayTalkIn = (group) =>
+      !this.hasLostAccess && !isCallGroup(group) && !this.membership.isReceiveOnly(group);
     for (const type of ["online", "offline"])
       addEventListener(type, () => this.pool.handleNetworkChange(), { signal });
     const handleFreezeChange = ({ type }: Event) => {
@@ -131,6 +137,10 @@ export class Session implements ConnectionListener, MembershipListener {
 
   get isButtonDown(): boolean {
     return this.transmitter.isButtonDown;
+  }
+
+  private get hasLostAccess(): boolean {
+    return this.status !== "online" && (this.rejection === "revoked" || this.rejection === "expired");
   }
 
   get audioContext(): AudioContext {
@@ -195,6 +205,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   close(): void {
     this.transmitter.press?.end();
+    this.transmitter.recorder.finish(true);
     this.speaker.replay.stop();
     this.ticker.terminate();
     this.pool.close();
@@ -245,7 +256,7 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   handleFrame(frame: Frame, expiry: number): void {
-    this.reception.handleFrame(frame, expiry, this.transmitter.press?.phase === "holding");
+    this.reception.handleFrame(frame, expiry, this.transmitter.isTalking);
   }
 
   handleMessage(connection: Connection, message: GatewayMessage): void {
@@ -363,11 +374,13 @@ export class Session implements ConnectionListener, MembershipListener {
     this.transmitter.checkDeadlines();
     this.updateStatus();
     this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
-    const hasLostAccess =
-      this.status !== "online" && (this.rejection === "revoked" || this.rejection === "expired");
-    this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, hasLostAccess);
-    const isUplinkBusy = isButtonDown || this.pool.connections.some(({ unsentUpload }) => unsentUpload);
-    this.transmitter.bursts.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
+    this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, this.hasLostAccess);
+    const { messages } = this.transmitter.recorder;
+    if (this.status === "online") messages.sendMessages(this.pool);
+    for (const uploads of [this.transmitter.bursts, messages.uploads]) {
+      const isUplinkBusy = isButtonDown || this.pool.connections.some(({ unsentUpload }) => unsentUpload);
+      uploads.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
+    }
     this.speaker.replay.advance(isButtonDown);
     this.updateOrders();
     this.membership.calls.checkTimeouts(press?.isOpen ? press.group : undefined);

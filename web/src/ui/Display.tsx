@@ -3,7 +3,7 @@ import type { Session } from "../core/session";
 import { describeGroupName } from "../view/call_view";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
 import { describeLatestActivity, findLastBurst } from "../view/page_view";
-import { formatTime } from "../view/text";
+import { formatCaptureTime } from "../view/voice_message_view";
 import { CallButton } from "./CallButton";
 import { LevelMeter } from "./LevelMeter";
 
@@ -12,15 +12,14 @@ export function Display({ session }: { session: Session }) {
   const group = getDisplayedGroup(session);
   const replay = session.speaker.replay.current;
   if (replay?.phase === "playing") {
-    const { startedAt } = replay.recording;
     return (
       <div class="display" data-state="replay">
         <div class="display-heading">
           <h1>{describeGroupName(session, replay.recording.group)}</h1>
-          <span class="badge recording">Recording</span>
+          <span class="badge recording">{replay.recording.capturedAt ? "Voice message" : "Recording"}</span>
         </div>
         <p class="display-floor">{session.names.lookUpTalker(replay.recording)}</p>
-        <p class="display-detail muted">Not live. Recorded at {formatTime(startedAt)}</p>
+        <p class="display-detail muted">Not live. Recorded at {formatCaptureTime(replay.recording)}</p>
         <LevelMeter analyser={session.speaker.analyser} state="replay" />
       </div>
     );
@@ -42,7 +41,7 @@ export function Display({ session }: { session: Session }) {
   const view = viewGroup(session, group);
   const activity = describeLatestActivity(session, group);
   const showsActivity = view.detail === undefined || session.transmitter.recentFailure !== undefined;
-  const isTalking = session.transmitter.press?.phase === "holding";
+  const { isTalking } = session.transmitter;
   const outputAnalyser = session.reception.getReceiver(group).activeBurst && session.speaker.analyser;
   return (
     <div class="display" data-state={view.state}>

@@ -66,9 +66,8 @@ export function Header({ session, onSignOut }: { session: Session; onSignOut: ()
           {session.alarms.own.alarms.some(isWithdrawalUnsent) && (
             <p class="error">Your withdrawal has NOT been sent.</p>
           )}
-          {session.transmitter.bursts.pendingCount > 0 && (
-            <UnstoredSpeechWarning name={session.account.name} />
-          )}
+          {session.transmitter.bursts.pendingCount + session.transmitter.recorder.messages.unstoredCount >
+            0 && <UnstoredSpeechWarning name={session.account.name} />}
           <p>Signing in again requires a new enrollment code.</p>
         </Confirmation>
       )}

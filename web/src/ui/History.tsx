@@ -10,6 +10,7 @@ import { replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
 import { describeGroupName } from "../view/call_view";
 import { formatTime } from "../view/text";
+import { formatCaptureTime } from "../view/voice_message_view";
 import { CallButton } from "./CallButton";
 import { SearchList, type PageFetcher } from "./SearchList";
 import { useReportOutcome } from "./Toast";
@@ -125,7 +126,8 @@ function GroupOptions({ session, label, groups }: { session: Session; label: str
   );
 }
 
-function describeMiss({ playedFrameCount, reason, refusal }: MissedEntry): string {
+function describeMiss({ playedFrameCount, reason, refusal, capturedAt }: MissedEntry): string {
+  if (capturedAt && !refusal) return "Not played yet";
   if (refusal) return `Missed. ${REFUSAL_TEXTS[refusal]}`;
   return `${playedFrameCount > 0 ? "Partly missed" : "Missed"}: ${MISS_REASON_TEXTS[reason] ?? "cause unknown"}`;
 }
@@ -160,8 +162,9 @@ export function RecordingRow({
       <div class="row-text">
         <strong>{session.names.lookUpTalker(recording) || "Unknown talker"}</strong>
         <small>
-          {describeGroupName(session, recording.group)} · {formatTime(recording.startedAt)} · {seconds} s
+          {describeGroupName(session, recording.group)} · {formatCaptureTime(recording)} · {seconds} s
         </small>
+        {recording.capturedAt && <small>Voice message, arrived at {formatTime(recording.startedAt)}</small>}
         {note && <small class="warning">{note}</small>}
       </div>
       {recording.isOrder && <span class="badge">Order</span>}

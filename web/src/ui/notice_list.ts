@@ -17,6 +17,7 @@ import { listCallNotices, listMissedCallNotices } from "./call_notices";
 import { isUpdateInstalled } from "./installation";
 import type { Notice, NoticeHandlers } from "./notice";
 import { listOrderNotices } from "./order_notices";
+import { listVoiceMessageNotices } from "./voice_message_notices";
 
 const RELOAD_ACTION = { label: "Reload", run: () => location.reload() };
 const SIGN_IN_ACTION = { label: "Enter a code", run: () => void (location.hash = "code=") };
@@ -35,6 +36,7 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
   const otherAlarms = alarms.filter((alarm) => !urgentAlarms.has(alarm) && !alarm.isWithdrawalDismissed);
   return [
     ...[...urgentAlarms].map((alarm) => buildAlarmNotice(session, alarm, handlers)),
+    ...listVoiceMessageNotices(session, handlers),
     buildConnectionNotice(session),
     ...listCallNotices(session, handlers),
     buildFallbackNotice(session),
@@ -166,9 +168,12 @@ function buildReplayNotice({ speaker }: Session): Notice | undefined {
 
 function buildMissedNotice(session: Session, { reportOutcome }: NoticeHandlers): Notice | undefined {
   const { catchUp } = session.reception;
-  // Each missed order or call has a notice of its own.
+  // Missed orders, calls and voice messages have notices of their own.
   if (
-    catchUp.missedBursts.every((burst) => (burst.isOrder || isCallGroup(burst.group)) && !burst.wasReplayed)
+    catchUp.missedBursts.every(
+      (burst) =>
+        (burst.isOrder || burst.capturedAt !== undefined || isCallGroup(burst.group)) && !burst.wasReplayed,
+    )
   )
     return undefined;
   const play = { label: "Play oldest", run: () => reportOutcome(replayOldestMissedBurst(session)) };

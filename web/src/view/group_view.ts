@@ -18,7 +18,7 @@ export interface GroupFacts {
   burst?: { talker: string; isEmergency: boolean; isAudible: boolean };
   /** This page's own open press. */
   press?: {
-    phase: "requesting" | "queued" | "opening" | "live" | "delayed";
+    phase: "requesting" | "queued" | "opening" | "live" | "delayed" | "message";
     position: number;
     isEmergency: boolean;
   };
@@ -107,6 +107,8 @@ function describePress(
         detail: "The connection is too slow",
         prompt: "Not live",
       };
+    case "message":
+      return { state: "delayed", text: "Recording a voice message", prompt: "Not live" };
     case "live":
       return {
         state: isEmergency ? "emergency" : "talking",
@@ -119,14 +121,15 @@ function describePress(
 
 /** Returns the group of the open press, which a new incident does not interrupt, or else that of the next. */
 export function getTalkGroup(session: Session): string | undefined {
-  const press = session.transmitter.press;
-  return press?.isOpen ? press.group : session.talkGroup;
+  const { press, recorder } = session.transmitter;
+  return press && (press.isOpen || recorder.isRecording) ? press.group : session.talkGroup;
 }
 
 /** A handset's display follows the scan while another group is audible. A console shows each group in its tile. */
 export function getDisplayedGroup(session: Session): string | undefined {
   const { lastHeard } = session.reception;
-  const followsScan = !session.membership.isDispatcher && !session.transmitter.press?.isOpen;
+  const { press, recorder } = session.transmitter;
+  const followsScan = !session.membership.isDispatcher && !press?.isOpen && !recorder.isRecording;
   return followsScan && lastHeard?.burst.isAudible ? lastHeard.group : getTalkGroup(session);
 }
 
@@ -153,7 +156,13 @@ function collectFacts(session: Session, group: string): GroupFacts {
 }
 
 function collectPressFacts({ transmitter }: Session, group: string): GroupFacts["press"] {
-  const { press, isLive } = transmitter;
+  const { press, isLive, recorder } = transmitter;
+  if (press?.group === group && recorder.isRecording)
+    return {
+      phase: recorder.message?.payloads.length ? "message" : "opening",
+      position: 0,
+      isEmergency: false,
+    };
   if (press?.group !== group || !press.isOpen) return undefined;
   const capturePhase = isLive ? "live" : "delayed";
   const holdPhase = press.frames.length > 0 ? capturePhase : "opening";

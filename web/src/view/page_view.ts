@@ -8,6 +8,7 @@ import { REJECTION_TEXTS } from "../core/protocol/rejection";
 import type { Session } from "../core/session";
 import { formatGroupName } from "./fallback_view";
 import { describeReason, formatTime } from "./text";
+import { describeContinuation } from "./voice_message_view";
 
 const REJECTION_LABELS: Partial<Record<Rejection, string>> = { revoked: "Revoked", expired: "Expired" };
 
@@ -151,14 +152,15 @@ function describePressFailure(session: Session, reason: string): string {
   if (getRejection(session))
     return `${viewConnection(session).label}: this handset can neither talk nor raise an alarm`;
   if (!press) return describeReason(reason);
+  const cause = reason === "no_quorum" && session.status !== "online" ? "offline" : reason;
+  const continuation = describeContinuation(session, press, cause);
+  if (continuation) return continuation;
   if (reason !== "revoked") {
     const hasSpeech = press.frames.length > 0;
     const prefix = press.priority === Priority.emergency && !hasSpeech ? "Alarm only, without speech. " : "";
     if (!hasSpeech && (reason === "lease_expired" || reason === "max_burst"))
       return `${prefix}Connection lost before your turn. Nothing was sent: press again`;
-    return (
-      prefix + describeReason(reason === "no_quorum" && session.status !== "online" ? "offline" : reason)
-    );
+    return prefix + describeReason(cause);
   }
   const { group, frames } = press;
   if (!session.membership.groups.includes(group) || session.reception.getReceiver(group).refusalReason)
@@ -171,7 +173,7 @@ function describePressFailure(session: Session, reason: string): string {
 /** Returns the latest burst of group that the page knows of, received or missed, unless its own came later. */
 export function findLastBurst({ reception }: Session, group: string) {
   const { burst, highestToken } = reception.getReceiver(group);
-  const missed = reception.catchUp.missedBursts.find((entry) => entry.group === group);
+  const missed = reception.catchUp.missedBursts.find((entry) => entry.group === group && !entry.capturedAt);
   if (missed?.talker && highestToken > 0n && BigInt(missed.token) > highestToken) return missed;
   return burst?.talker ? burst : undefined;
 }

@@ -93,7 +93,7 @@ test("the refusal of a closed incident is not stated of the standing group", () 
   const session = {
     status: "online",
     pool: {},
-    transmitter: { press, recentFailure: "no_such_group", bursts: {} },
+    transmitter: { press, recentFailure: "no_such_group", bursts: {}, recorder: {} },
   };
   expect(describeLatestActivity(session as unknown as Session, "north").text).toBe(
     "storm: This group does not exist",

@@ -1,4 +1,5 @@
-import { createStore, delMany, getMany, keys, promisifyRequest } from "idb-keyval";
+import { createStore, delMany, getMany, keys, promisifyRequest, type UseStore } from "idb-keyval";
+import type { Priority } from "../protocol/protocol";
 
 /** Consecutive frames of one of the page's own bursts, with what was known of the burst when they were saved. */
 export interface BurstChunk {
@@ -14,6 +15,8 @@ export interface BurstChunk {
   /** Whether capture was paused within the burst. */
   hasGap?: boolean;
   payloads: Uint8Array[];
+  /** Only in MESSAGE_DATABASE, where the outer token is the message's ID. */
+  voiceMessage?: { priority: Priority; sequence: number; token?: string };
 }
 
 type BurstName = Pick<BurstChunk, "group" | "token">;
@@ -21,11 +24,17 @@ type ChunkKey = [burstKey: string, firstSequence: number];
 
 const SCAN_INTERVAL_MS = 5000;
 
-const openStore = () => createStore("ringtalk.bursts.v1", "chunks");
+const BURST_DATABASE = "ringtalk.bursts.v1";
+/** A page of the previous release would take a voice message for the burst of a hold. */
+export const MESSAGE_DATABASE = "ringtalk.messages.v1";
 
-/** Resolves to whether IndexedDB has a burst of ownerId. */
+const openStore = (database: string) => createStore(database, "chunks");
+
+/** Resolves to whether IndexedDB has a burst or a voice message of ownerId. */
 export async function hasSavedBursts(ownerId: string): Promise<boolean> {
-  return (await keys<ChunkKey>(openStore())).some(([burstKey]) => burstKey.startsWith(ownerId));
+  const listKeys = (database: string) => keys<ChunkKey>(openStore(database));
+  const chunkKeys = await Promise.all([BURST_DATABASE, MESSAGE_DATABASE].map(listKeys));
+  return chunkKeys.flat().some(([burstKey]) => burstKey.startsWith(ownerId));
 }
 
 /**
@@ -33,13 +42,15 @@ export async function hasSavedBursts(ownerId: string): Promise<boolean> {
  * so that another tab restores it only after that one has closed.
  */
 export class BurstStore {
-  private readonly store = openStore();
+  private readonly store: UseStore;
   private readonly releaseLocks = new Map<string, () => void>();
 
   constructor(
     private readonly ownerId: string,
     private readonly signal: AbortSignal,
+    database = BURST_DATABASE,
   ) {
+    this.store = openStore(database);
     signal.addEventListener("abort", () => this.releaseLocks.forEach((releaseLock) => releaseLock()));
   }
 

@@ -17,9 +17,9 @@ const MAX_UPLOADED_FRAMES = 9000;
 /** Each interrupted upload halves the next part down to this, so that short periods of coverage make progress. */
 const MIN_UPLOADED_FRAMES = 250;
 /** A crash of the page loses at most this many frames that no gateway has. */
-const FRAMES_PER_CHUNK = 10;
+export const FRAMES_PER_CHUNK = 10;
 /** The outcomes that the page's own copy can improve. */
-const PENDING_STATES = ["storing", "unknown", "incomplete", "offline", "storage_failed", "disk_full"];
+export const PENDING_STATES = ["storing", "unknown", "incomplete", "offline", "storage_failed", "disk_full"];
 
 export interface OwnBurst extends BurstChunk, BurstOutcome {
   /** Undefined for a burst of an earlier page load. */
@@ -53,6 +53,11 @@ export class OwnBursts {
     store.restoreBursts((restored) => this.trackBurst(restored));
   }
 
+  /** Adds a finished burst of which no gateway has a frame. */
+  addBurst(chunk: BurstChunk): void {
+    this.trackBurst(chunk).lastCapturedAt -= UPLOAD_DELAY_MS;
+  }
+
   /** Adds the frame that press has just accepted. */
   addFrame(press: Press, payload: Uint8Array): void {
     if (this.latest?.press !== press) {
@@ -82,10 +87,10 @@ export class OwnBursts {
     if (this.latest?.press === press) this.changeBurst(this.latest, { hasGap: true, isTruncated: false });
   }
 
-  /** Records that press captures no more. Unless the user ended it, the user was still talking. */
-  endCapture(press: Press): void {
+  /** Records that press captures no more. isCutOff says that the user's further speech is lost. */
+  endCapture(press: Press, isCutOff: boolean): void {
     if (this.latest?.press === press)
-      this.changeBurst(this.latest, { isTruncated: this.latest.isTruncated || press.reason !== undefined });
+      this.changeBurst(this.latest, { isTruncated: this.latest.isTruncated || isCutOff });
   }
 
   handleEvent(

@@ -1,7 +1,9 @@
 import type { Microphone } from "../../audio/microphone";
 import type { Tone } from "../../audio/tones";
-import { hasJumpedSince, readClock, readUptime } from "../base/clock";
-import type { HandsetEvent, Priority } from "../protocol/protocol";
+import { readClock, readUptime } from "../base/clock";
+import { Priority, type HandsetEvent } from "../protocol/protocol";
+import { isCaptureGap } from "./capture_gap";
+import { MessageRecorder } from "./message_recorder";
 import { OwnBursts } from "./own_bursts";
 import { Press, type PressConnection } from "./press";
 
@@ -10,8 +12,6 @@ const FAILURE_DISPLAY_MS = 4000;
 const MICROPHONE_TIMEOUT_MS = 3000;
 /** A shorter loss of the gateway is a failover, whose frames are sent again. */
 const MAX_UNREACHABLE_MS = 400;
-/** Exceeds the buffer of any audio device. A longer time without a frame means that speech is missing. */
-const MAX_CAPTURE_INTERVAL_MS = 500;
 
 /** The only control that works without the focus. */
 export const HEADSET_CONTROL = "headset";
@@ -21,6 +21,7 @@ export class Transmitter {
   /** The latest press, which may have ended. */
   press: Press | undefined;
   readonly bursts = new OwnBursts();
+  readonly recorder: MessageRecorder;
   /** False while the speech of the current hold does not reach the listeners in time. */
   isLive = true;
   private lastRequest = 0;
@@ -37,7 +38,14 @@ export class Transmitter {
     >,
     private readonly playTone: (tone: Tone) => void,
     private readonly onChange: (press: Press) => void,
-  ) {}
+  ) {
+    this.recorder = new MessageRecorder(microphone, playTone);
+  }
+
+  /** Whether the microphone is, or is about to be, open. */
+  get isTalking(): boolean {
+    return this.press?.phase === "holding" || this.recorder.isRecording;
+  }
 
   get isButtonDown(): boolean {
     return this.heldControls.size > 0;
@@ -57,7 +65,10 @@ export class Transmitter {
   pressButton(control: string, group: string, priority: Priority, requestsOrder = false): void {
     const wasButtonDown = this.isButtonDown;
     this.heldControls.add(control);
-    if (wasButtonDown && this.press?.isOpen && priority <= this.press.priority) return;
+    // Emergency ends a voice message, because the floor may be available again.
+    const isInUse =
+      this.press?.isOpen === true || (this.recorder.isRecording && priority < Priority.emergency);
+    if (wasButtonDown && isInUse && this.press && priority <= this.press.priority) return;
     this.microphone.flushCapture(() => this.startPress(group, priority, requestsOrder));
   }
 
@@ -73,6 +84,7 @@ export class Transmitter {
       const { press } = this;
       if (press?.isOpen && hasCaptureGap(press, releasedAt)) this.bursts.pauseCapture(press);
       press?.release();
+      this.recorder.finish();
     });
   }
 
@@ -82,11 +94,13 @@ export class Transmitter {
     if (press?.isOpen && (this.isButtonDown || hasCaptureGap(press, press.releasedAt)))
       this.bursts.pauseCapture(press);
     press?.end();
+    this.recorder.finish(this.isButtonDown);
   }
 
   handleEvent(connection: PressConnection, event: HandsetEvent): void {
     this.press?.handleEvent(connection, event);
     this.bursts.handleEvent(connection, event);
+    this.recorder.messages.uploads.handleEvent(connection, event);
   }
 
   checkDeadlines(): void {
@@ -107,6 +121,7 @@ export class Transmitter {
 
   private startPress(group: string, priority: Priority, requestsOrder: boolean): void {
     this.press?.end();
+    this.recorder.finish();
     const deviceReady = this.microphone.acquireDevice(() => press.end("no_microphone"));
     const handleChange = () => {
       if (press.phase === "holding") void deviceReady.then(() => this.startCapture(press));
@@ -127,7 +142,10 @@ export class Transmitter {
       if (capturedAt > press.releasedAt) return;
       if (hasCaptureGap(press, capturedAt)) this.bursts.resumeCapture(press);
       press.sendFrame(payload, capturedAt);
-      if (press.phase !== "holding") return;
+      if (press.phase !== "holding") {
+        this.recorder.addFrame(payload, capturedAt);
+        return;
+      }
       this.bursts.addFrame(press, payload);
       if (press.frames.length === 1) this.onChange(press);
     });
@@ -144,13 +162,15 @@ export class Transmitter {
       this.bursts.pauseCapture(press);
       if (press.frames.length > 0) this.playTone("notLive");
     }
+    const isContinued =
+      this.isButtonDown && press.releasedAt === Infinity && this.recorder.continuePress(press);
     if (!press.isOpen) {
-      this.microphone.stopCapture();
-      this.bursts.endCapture(press);
+      if (!this.recorder.isRecording) this.microphone.stopCapture();
+      this.bursts.endCapture(press, press.reason !== undefined && !isContinued);
     }
     if (press.reason) {
       this.failedAt = readClock();
-      this.playTone(press.token === 0n ? "refused" : "revoked");
+      if (!isContinued) this.playTone(press.token === 0n ? "refused" : "revoked");
     }
     this.onChange(press);
   }
@@ -158,6 +178,5 @@ export class Transmitter {
 
 /** Returns whether the microphone has omitted speech between the last frame of press and time. */
 function hasCaptureGap(press: Press, time: number): boolean {
-  const capturedAt = press.frames.at(-1)?.capturedAt ?? time;
-  return time - capturedAt > MAX_CAPTURE_INTERVAL_MS && !hasJumpedSince(capturedAt);
+  return isCaptureGap(press.frames.at(-1)?.capturedAt, time);
 }

@@ -129,6 +129,8 @@ export interface RecordingInfo {
   isOrder?: boolean;
   /** In RFC 3339. */
   startedAt: string;
+  /** Only a voice message has it, which was spoken then and reached the servers at startedAt. */
+  capturedAt?: string;
   frameCount: number;
   /** False while frames are missing from the recording. */
   isComplete: boolean;

@@ -5,7 +5,13 @@ import { SuspensionLog } from "../base/suspension";
 import type { Connection } from "../connection/connection";
 import { isCallGroup } from "../group/call_groups";
 import type { Membership } from "../group/membership";
-import { FRAME_DURATION_MS, type Frame, type HandsetEvent, type RecordingInfo } from "../protocol/protocol";
+import {
+  FRAME_DURATION_MS,
+  Priority,
+  type Frame,
+  type HandsetEvent,
+  type RecordingInfo,
+} from "../protocol/protocol";
 import { CatchUp } from "../recording/catch_up";
 import { MonitoredTokens } from "../recording/monitored_tokens";
 import { GroupReceiver, type Burst } from "./group_receiver";
@@ -162,6 +168,11 @@ export class Reception {
     this.catchUp.applyReport(recording, wasSuspended ? "suspended" : reason);
     if ((recording.isOrder || isCallGroup(recording.group)) && !wasListed && this.catchUp.isMissed(recording))
       this.speaker.playTone(recording.isOrder ? "order" : "privateCall");
+    if (recording.capturedAt) {
+      if (!wasListed && this.catchUp.isMissed(recording))
+        this.speaker.playTone(recording.priority === Priority.emergency ? "emergency" : "order");
+      return; // It had no live audio to report.
+    }
     if (recording.talker !== this.account.name && this.catchUp.isPlayedCountKnown(recording))
       this.reports.scheduleFirstReport(recording, wasSuspended);
   }

@@ -1,0 +1,108 @@
+import { beforeEach, expect, test, vi } from "vitest";
+import * as clock from "../base/clock";
+import { Priority, type Call } from "../protocol/protocol";
+import { Transmitter } from "./transmitter";
+import { MAX_MESSAGE_COUNT, MAX_MESSAGE_FRAMES } from "./voice_messages";
+
+const microphone = {
+  acquireDevice: vi.fn(() => Promise.resolve()),
+  startCapture: vi.fn<(onPacket: (packet: Uint8Array, capturedAt: number) => void) => void>(),
+  flushCapture: vi.fn((onFlushed: () => void) => onFlushed()),
+  pauseCapture: vi.fn(),
+  stopCapture: vi.fn(),
+};
+let now: number;
+let tones: string[];
+let transmitter: Transmitter;
+
+beforeEach(() => {
+  vi.clearAllMocks();
+  vi.spyOn(clock, "readClock").mockImplementation(() => now);
+  vi.spyOn(clock, "readUptime").mockImplementation(() => now);
+  [now, tones] = [0, []];
+  transmitter = new Transmitter(microphone, (tone) => tones.push(tone), vi.fn());
+  transmitter.recorder.mayTalkIn = (group) => group !== "receive only";
+});
+
+function captureFrames(frameCount: number): void {
+  for (let index = 0; index < frameCount; index++)
+    microphone.startCapture.mock.lastCall?.[0](new Uint8Array(1), (now += 20));
+}
+
+async function refusePress(reason: string, group = "north", priority: Priority = Priority.normal) {
+  transmitter.pressButton("talk", group, priority);
+  transmitter.press?.end(reason);
+  await Promise.resolve();
+}
+
+async function speakMessage(group: string, priority: Priority = Priority.normal) {
+  await refusePress("overloaded", group, priority);
+  captureFrames(20);
+  transmitter.releaseButton("talk");
+}
+
+test.each([
+  ["offline", "north", 1],
+  ["no_quorum", "north", 1],
+  ["overloaded", "north", 1],
+  ["queue_full", "north", 0],
+  ["lease_expired", "north", 0],
+  ["offline", "receive only", 0],
+])("a press that ends with %s in %s yields %d voice messages", async (reason, group, count) => {
+  await refusePress(reason, group);
+  captureFrames(20);
+  transmitter.releaseButton("talk");
+  expect(transmitter.recorder.messages.all).toMatchObject(
+    Array(count).fill({ state: "waiting", isTruncated: false }),
+  );
+  expect(tones).toEqual([count ? "voiceMessage" : "refused"]);
+  expect(transmitter.isTalking).toBe(false);
+});
+
+test("a refusal after the release never opens the microphone", async () => {
+  transmitter.pressButton("talk", "north", Priority.normal);
+  transmitter.releaseButton("talk");
+  transmitter.press?.end("no_quorum");
+  await Promise.resolve();
+  expect(microphone.startCapture).not.toHaveBeenCalled();
+});
+
+test("a stall of the capture is reported", async () => {
+  await refusePress("offline");
+  captureFrames(10);
+  now += 1000;
+  captureFrames(10);
+  transmitter.releaseButton("talk");
+  expect(transmitter.recorder.message).toMatchObject({ state: "waiting", isTruncated: true });
+});
+
+test("the limits end or refuse a message with a tone, and drop none", async () => {
+  await refusePress("offline");
+  captureFrames(MAX_MESSAGE_FRAMES + 5);
+  expect(transmitter.recorder.message).toMatchObject({
+    isTruncated: true,
+    payloads: { length: MAX_MESSAGE_FRAMES },
+  });
+  expect(tones).toEqual(["voiceMessage", "revoked"]);
+  transmitter.releaseButton("talk");
+  for (let index = 0; index < MAX_MESSAGE_COUNT; index++) await speakMessage("north");
+  expect(transmitter.recorder.messages.all).toHaveLength(MAX_MESSAGE_COUNT);
+  expect(tones.at(-1)).toBe("refused");
+});
+
+test("only the oldest message of each group is requested, and again once an emergency waits behind it", async () => {
+  const bodies: unknown[] = [];
+  const pool = {
+    sendCall: <Result>(call: Call) =>
+      new Promise<Result>(() => bodies.push(call.type === "call" && call.body)),
+  };
+  const { messages } = transmitter.recorder;
+  for (const group of ["north", "north", "south"]) await speakMessage(group);
+  const [north, , south] = messages.all.map(({ id }) => id);
+  messages.sendMessages(pool);
+  messages.sendMessages(pool);
+  expect(bodies.splice(0)).toMatchObject([{ id: north, precedesEmergency: false, age: 1200 }, { id: south }]);
+  await speakMessage("north", Priority.emergency);
+  messages.sendMessages(pool);
+  expect(bodies[0]).toMatchObject({ id: north, precedesEmergency: true });
+});
