@@ -37,9 +37,8 @@ const (
 const (
 	urgentProbeCount = 6
 	roundProbeCount  = 2
-	// At the lower intensities, one NACK asks for all probes. The server knows whether it has crossed the frames.
+	// At the least intensity, one NACK asks for all probes. The server knows whether it has crossed the frames.
 	minimalProbeCount = 12
-	reducedProbeCount = 6
 	// The final phase starts with a train of probes. On a link that loses runs of three datagrams on
 	// average, one run in 10^5 outlasts 30, and an episode has more than that before the last useful instant.
 	trainProbeCount     = 14
@@ -63,7 +62,7 @@ type Intensity uint8
 // The values of Intensity.
 const (
 	Full    Intensity = iota // About 50 datagrams per gap.
-	Reduced                  // About 15.
+	Reduced                  // About 10.
 	Minimal                  // One NACK, at growing intervals.
 )
 
@@ -154,9 +153,6 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 		attempt.ProbeCount, interval = 0, max(interval, 2*lateness)
 	case situation.Intensity == Reduced:
 		attempt.ProbeCount, interval = min(attempt.ProbeCount, roundProbeCount), max(interval, lateness)
-		if situation.IsRequest && lateness < maxFinalLateness {
-			attempt.ProbeCount = reducedProbeCount
-		}
 	default:
 		runLength := min(max(situation.LossRunLength, ordinaryRunLength), maxRunLength)
 		attempt.ProbeCount = attempt.ProbeCount * runLength / ordinaryRunLength
