@@ -43,3 +43,15 @@ On real processes that shared four cores, one run each, the small conversation h
 - With home servers, a restart lengthens the path by up to 45 ms while the playout delay is still minimal, which gave pauses of 70 ms.
   Counting the wait for a frame's successor in the player's delay left 65 ms. That mode keeps the short ramp.
 - A takeover's first batch had four datagrams, all of which a listener with 20% loss misses once in 600 times. It has five now.
+
+## Session 3: a shorter ramp
+
+`storm_small` took 8.6 to 8.9% more datagrams than `dcdc0b6`, against a limit of 8%, and the ramp was most of that. `conversation.json` with 600 handsets, two seeds:
+
+| Frames per step of the ramp | Growth of the delay per frame | Datagrams per listener-frame | Pauses per minute above 45 / 100 ms |
+|---|---|---|---|
+| 7 | 6 ms | 0.658 | 4.9 / 0.53 |
+| 5 | 6 ms | 0.634 | 6.2 / 0.82 |
+| **5** | **7 ms** | 0.632 | 5.7 / 0.59 |
+
+The first 20 frames are now stretched by 35% instead of 30%. Press to ear is unchanged.

@@ -5,9 +5,9 @@ Session 2.
 ## Open
 
 - **A silent subscriber keeps the timer for its group** until its subscription expires after 48 s. So does one listener of
-  `dcdc0b6`, one without `PlaysAtOnce` (the radio is such), and one that has lost the burst's last frame. These turnovers are the 95th percentile.
-- **The commit of an ordinary grant follows the last report**, which costs one round trip between sites (24 ms). Only an
-  emergency's grant commits earlier. For the others, a request of higher priority would have to return the withheld grant to the queue.
+  `dcdc0b6`, one without `PlaysAtOnce` (a radio with a transmitter is such), and one that has lost the burst's last frame. These turnovers are the 95th percentile.
+- **The next talker is selected at the seal,** about 110 ms after the release. A later request of high priority waits for that talker, and an emergency pre-empts the withheld grant.
+- **Groups with a fan-out server rarely gain on a bad link:** one unconfirmed listener of 130 keeps the timer (median 475 ms at 4% loss, simulated).
 - **A server that has reported serves no listener**, also not one whose own fan-out server crashes within the burst's last 200 ms.
   That listener loses the last batch. It needs a waiting request, and was not seen in the seeds.
 - A hold that moved between gateways, or whose frames a page copied to its standby, is not sealed.
@@ -93,3 +93,54 @@ With half of 90 handsets as emulated pages, on real processes on three cores of 
 Without a server's wait for its listeners, the first seed finds a superseded frame. 18 seeds failed otherwise: 12 on `lost_acknowledgement`,
 four on a receipt (7106073, 7108090, 7108857, 7303179), and two on `audio_loss` (7105027, which also fails without this change, and 7116780).
 In the first two receipts, a removed member played further frames after its count was taken as exact. The others were not traced.
+
+## Session 3: rooflines and results
+
+### Where each wait goes
+
+`conversation.json` has links of 28 to 42 ms, and 11 ms between sites. The roofline takes each link at 35 ms, or at 42 where the slowest listener decides, and the usual hop between sites.
+The parts are medians from the history of one simulated run with 600 handsets, so they need not add up exactly.
+
+| Wait | Part | Roofline, ms | Simulated, ms | What the rest buys |
+|---|---|---|---|---|
+| Press to ear | Press to grant: two links, two hops and a commit | 114 | 111 | Nothing. The faster of two copies beats the mean link |
+| | Grant to frame 0: two links and a hop | 81 | 88 | An allowance for jitter |
+| Capture to playout | Two links at full jitter, and a hop | 95 | 191 | 60 ms: batches of four. About 30 ms: the reserve for repairs |
+| Release to grant | Release to the last frame's playout, which was captured 20 ms earlier | 75 | 149 | The buffered frames, which already play 40% faster |
+| | From there to the grant: two links and up to two hops | 95 | 101 | The slowest confirmation |
+| Emergency | Press to the holder's stop: two links, two hops and a commit | 114 | 111 | |
+| | The turnover, whose last frame is 10 ms younger | 180 | 156 + 116 | As above. The next talker's site is random, and there are 23 samples |
+
+Real processes add 3 to 4 ms to a grant and to playout, and 7 to 15 ms to the longer chains. The remaining headroom is the playout delay, and so the batches: it is a trade against the servers' cost.
+Without synchronized clocks, no promise of a listener can overlap the two links that follow its last frame.
+
+### Each change by itself
+
+Simulated with 600 handsets, two seeds, p50 in ms. Rows are cumulative.
+
+| Change | Playout | Press to ear | Release to grant | Emergency |
+|---|---|---|---|---|
+| Before | 204 | 207 | 284 | 392 |
+| Every queued grant commits at the seal, as an emergency's did | 204 | 207 | 272 | 398 |
+| [No output lifetime](playout.md#playsatonce) | 204 | 207 | 261 | 386 |
+| [A smaller reserve](playout.md#the-reserve) | 190 | 207 | 253 | 376 |
+| [The first frame](playout.md#the-first-frame) | 190 | 195 | 252 | 374 |
+| [A shorter ramp](batch-sizes.md#session-3-a-shorter-ramp) | 192 | 194 | 254 | 377 |
+
+I expected 24 ms from the early commit, and it gained 12. The commit had partly overlapped the output lifetime.
+Session 2 feared that it would need a return of the withheld grant to the queue. It does not: the queue's order is that of the log, and the selection still follows the end of the previous hold.
+The model is unchanged, since it has no commit, and the emergency already took this path. The datagram that wakes the radios still waits until 150 ms before the hold can start.
+
+Not built: a follower in the talker's site could send the grant as soon as it has stored it, which would save 22 ms for two presses in three. It would move the epoch fence to the followers.
+
+### Real processes
+
+A quiet 32-core machine, `conversation.json` with seeds 4401 to 4403, alternating; p50 / p95 in ms. No run missed a burst or had a violation.
+
+| Run | vCPU wait, s | Playout | Press to ear | Release to grant | Emergency (14 to 23 samples) | Pauses above 100 ms per minute |
+|---|---|---|---|---|---|---|
+| `dcdc0b6` | 0.23, 0.19, 0.20 | | 256, 254, 254 | 455, 454, 454 | 591, 589, 592 | |
+| 4401 | 0.43 | 195 / 210 | 205 / 231 | 265 / 434 | 400 / 537 | 0.54 |
+| 4402 | 0.19 | 194 / 210 | 203 / 224 | 264 / 434 | 400 / 586 | 0.52 |
+| 4403 | 0.21 | 194 / 210 | 203 / 228 | 264 / 419 | 410 / 472 | 0.48 |
+| Target | | 200 | 210 | 300 | 420 | 1 |

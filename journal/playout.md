@@ -3,7 +3,9 @@
 ## Open
 
 - The page has [its own entry](page-playout.md).
-- Short pauses have tripled on `conversation.json`, to 3.4 per minute above 45 ms. Nobody has listened to the result.
+- `conversation.json` has 5.1 pauses per minute above 45 ms, against 1.3 with the whole reserve. Nobody has listened to the result.
+- A large group's first frame still waits for its successor, which costs about 10 ms.
+- A radio with a transmitter keeps its groups at the wait for the expiry, because its speech waits for `lead_time` in its own queue.
 - A Go application that does not scale its audio has short gaps while the delay grows. The SIP gateway leaves that to the phone.
 - The link's history is kept per group, so each group learns by itself that repairs are frequent.
 
@@ -110,10 +112,58 @@ The medians also move because a low voice loses more of its duration per removed
 
 ## Session 2: short lifetimes are opt-in
 
-Open: `ringtalk radio` queues its speech, so it keeps its groups at the wait for the expiry. It could confirm when its queue has drained.
+Session 3 replaced this design.
 
 The confirmed end first cut every Go handset's `Frame.Lifetime` to 20 ms at a burst's last frame. A simulated application that feeds its
 device one frame per 20 ms and obeys the lifetime, as the manual of dcdc0b6 says, then dropped 27 frames in 10 bursts, even without
 a pre-buffer, and none before. The tail arrives at 12 ms per frame, so any queue grows just when the lifetimes shrink. The radio, which ignores the
 lifetime, held its last frames for longer than it had confirmed. `Config.PlaysAtOnce` now selects the short lifetimes. The simulator, the benchmark and the SIP
 gateway set it, so the measured turnover applies to them and to pages, and not to a Go program with the default.
+
+## Session 3: the first frame, the reserve, and one promise instead of short lifetimes
+
+[confirmed-end.md](confirmed-end.md#session-3-rooflines-and-results) has the rooflines and the runs on real processes. The figures here are simulated, on
+`conversation.json` with 600 handsets, two or three seeds each. Pauses are per minute, above 45 / above 100 ms.
+
+### The reserve
+
+A listener waited 25 ms after a batch was overdue before it asked its source. Every repair's pause contains that wait, so it is worth as much reserve.
+
+| Wait for the first request | Uncovered | Playout p50, ms | Pauses | Datagrams per listener-frame |
+|---|---|---|---|---|
+| 25 ms | 65 ms | 204 | 3.8 / 0.70 | 0.658 |
+| 25 ms | 75 ms | 195 | 3.7 / 0.72 | 0.658 |
+| 10 ms | 65 ms | 204 | 3.8 / 0.59 | 0.657 |
+| **10 ms** | **80 ms** | 190 | 3.7 / 0.58 | 0.660 |
+
+I expected the earlier request to cost datagrams, since a loss at the talker makes every listener ask. The talker's repair is later than either wait, so they asked before too.
+
+### The first frame
+
+Frame 0 waited for its successor and for the allowance for jitter. Both end at about the same time, which is why session 2 gained nothing from changing one.
+
+| Version | Press to ear p50, ms | Pauses | Missed of 66,900 pairs in `starts` |
+|---|---|---|---|
+| Before | 208 | 3.7 / 0.60 | 1 |
+| Frame 0 does not wait for its successor | 202 | 3.9 / 0.77 | |
+| Frames 0 to 2 do not, and start 8 ms earlier | 195 | 3.9 / 0.77 | |
+| The same, and the first datagrams repeat their predecessors | 195 | 3.8 / 0.52 | **10** |
+| The same, with six probes per request for those frames | | | 10 |
+| The same, with a whole train at the first request | | | 0, for 9% more datagrams |
+| **Only frame 0 does not wait; 8 ms earlier; repeated predecessors** | 195 | 4.9 / 0.53 | 2 |
+
+`starts` has bursts of 0.4 s on links that lose 4% in runs of 2.5. I built it after the version with three frames had missed two pairs of `storm_small` at a burst's start.
+A frame that has played cannot divide the following pause, so its successor has 190 ms instead of its whole deadline.
+
+- In the chosen version frame 1 still waits for frame 2, so it plays about when it did before. Speech starts 13 ms earlier, and the output stretches the first frame by that much.
+- Repeated predecessors in a large group failed two tests. They multiply a relay's bytes, and a standby's first frame is followed by 265 ms of silence if the fan-out server has failed.
+  They and the early start of frame 0 are therefore for small groups only. A server of the previous release repeats nothing, and its listeners cannot tell.
+
+### `PlaysAtOnce`
+
+The short lifetimes were a second kind of deadline, with their own bookkeeping in the player, the call and the callback queue. The next hold waited 10 ms for the last of them,
+and an application with any queue could not keep them. `PlaysAtOnce` now promises one thing: the device has every frame when the callback of `EventBurstEnded` returns.
+That is P1's definition of playout. It shortened release to grant from 272 to 261 ms, and an emergency from 398 to 386 ms.
+
+`ringtalk radio` keeps it by writing its queue, normally two or three frames, to the device ahead of time. Its speaker sounds no earlier for that: the device's own latency
+follows, as it does for every handset. The SIP and Mumble gateways, the example and the demo pass each frame on in `OnFrame`.

@@ -78,3 +78,40 @@ With that, two runs missed 0.029 and 0.044% (0.026 and 0.019% of admitted bursts
 
 Not kept: holding a burst's first frame while its successor is missing (ear p99 355 to 388 ms); two-frame batches after any delay of 50 ms (LTE 1.28 to 1.25 times the bound,
 for 10% more datagrams on delay_spikes).
+
+## Session 3: each rule switched off
+
+Simulated with 400 handsets, three seeds unless stated. The counts vary by about a fifth between executions. `runs` is `loss_runs`; `outage` has outages of 60 ms for 2% of the time, and DRX;
+`stall` has hosts that stop for 40 ms; `large` has groups of 130 on the links of `outage`, whose fan-out servers pause. `hard` (4% loss in runs of five) and `delay_spikes` missed too few pairs to decide anything.
+Most rules ran on `runs` and `outage`, and the doubtful ones and the rest on the models that they address.
+
+| Rule that was switched off | Where it gains: with it → without it |
+|---|---|
+| Trains of probes | `runs`: 29 → 120 missed pairs, 0 → 21 violations. On `outage` they gain nothing, and cost 17% more datagrams |
+| Two probes per round instead of one | `runs`: 29 → 55 |
+| Six probes per round for a talker | `runs`: 29 → 78 |
+| Longer trains after long runs | `runs`: 190 → 356 lost frames |
+| The listener's earlier final phase | `runs`: 29 → 38 |
+| A copy after each batch on a slow link | `runs`: 29 → 97 |
+| Four copies of a retransmitted batch | `runs`: 29 → 40; `outage`: 193 → 221 |
+| Copies after the deadline | `outage`: 1,805 → 2,184 lost frames; `runs`: 0 → 4 violations |
+| The first request after at most 130 ms | `outage`: 193 → 218 |
+| Uncounted answers of other parents | `outage`: 1,805 → 2,067 lost frames |
+| The talker's precautionary repetitions | `outage`: 193 → 216; `runs`: 29 → 36 |
+| The early pause before a held frame | `runs`: 1.6 → 3.6 long pauses per minute |
+| The allowance for jitter yields to a repair | `runs`, ten seeds: 1 → 8 violations. It costs 42% more datagrams there |
+| Short copies within a train | `runs`, ten seeds: 1 → 4 violations, but 89 → 76 pairs |
+| A request includes the frame before its span | `runs`, ten seeds: 1 → 4 violations |
+| The talker's second copy to its best path | `runs`, ten seeds: 89 → 106, which is within the noise |
+| The talker's earlier final phase | `runs`, ten seeds: 89 → 99, likewise |
+| The lead of a standby | `large`: 131 → 165 |
+| The spare standby is asked last | `large`: 4% fewer datagrams |
+| The margin for late timers | `stall`: 108 → 137 |
+| Probes at the least intensity | `stall`: 0 → 4 violations |
+| Fewer answers to a request that may have crossed its frames | Hosts that stop for 15% of the time: 3% fewer datagrams |
+| The allowance for a growing queue | `busy_stalls`: 2,261 → 2,703 |
+| The state "stalling with loss" | LTE with loss: 19 → 104 violations |
+| **Six probes per request at the reduced intensity** | **Nowhere,** and they cost 2% more datagrams on stalling hosts. **Deleted** |
+
+I expected to delete about five. The two rules of the talker are doubtful, but `loss_runs` misses 0.28% against a limit of 0.3%. Without the second copy and two other small rules it missed 0.34%.
+The rules for failover, such as the activation of a standby, have scenario tests and were not switched off.

@@ -42,3 +42,42 @@ The talker and the repetitions of a burst's start keep 2 kB. No test covers an o
 The price is in the catch-up: its p99 on lte_trace rose from 1,881 to 2,039 ms. A window of 3 chunks gave 18 violations and 2,139 ms.
 An idle window of 36 chunks regained nothing. Live audio ranks higher.
 With server faults it was 1,889 ms before this change, and 2,109 ms with one site killed and another isolated; neither was repeated.
+
+## Session 3: what else waits behind a stall
+
+**K78 stays open.** A scratch build logged every datagram that waited more than 120 ms. After the downlink's stall of 1.4 s, a listener of two groups had 18 kB of first transmissions
+and 20 to 35 kB of other datagrams in its queue. The trace passes 24 kB in 50 ms, and then slows down. New among them were:
+
+- a window of a download, 9 kB, which the handset requested during the stall;
+- a query for the end of a burst from each of two servers, every 30 ms;
+- up to 57 kB of redundant copies, for a whole burst whose acknowledgement had waited in a stall and so suggested a slow link.
+
+To count violations, I cut the trace to the 40 s that contain its long stalls. The figures are violations in five seeds with 400 handsets.
+
+| Design | Violations | Kept |
+|---|---|---|
+| Before | 82 | |
+| One chunk instead of a window while the link delivers nothing; no query after 300 ms | 56 | Yes |
+| Also probes after the deadline at a third of the rate | 52 | Yes |
+| Also no redundant copies above a round trip of 300 ms | 50 | Yes. It saves 1.5% of the datagrams |
+| Also half the budget for repeating a burst's start | 42 | No: `loss_runs` lost 278 frames instead of 213 |
+| The second row, and the small budget for every talker and start | 47 | No: 16 violations in one seed of `loss_runs` |
+| The fourth row, and large batches while the talker has no acknowledgement | 50 | No |
+| The same, and the talker stays with its assigned parents meanwhile | 44 | No: within the noise, and it delays a failover |
+
+On an earlier build, with three seeds:
+
+| Design | Violations |
+|---|---|
+| Before | 84 |
+| The first two changes above, and the small budget for talkers and starts | 32 |
+| Also the small budget for every link that has received 100 datagrams and lost none | 27 |
+| Instead, every budget near zero and no copies of late batches | 23 |
+
+So **no repair policy reaches zero.** What remains is the talker's queue of first transmissions, renewals and subscriptions, which costs every listener about five frames. A listener's own stall, or a second group, adds the rest.
+
+Not built:
+
+- **The server pauses a listener whose requests show that nothing arrives.** That would remove most first transmissions from the queue. But the listener must ask to resume, and in this trace the uplink
+  stalls for 1.7 s just when the downlink recovers.
+- **The talker pauses until a probe returns.** If its downlink is the one that stalls, every listener loses 1.4 s that arrives today.

@@ -22,3 +22,10 @@ A session's least round trip is the width of its clock bounds. They stay valid w
 - **Fixed: a burst that starts after the change.** The server takes the newest round trip when a listener acknowledges a burst, and uses it only to decide on redundant copies for that burst.
   It ignores it while it is busy or the listener's link queues, which avoids the failed attempt above. `TestLostBatchJustAfterALinkBecameSlowerCostsNoFrame` is an ordinary test now.
 - **Still open:** a request that was queued before the change, and a change in the middle of a burst, which has no test.
+
+## Session 3
+
+**Fixed: a request that was queued before the change.** Its polls carry the current lifetime. If the head's is longer than the log's, the controller commits `OPERATION_EXTEND_FRAME_LIFETIME`
+before the grant. The command never changes a grantee, so every replica times a hold with the lifetime of its grant. The test lost 278 frames before, and none now.
+
+**Still open:** a change in the middle of a burst.

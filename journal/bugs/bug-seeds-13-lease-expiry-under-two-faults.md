@@ -32,3 +32,17 @@ which includes those of an overloaded server. That effect was not measured.
   counts only the 0.88 s of the pause that precede it, which is less than `minLeaseOutage`.
 - **Test.** `TestCheckerPermitsExpiryInALongPauseThatBeginsDuringAFailover`, expected to fail. Without the pause, the hold survives with all of its 100 seeds.
 - **Not tried.** The checker could permit an expiry within a pause that is longer than a lease. That relaxes a rule, so it needs an independent review.
+
+## Session 3
+
+In the last 1.5 s of a lease, a handset whose link drops datagrams sends each renewal to every parent. Expired holds in 1,200 seeds:
+
+| Renewals go to every parent | Expired |
+|---|---|
+| Never | 20 |
+| In the last 0.7 s | 12 |
+| In the last 1.5 s | 1 |
+| **In the last 1.5 s, if the link has lost datagrams and does not queue** | 5 |
+
+Without that condition, a talker would triple the renewals in the queue of a stalled uplink. No finite lease survives every run of losses, so the rest is a rate and has no expected failure:
+300 seeds would often have no expiry. The test's limit fell from 15 to 6 of 300.
