@@ -46,4 +46,6 @@ func TestPrivateCallIsOpenOnlyToItsMembersAndOperators(t *testing.T) {
 	for _, command := range []string{"list --group " + group, "heard " + group + " 1", "heard " + group + " 1 dana", "export out --group " + group} {
 		assert.Contains(t, s.runCommand(2, "recording "+command+" --credentials eve.pem"), "is a private call")
 	}
+	// Without a majority, the status would have the call's tree.
+	assert.Contains(t, s.runCommand(2, "group show "+group+" --credentials eve.pem"), "is a private call")
 }

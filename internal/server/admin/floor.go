@@ -42,7 +42,7 @@ func (h *Handler) addFloorRoutes() {
 // getGroupStatus counts the group's alarms as seen by the caller, unless it omits them.
 func (h *Handler) getGroupStatus(r *request) (any, error) {
 	omitsAlarms, err := parseParameter(r, "omit_emergencies", strconv.ParseBool)
-	if err != nil {
+	if err := cmp.Or(err, r.checkCallAccess(r.PathValue("name"))); err != nil {
 		return nil, err
 	}
 	serve := func(r *request) (any, error) {
