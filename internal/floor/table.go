@@ -96,17 +96,24 @@ func (t *Table) addFloor(state *wire.FloorState) {
 	t.floors[wire.ParseID(state.Group)] = state
 }
 
+// RequiresVersion4 reports whether t has tokens that a server of wire.ProtocolVersion3 would grant again.
+func (t *Table) RequiresVersion4() bool {
+	for _, state := range t.floors {
+		if len(state.VoiceMessages) > 0 {
+			return true
+		}
+	}
+	return t.removedToken != 0
+}
+
 // Snapshot returns the table's content, which is valid until the next Apply.
 func (t *Table) Snapshot() *wire.FloorSnapshot {
 	snapshot := &wire.FloorSnapshot{FormatVersion: firstFormatVersion, Generation: t.generation, RootKeys: t.rootKeys}
-	if t.removedToken != 0 {
+	if t.RequiresVersion4() {
 		snapshot.FormatVersion, snapshot.RemovedToken = snapshotFormatVersion, t.removedToken
 	}
 	for _, group := range t.ListGroups() {
 		snapshot.Floors = append(snapshot.Floors, t.floors[group])
-		if len(t.floors[group].VoiceMessages) > 0 {
-			snapshot.FormatVersion = snapshotFormatVersion
-		}
 	}
 	return snapshot
 }

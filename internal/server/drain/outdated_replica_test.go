@@ -62,9 +62,13 @@ func (f fixture) encodeVersion4Command() []byte {
 	})
 }
 
-func (f fixture) storeVersion4Command(rangeID wire.RangeID) (result error) {
+func (f fixture) storeVersion4Command(rangeID wire.RangeID) error {
+	return f.storeCommand(rangeID, wire.ModuleDirectory, f.encodeVersion4Command())
+}
+
+func (f fixture) storeCommand(rangeID wire.RangeID, module wire.Module, command []byte) (result error) {
 	f.callServer(func(server *sim.Server, finish func()) {
-		server.Node.Host.Store(rangeID, wire.ModuleDirectory, f.encodeVersion4Command(), func(_ []byte, err error) {
+		server.Node.Host.Store(rangeID, module, command, func(_ []byte, err error) {
 			result = err
 			finish()
 		})
@@ -135,4 +139,19 @@ func TestDrainIsRefusedIfOnlyAnOutdatedServerRemains(t *testing.T) {
 	f.restartWithVersion(outdated, wire.CurrentProtocolVersion)
 	upgraded.Call(func() { require.NoError(t, upgraded.Node.Drain.BeginDrain()) })
 	require.True(t, f.WaitUntil(func() bool { return upgraded.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
+}
+
+// Its release cannot read the snapshot, and would grant the message's token again.
+func TestOutdatedServerGetsNoReplicaOfARangeWithAVoiceMessage(t *testing.T) {
+	f := startFixture(t)
+	outdated := f.Servers[1]
+	rangeIDs := f.listRanges(outdated)
+	f.drainOutdatedServer(outdated)
+	command := wire.MustMarshal(&wire.FloorCommand{
+		Operation: wire.FloorCommand_OPERATION_ADD_VOICE_MESSAGE, Group: wire.GroupID("north").Bytes(),
+		Entry: &wire.FloorEntry{Instance: 1}, VoiceMessage: &wire.BurstInfo{Talker: "ann"},
+	})
+	require.NoError(t, f.storeCommand(rangeIDs[0], wire.ModuleFloor, command))
+	f.cancelOwnDrain(outdated)
+	require.Equal(t, rangeIDs[1:], f.listRanges(outdated))
 }
