@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory/state"
@@ -27,27 +28,35 @@ func RequiresVersion4(exported []byte) (bool, error) {
 }
 
 // SetExportVersion gives an exported range replica.ExtendedExportVersion if it has state of AccessMinorVersion,
-// and replica.Version4ExportVersion if it has state of InputsMinorVersion.
+// and replica.Version4ExportVersion if it has state of InputsMinorVersion, or floors after their first format version.
 func SetExportVersion(exported []byte) ([]byte, error) {
 	snapshot := &wire.RangeSnapshot{}
 	if err := proto.Unmarshal(exported, snapshot); err != nil {
 		return nil, fmt.Errorf("decode range snapshot: %w", err)
 	}
+	var minorVersion, floorVersion uint64
 	for _, module := range snapshot.Modules {
-		if module.Module == uint32(wire.ModuleDirectory) && readMinorVersion(module.State) >= state.AccessMinorVersion {
-			snapshot.FormatVersion = replica.ExtendedExportVersion
-			if readMinorVersion(module.State) >= state.InputsMinorVersion {
-				snapshot.FormatVersion = replica.Version4ExportVersion
-			}
-			return wire.MustMarshal(snapshot), nil
+		switch module.Module {
+		case uint32(wire.ModuleDirectory):
+			minorVersion = readVarintField(module.State, &wire.DirectorySnapshot{}, "minor_version")
+		case uint32(wire.ModuleFloor):
+			floorVersion = readVarintField(module.State, &wire.FloorSnapshot{}, "format_version")
 		}
 	}
-	return exported, nil
+	switch {
+	case minorVersion >= state.InputsMinorVersion || floorVersion > 1:
+		snapshot.FormatVersion = replica.Version4ExportVersion
+	case minorVersion >= state.AccessMinorVersion:
+		snapshot.FormatVersion = replica.ExtendedExportVersion
+	default:
+		return exported, nil
+	}
+	return wire.MustMarshal(snapshot), nil
 }
 
-// readMinorVersion returns the minor version of an encoded wire.DirectorySnapshot without decoding its records.
-func readMinorVersion(encoded []byte) uint64 {
-	field := (&wire.DirectorySnapshot{}).ProtoReflect().Descriptor().Fields().ByName("minor_version")
+// readVarintField returns one field of encoded, which has the type of message, without decoding the others.
+func readVarintField(encoded []byte, message proto.Message, name protoreflect.Name) uint64 {
+	field := message.ProtoReflect().Descriptor().Fields().ByName(name)
 	for len(encoded) > 0 {
 		number, _, length := protowire.ConsumeField(encoded)
 		if length < 0 {
