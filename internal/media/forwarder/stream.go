@@ -73,7 +73,7 @@ func (s *Service) getOrCreateStream(group wire.ID) *stream {
 	created := &stream{
 		service: s, group: group, rangeID: group.Range(s.ring.RangeCount()), emptySince: s.env.Scheduler.Now(),
 	}
-	created.timer = s.env.Scheduler.AfterFunc(updateInterval, created.update)
+	created.timer = s.env.Scheduler.AfterFunc(updateInterval, created.handleUpdateTimer)
 	created.authorizeTimer = s.env.Scheduler.NewTimer(created.requestAuthorization)
 	created.announceTimer = s.env.Scheduler.NewTimer(created.repeatBurstStart)
 	created.hintTimer = s.env.Scheduler.NewTimer(created.sendBurstHints)
