@@ -95,3 +95,7 @@ A shorter workload has the site's loss, its return and the surge in 40 s. One ru
 
 One datagram per 20 ms to each other server saved 3% of them, since an unsaturated server sends each peer only 69 per second. That comparison had half of the groups: our script
 let the next run create its groups on the previous run's servers.
+
+## The storm
+
+The question for separate machines: does `storm.json` (300 servers, 40,000 UDP handsets) still keep its promises after this round's changes, and where does its time go?
