@@ -16,6 +16,59 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 - **Only the selected group steers a page**, so its gateway still watches the replicas of the scanned ones. The move has run with emulated pages only.
 - **The steps from 3 on were not measured separately on a quiet machine.**
 
+## Session 3: cost, reconnection and stalling hosts
+
+### Roofline
+
+These unit costs come from `perf` on the development host (Xeon, virtual), with 1,000 pages on three servers at 1% loss. A UDP handset's listener-frame took 9.5 µs there, and a page's 28.6.
+
+| Part of a page's listener-frame | Count | Each, µs | Total, µs |
+|---|---|---|---|
+| Send and seal a datagram | 0.43 | 3.7 + 0.6 | 1.8 |
+| Receive and open one | 0.2 | 1.8 + 0.5 | 0.5 |
+| Wake-ups of two loops | 0.03 | 24 | 0.7 |
+| Floor control, recording and streams between servers, as for UDP | | | about 6 |
+
+That is 9 µs. The rest is cache misses on each page's state, which a batch finds in about 25 objects, and the runtime's scheduler.
+
+### Steps
+
+The local figures are single runs on a shared host. The generator's own time fell by a third between the first two, so part of that step is the host.
+
+| Step | Gain |
+|---|---|
+| 1. A page acknowledges only [overdue batches](page-link.md) | 28.6 and 27.1 to 20.3 µs; 1.12 to 0.83 packets per listener-frame |
+| 2. A link runs on its page's loop, which sends on the server's socket | 20.3 to 18.3 µs. The server's own loop fell from 54 to 26% of the time, and no longer limits the pages to one core |
+| 3. SRTP without the library's context | It had 7% of the profile; sealing and opening are now under 1.5% each |
+| 4. The pages of a loop share a read of display names, without the admin API | It had 2.5%, and a goroutine per page and talker |
+| 5. A certificate's signature is verified once per process | By the profile, 4% of a connection, all of it on the loops that carry audio |
+| 6. A page's handshake with its own server has a queue of its own; a standby registers after 12 s | See "Reconnection" |
+| Tried again: `runtime.goyield` against the preemption of the loops | 18.3 to 18.1 µs. Not kept |
+| Not built: prefetching a page's objects | At most 8% by the profile. In a large ring the whole delivery is 2% of the time |
+| Not built: the first pages on the server's own loop | About 8% by the profile, but admission follows the busiest loop, and Session 2 saw refusals with it |
+
+RESULTS
+
+### Reconnection
+
+A connection costs a server 6.5 ms on the development host: DTLS 16%, the two ends of the in-process handshake 14%, TLS 9%, the delegation 5%, and much of the rest is the runtime.
+On the cluster, half of the returning pages listened after 1.9 s, but 4% needed 5 to 25 s. Those belonged to about 20 of the 72 gateways. I infer that their in-process handshakes
+waited in the queue of the link, whose rate falls to 25 per second. They now have their own, of 500 per second. A standby needs no profile at once, so its registrar's handshake waits until the surge is over.
+
+Removing the registrar's session was not built. Its refreshes are under 1% of a core per server (computed), and a standby's own registration keeps incidents arriving while the primary hangs.
+
+### Stalling hosts
+
+In the steady state of `target.json`, pages had 2.5 times the listener-side gaps of UDP handsets. That matches the share of bursts in which their gateway stalls for over 150 ms:
+a standby's audio needs about 250 ms from the missing batch. A gateway now says in its pongs that it stalls repeatedly, and a page without a press then makes its standby the primary.
+With 300 pages on five servers, one of which stalled for 7% of the time, the misses fell from 0.88 to 0.33% (35 and 13 pairs, one run each, the seconds before the verdict included).
+A gateway with fewer than 100 WebSockets says nothing, mainly so that a loaded test host does not move the pages of the browser tests.
+
+### A second alarm
+
+A gateway that had not been told of a page's alarm asked the controller to raise one for a resumed emergency press. The emulated page omitted an acknowledged alarm; the real one
+does so only after its user dismisses it. A press that continues a burst now raises none. Test: `TestEmergencyBurstThatChangesGatewaysRaisesNoSecondAlarm`.
+
 ## Session 2: the fan-out server
 
 ### Problem and roofline

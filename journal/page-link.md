@@ -1,13 +1,13 @@
 # The page's link: datagrams beside the WebSocket
 
-Session 2.
+Sessions 2 and 3.
 
 ## Open
 
 - **The target is not shown at 2% loss.** The only quiet runs at that loss, below, precede the longer frame lifetime of pages and the copies of a cold link,
   whose gain was not measured by itself. [browser-gateway.md](browser-gateway.md) has later runs at 1%, and the cost, which is far above twice a UDP handset's.
-- **Acknowledgements are 17% of the servers' CPU time.** A page acknowledges every datagram. Every second one would do on a link that has proved clean.
-- **Long runs of losses.** A repair has 13 packets whatever the link. With runs of 8, 0.2% of the frames are late in the model. The probes could grow per link.
+- **A third of a gateway's datagrams carry no new frame**: repairs and copies 11%, pongs 5%, acknowledgements 5%, and control messages the rest.
+- **Long runs of losses.** A repair has up to 16 packets whatever the link. With runs of 8, 0.2% of the frames are late in the model. The probes could grow per link.
 - **Overload.** The repairs' budget lets a late server double its datagrams. In the overloaded runs below, pages had up to 3.2 packets per listener-frame, and UDP handsets 2.7.
 - **A talker sends about 230 kbit/s** (computed), on clean links too. The gateway could say that it sees no loss, and a frame could omit its header of 29 bytes.
 - **Without UDP, K85 remains**: behind a proxy, or in a browser without `RTCRtpScriptTransform`. The benchmark has no key that blocks a page's UDP.
@@ -16,6 +16,31 @@ Session 2.
   The worker would thus broadcast what the user says after it, for as long as the stall lasts. `stalls.test.ts` forbids that, and K120's test allows 200 ms of loss in a stall of 1.1 s.
 - **K63 needs signed bundles.** Taking a bundle that most of the known servers offer was considered and not built: two of three servers could then use every page's key.
 - **The alarms of fix-60 exceed what their link carries in 1 s.** The test's 300 alarms get 13 bytes each, and an ID has 16. Sending only their count first would pass it, and deliver nothing sooner.
+
+## Session 3: the receiver times the losses
+
+A page acknowledged every datagram, 0.35 packets per listener-frame. Each datagram now says when the next is due, and the page reports one that is 20 ms overdue,
+or a gap. The sender then times that message as before. One datagram per 400 ms is acknowledged, which bounds the buffer and finds a dead path.
+
+A model sent 600,000 batches of three frames with a talker's jitter. The last columns are the batches per 100 bursts that took longer than that on the listener's link.
+
+| Design | Loss | Datagrams per batch: down, up | 170 ms | 190 ms | 210 ms | 230 ms |
+|---|---|---|---|---|---|---|
+| Every datagram acknowledged | 1% | 1.15, 1.04 | 3.8 | 0.23 | 0.03 | 0.03 |
+| Reports | 1% | 1.10, 0.24 | 6.7 | 0.89 | 0.08 | 0.02 |
+| Reports, and probes in the first round (kept) | 1% | 1.12, 0.24 | 4.0 | 0.22 | 0 | 0 |
+| Every datagram acknowledged | 2% | 1.26, 1.06 | 8.5 | 0.41 | 0.04 | 0.01 |
+| Reports | 2% | 1.17, 0.28 | 13.4 | 1.96 | 0.31 | 0.07 |
+| Reports, and probes in the first round (kept) | 2% | 1.21, 0.28 | 8.0 | 0.73 | 0.13 | 0.09 |
+
+So at 2% loss the tail is somewhat worse. A report is evidence of a loss, which is why its first round can afford probes. Acknowledging every second datagram
+was not built: by calculation it repairs a quarter of the losses 60 ms later, and saves only half.
+
+**A mistake that the model could not show.** A report was a datagram without messages, which a talker's next frame replaces in the queue of slots. A trace of late frames on real
+servers showed eight reports without a repair. Every datagram now carries the flag until the message arrives.
+
+**SRTP.** The library's context took 7% of the servers' time, mostly in cache misses on its maps and replay detector. `rtpconn.Channel` now builds the nonce itself, on the standard
+library's AES-GCM. Its test compares it with the library, and the browser tests with Chromium.
 
 ## Problem
 
@@ -47,7 +72,7 @@ A batch is late after 230 ms. Only the downlink was measured. The host's load av
 ## Decisions
 
 - **One ordered stream of all messages**, not a path for frames alone. Pongs, grants and the start of a burst suffer from TCP too, and nothing above the link had to change.
-- **The sender times the losses.** A receiver that times them must know when a batch is due, and its request takes half a round trip more.
+- **The sender timed the losses** until Session 3. I took a receiver's request to need half a round trip more, but a missing acknowledgement takes as long.
 - **A page sends in slots of 10 ms**, because a browser sends RTP only for the frames of a track. SCTP for the uplink would have cost the goroutines that RTP saves.
 - **The server is the DTLS client.** It then sets the retransmission timer, and need not stay for a lost last flight.
 - **Every link uses the path**, standbys too. Opening it at a failover would take four round trips.
