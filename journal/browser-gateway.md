@@ -4,17 +4,20 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 
 ## Open
 
-- **A page costs 3.1 to 3.6 times a UDP handset, not 2.** The profile is below. The largest parts are the pages' acknowledgements and SRTP.
-- **`pages.json` met its target in one valid run of the final code, and there is no second.** See "Refusals after a fault" (gateway-1). Shedding is too slow for a failover.
-- **One-core servers refuse presses at a third of their CPU time.** One run, with a generator that was not pinned. Suspect `nominalSocketRate`, which dates from the old design, and the host's busy share.
-- **`target_small.json` missed 0.95% against 0.5%**, with one violation: 2.4 s of one handset's audio, 70 s into the run. It was not traced.
+- **A page costs 3.2 times a UDP handset on `pages.json`, not 2.** The server's own loop alone takes as much as UDP handsets do in all. No other part exceeds a tenth.
+- **`pages.json` has one valid run in Session 3**, with 0.046% missed, no refusal for load, and one gap of 209 ms against the 200 of P4. A run of `target_small.json` on the development host had one of 207 ms. Both were in the first frames of a burst,
+  about a second before a drain ended, and neither was traced. So gateway-1 stays listed.
+- **`target_small.json` missed 0.93% against 0.5%**, before pages left stalling gateways. Over half were the last frames of a burst, in the samples those of killed talkers.
+  The emulated link drops a killed handset's packets in flight, which a network would deliver.
+- **2% loss has only small runs**: 0.015 and 0.023% of the admitted pairs, with 450 pages and no fault.
+- **One-core servers refuse presses at a third of their CPU time.** One run of Session 2. Suspect `nominalSocketRate` and the host's busy share.
+- **A page whose two gateways are in one site keeps them.** That happens after repeated failures, and the site's loss then costs about 350 ms.
 - **K51 is open**; its [entry](bugs/bug-K51-pages-on-a-full-link.md) has a new upper bound.
-- **40,000 pages were scaled, not run**, and a large ring was tried with only 18 servers.
 - **Each connection still has a `client.Handset`**, for its subscriptions, press, receipts and profile. It has no buffer, player or repair, but a socket
-  and a session to its registrar. A registration through the own server would end both, and half of the handshakes of a reconnection.
+  and a session to its registrar.
 - **A page's talker ignores the replica that a grant names**, because its server chooses the path.
 - **Only the selected group steers a page**, so its gateway still watches the replicas of the scanned ones. The move has run with emulated pages only.
-- **The steps from 3 on were not measured separately on a quiet machine.**
+- **No step was measured separately on a quiet machine**, in Session 3 or from the third of Session 2 on.
 
 ## Session 3: cost, reconnection and stalling hosts
 
@@ -47,13 +50,29 @@ The local figures are single runs on a shared host. The generator's own time fel
 | Not built: prefetching a page's objects | At most 8% by the profile. In a large ring the whole delivery is 2% of the time |
 | Not built: the first pages on the server's own loop | About 8% by the profile, but admission follows the busiest loop, and Session 2 saw refusals with it |
 
-RESULTS
+### Runs
+
+These ran on the machine of 32 EPYC cores, at 1% loss unless stated.
+
+| Code | Workload, seed | vCPU wait, s | Missed, % | Violations | µs per listener-frame |
+|---|---|---|---|---|---|
+| 4f858a84 | `pages.json`, 4401 | 17 | 0.20 | 0 | 31.6 |
+| Steps 1 to 3, 5 and 6 | The same | 4.5 | 0.046 | 1 | 24.7 |
+| The same | The same with UDP handsets | 0.2 | 0.006 | 0 | 7.6 |
+| The same | `target_small.json`, 4401. 99% had returned after 0.96 s | 2.2 | 0.93 | 0 | 30.2 |
+| All steps, with a trace and `perf` | `pages.json`, 4402 | **62** | 6.4 | 51 | 23.4 |
+| The same | `target_small.json`, 4402 | **624** | 11.7 | 14 | 43.5 |
+| The same | `pages.json` at 2% loss, 4403 | **147** | Cut from the output | 7,783 | |
+
+On three cores of the development host, 500 pages on three servers without faults cost 25.9 µs at 1% loss and 21.9 on clean links, and UDP handsets 11.1 and 9.5. That is 2.3 times, in one run each.
+Two larger runs there were overloaded by other work: `target_small.json` missed 3.8%, and `pages.json` was invalid.
 
 ### Reconnection
 
 A connection costs a server 6.5 ms on the development host: DTLS 16%, the two ends of the in-process handshake 14%, TLS 9%, the delegation 5%, and much of the rest is the runtime.
 On the cluster, half of the returning pages listened after 1.9 s, but 4% needed 5 to 25 s. Those belonged to about 20 of the 72 gateways. I infer that their in-process handshakes
 waited in the queue of the link, whose rate falls to 25 per second. They now have their own, of 500 per second. A standby needs no profile at once, so its registrar's handshake waits until the surge is over.
+In three later runs on the cluster, 99% of the pages listened after 2.1 to 2.6 s instead of 16. UDP handsets needed 13 to 18 s, against 12 and 13 before; those runs had other changes too.
 
 Removing the registrar's session was not built. Its refreshes are under 1% of a core per server (computed), and a standby's own registration keeps incidents arriving while the primary hangs.
 
