@@ -79,9 +79,12 @@ The pages acknowledge only overdue batches and run on their own loop ([browser-g
 
 - **The surge needs about twice what these hosts carry.** They carry 1.4 million listener-frames per second at 33 µs each, and 800 presses per second ask for about 3 million (scaled from the pairs).
 - **A site's return saturates the surviving servers for about 6 s.** Played frames fall from 680,000 to 115,000 per second, and 630 presses get `no_quorum`. Hosts then have 1.3 to 1.6 idle cores and 7 to 10
-  threads in their run queues. The servers' loops spend a fifth of their time on the layouts of their 2,900 streams, which each of the 24 returning servers changes again, and the rest is flat: subscriptions, handshakes, allocation.
+  threads in their run queues. The servers' loops spend a fifth of their time on the layouts of their 2,900 streams, each of which is updated about seven times (estimated from the profile), and the rest is flat: subscriptions, handshakes, allocation.
   Frames wait behind that work, because timers and the queue between servers have no priorities. The handshakes of the returning handsets are about half of the 365 extra core-seconds.
 - **The generators stall too**, so no run on these hosts was valid.
+
+The profiles also showed a stall of our own making. Every stream's update was due on the same two-second boundary, to save wake-ups, which took a gateway 27 ms in steady talk and 50 ms
+in the surge. A wake-up now updates at most 100 silent streams, and the others follow in rounds 4 ms apart.
 
 ### Tried without a clear gain
 
@@ -95,6 +98,18 @@ A shorter workload has the site's loss, its return and the surge in 40 s. One ru
 
 One datagram per 20 ms to each other server saved 3% of them, since an unsaturated server sends each peer only 69 per second. That comparison had half of the groups: our script
 let the next run create its groups on the previous run's servers.
+
+## The largest ring
+
+`largest_ring_connection.json` at f0f9a835, on 25 server hosts of eight vCPUs (before: six) and 25 generator hosts of four. One run; the checker did not finish in ten minutes.
+
+| Phase | Limit | 50% | 90% | Last | Compute | Send | Disk | Stolen | Idle | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 400,000 handsets connect (25 generator hosts) | 20 s, the ramp | 86 s | 97 s | 154 s | 2.7 | 1.9 | 0.2 | 0.6 | 1.9 | Not traced; 99% were registered after 100 s |
+| All restart (handsets) | 7 s | 38 s | 79 s | 97.6% within 120 s | 3.4 | 2.1 | 0.05 | 1.1 | 0.9 | Three generator hosts with the most steal started their handsets late |
+
+The limit is six handshakes of 0.6 ms for each handset, on 200 cores. **The restart was not "at once":** even the fastest generator host needed 77 s to start its handsets again, and a handset
+was connected 0.8 s after its own start at the median, and 8.2 s at p99. Earlier runs were not checked for that. At most 48 of the 12,000 replicas reported no majority at one time (before: 230).
 
 ## The storm
 
