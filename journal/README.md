@@ -79,7 +79,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [large-restore](large-restore.md) | A restore's repair waits for its other ranges, and large bodies travel in parts | |
 | [lost-ranges](lost-ranges.md) | No change precedes a restore, and a recovery keeps the state that it replaces | |
 | [presence](presence.md) | Who is listening is merged from subscriptions and registrations for each query | |
-| [dispatch](dispatch.md) | Profiles, broadcast groups and orders; designs of private calls and voice messages | |
+| [dispatch](dispatch.md) | Profiles, broadcast groups, orders and private calls | |
+| [voice-messages](voice-messages.md) | A message takes the next number of its group without a grant, and is then uploaded like a burst | |
 
 ## Transport and CPU cost
 
@@ -99,6 +100,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 |---|---|---|
 | [browser-failover](browser-failover.md) | A page keeps two gateways, numbers its own presses and alone releases the floor | [browser-gateway](browser-gateway.md), in part |
 | [page-link](page-link.md) | Of five transports, pages use an ordered stream over SRTP with fast repair | |
+| [page-playout](page-playout.md) | A page plays at the delay that its arrivals need | |
 | [browser-gateway](browser-gateway.md) | The gateway is the fan-out server of its own pages, and in a large ring pages move to their group's servers | |
 | [browser-state](browser-state.md) | One pure function derives what the page claims about a group | [page-visibility-and-notices](page-visibility-and-notices.md), in part |
 | [page-visibility-and-notices](page-visibility-and-notices.md) | An alarm counts as shown only when it is visible; notices store facts, not sentences | |
@@ -106,6 +108,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [sip-negotiation](sip-negotiation.md) | The RTP source port follows the SSRC, and each SDP stream is parsed alone | |
 | [floor-proxy](floor-proxy.md) | One queue of bursts serves every endpoint that knows no floor | |
 | [headless-radio](headless-radio.md) | The headless handset: half duplex by replay, one proxy per group, device failures | |
+| [mumble-gateway](mumble-gateway.md) | Mumble accounts are handsets, and their voice stays inside TLS | |
 | [sip-signaling](sip-signaling.md) | SIP transports, transactions and dialogs are our own, on sipgo's parser | |
 | [search](search.md) | Ranked search on the servers and the page; the console's API types are generated | |
 
@@ -149,3 +152,4 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [baseline](baseline.md) | The tag `baseline`, and the first comparison with it | |
 | [measurements](measurements.md) | Every series of runs on one machine, and the defects that each found | |
 | [full-scale](full-scale.md) | Every series of storm runs on separate machines, and what each taught | |
+| [time-breakdown](time-breakdown.md) | Where the time of the target, the storm and the largest ring goes, and what stands in the way | |
