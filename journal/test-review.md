@@ -306,3 +306,56 @@ Each of these tests failed when the essence of its fix was removed.
   without an earlier contact has no evidence, so the journal's two executions are indistinguishable. This part may become a limit.
 - **K16, `heard` and a new device's access: not confirmed.** The journal says "not tried", and gives no argument. Both compare two dates
   where only an order is needed, and tokens or a range's versions give an order without clocks. This part stays a known issue, and has no test.
+
+## Session 3
+
+A model that wrote none of the changes after `4f858a84` read them for safety, compatibility and leaks, and read each changed line of the tests.
+The capacity, relay and page-link changes were read only through their tests.
+
+### Open
+
+- **An emergency can wait longer since the grant commits at the seal** (`dc37a111`). The table has the cost. A leader that has never sent a grant could
+  return it to the queue at once, which needs an extension of `spec/grant.pml`. No emergency is refused.
+- `sim --seed 9101463` has a gap of 380 ms with only planned changes: an incident's first burst, a drain and a relay's departure. The cause is unknown.
+- The Mumble gateway sets `PlaysAtOnce` although it can queue 10 s of speech. It ignores `Frame.Lifetime` too, and its page says where P1 ends.
+  The setting is true for SIP, which sends each frame in its callback, and for the radio, which flushes its queue before `EventBurstEnded` returns.
+- `_fallback@SERVER` follows from a name. A cut-off server that keeps running after `replace-server` would grant beside its replacement.
+  This is from reading, and is now an assumption in the guarantees.
+- The API gives a dispatcher the private calls of any earlier handset with its name. A handset's own download starts at its enrollment.
+
+| An emergency press, ms after the previous release | 0 | 90 | 120 | 200 | 300 | 400 |
+|---|---|---|---|---|---|---|
+| Until its grant in ms, with `dc37a111` undone | 310 | 200 | 175 | 140 | 370 | 375 |
+| With it | 310 | 215 | 300 | 360 | 380 | 385 |
+| The queued handset has crashed, undone | 470 | 360 | 330 | 255 | 180 | 3,580 |
+| The same, with it | 470 | 375 | 3,630 | 3,550 | 3,450 | 3,350 |
+
+Each figure is one simulated run of the small group with seed 7. An emergency always waited for the lease of a crashed grantee; that period now starts about 280 ms earlier.
+
+### Fixed
+
+| Finding | Test, which failed before |
+|---|---|
+| A drained server of version 3 that returned was given a range with voice messages, whose floors it cannot read | `TestOutdatedServerGetsNoReplicaOfARangeWithAVoiceMessage` |
+| The backup of such a range did not require version 4, so only some replicas of a mixed overlay could have imported it | `TestExportWithAVoiceMessageRequiresVersion4` |
+| A group's status lacked the check for private calls, and has the tree while there is no majority | `TestPrivateCallIsOpenOnlyToItsMembersAndOperators`, which checks only the refusal |
+
+A wrong guess: `searchVisible` can exceed its limit and end at a hidden call's cursor, but `export.SearchPage` replaces both. A test of four limits passed without a change.
+No release accepts a name that starts with `_`, so no stored group has the name of a call or a fallback group. The commands for calls, longer lifetimes and voice messages wait for version 4.
+
+### Changed tests
+
+| Test | Finding | Result |
+|---|---|---|
+| K25, now `TestQualityNamesTheBurstsThatAFailedRegistrarMayHaveCounted` | It accepted any excess. The total still counts that report twice, and a metric bounds it | Exactly one burst too many |
+| `TestFallbackCommands` | It lost "needs no recovery" and "did not answer", which no other test had for `recover` | Both again, on a site of two servers |
+| `stalls.test.ts`, "Release and press" | The count of frames is as strict. It no longer requires a complete recording while the next press is down | Accepted |
+| The datagram budget | 5.8 became 4.2 + 1.0 + 1.0, against a measured 5.76. The sum is looser, the total of 128 is the same, and no commit explains the growth | Accepted as a raised budget |
+| seeds-13 | The limit fell from 15 to 6 of 300, but the remaining issue has no expected failure | Accepted |
+| `mixer.test.ts` | The longest pause is 180 instead of 160 ms, in four cases instead of one | Looser, and within the 200 ms of P4 |
+| The clean link of `pagelink` | Exact counts became intervals, around a fifth of the page's datagrams | Follows the protocol |
+| Four browser tests of a press without coverage | They expect a voice message. That of the stalled downlink reads the display instead of the microphone | Follows the feature |
+| The checker's erased acknowledgements, `heard` after a step of the clocks, and fallback with five sites | Each excuses less | Stricter |
+
+`duplicates` found imports, generated code and declarations, and no logic to merge.
+Of 2,400 new random seeds, two failed: 9101463, and 500101562, which is the known gap of an addition while a listener cannot reach a replica.
