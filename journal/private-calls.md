@@ -1,0 +1,57 @@
+# Private calls
+
+Session 3.
+
+## Open
+
+- Emulated pages neither make nor take calls, so only the browser tests cover a page's calls.
+- SIP callers and Go handsets of dcdc0b6 take no calls. Their caller is told that they were not reached.
+- A handset's record lists its latest 32 peers. An older missed call is found only through its recording.
+- A Go handset reports only the missed calls of its present run.
+- For a page, "reached" is its gateway's statement: the gateway has joined the call, and the page last reported its sound as on.
+- Below 480 px, an open alarm's row has no call button.
+- A location entry that arrives after its call's expiry stays until the range's next expiry.
+- Two of 300 random seeds failed in standing groups: 500000523 (`planned_gap`, not analysed) and 500000586 (`heard` counts only one run of a restarted handset).
+- Like every browser test that needs live audio, the first of `private_calls.test.ts` fails on a starved machine. It passed 28 of 28 times on two cores.
+  With three copies on them, the talker's page reported "Not going out live" and lost its connection.
+
+## Design
+
+A call is a group of two, named `_call-A~B` after the sorted handsets, so floors, recording, receipts and `heard` apply unchanged.
+
+| Option | Verdict |
+|---|---|
+| An incident with an expiry | Rejected without building: it leaves a tombstone and an audit entry per member, and every listing would have to skip it |
+| One line group per caller, whose members change | Rejected without building: the previous callee could hear the next call until its removal had arrived |
+| **One group per pair, stored apart from the groups** | Its members never change, two callers race for one floor, and a repeated call finds its recordings |
+
+Any server reads both records, checks the policy, and stores the call and both lists of recent calls in parallel. It sends the notice at
+the same time, through the callee's registrars, and on a repetition also through the replicas of the callee's groups.
+One log entry per range removes the directory's, the floor's and the location index's state of all expired calls. It raises the range's
+minimum token, so a later call's tokens exceed an earlier one's; `spec/expiry.pml` models that.
+
+## Measurements
+
+In simulation, with `--parallel-sites --stub-cryptography`:
+
+| Workload and seed | Version | Failed calls | Call to ear p50, p99, ms |
+|---|---|---|---|
+| `storm_dispatch`, 9000101 | The registrar's acknowledgement counts as reached | 3 of 450 | 534, 1,137 |
+| The same | The callee confirms after it has joined | 0 of 450 | 604, 1,142 |
+| 1,500 handsets, 40 calls per second and the storm's faults, 9000102 | The same | 0 of 2,401 | 609, 898 |
+| The same | The notice is sent while the call is stored | 0 of 2,401 | 571, 971 |
+| The same | **And two attempts per server** | 0 of 2,401 | 572, 847 |
+
+The second row missed 14 of 94,942 pairs without a violation. After 400 calls at 200 per second and their retention, a scenario test finds no state.
+
+In a rolling upgrade of three real servers from dcdc0b6, a call was refused with its reason until the last was upgraded, then worked,
+and was refused again after one server's rollback.
+
+## What failed
+
+- **The registrar's acknowledgement is no proof that the callee hears.** A dead registrar also left calls unreached.
+- A receipt that preceded the callee's join cost seed 500000400 the first 1.76 s.
+- The floor first compared wall clocks to decide whether a call still takes presses, and seeds with clock steps failed. It now uses monotonic time.
+- An import first kept later calls only when it was a corrected one, which failed 14 recovery seeds.
+- A server that had not joined the cluster yet answered that an upgrade was pending.
+- `ringtalk bench` had never created a workload's broadcast groups, and the history's validation refused orders. Both are fixed.
