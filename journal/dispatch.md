@@ -4,8 +4,9 @@ Session 2.
 
 ## Still open
 
-- The last two sections are the first designs of private calls and [voice messages](voice-messages.md), which session 3 built.
-- A SIP caller follows no profile, hears no broadcast and cannot answer an order: each call is bound to one group.
+- [Private calls](private-calls.md) and [voice messages](voice-messages.md) have their own lists. The last section is the first design of the latter.
+- A SIP caller follows no home or scan group and cannot answer an order. An MCPTT console gets no Floor Taken for a broadcast that it has not dialed.
+  Of two broadcasts at once a call hears the first, even if the second is an emergency.
 - A member that neither selects nor scans a group gets no notice of its orders. The talker sees it as missing.
 - An order in a group whose recording is off has no receipts, because reports take the group's retention.
 - An order's status reads no joins, so a silent member is "no report", not "offline". `heard` has the reason after 15 s.
@@ -14,7 +15,6 @@ Session 2.
 - Emulated pages report orders, but give and acknowledge none. The simulator and the generator have no scan, so there a broadcast
   group is a large standing group with preferred admission, whose setting must reach every member. Only `BenchmarkAllCallOrder`,
   `TestRandomProfilesAndChoicesKeepTheAssignment` and the browser tests cover scan.
-- `BenchmarkAllCallOrder` and `storm_dispatch.json` have not run on real processes on a quiet machine.
 - `roster import` through a server of dcdc0b6 refuses a profile only as `unknown field "profile"`.
 
 ## Problem
@@ -81,25 +81,14 @@ Afterwards the handsets of dcdc0b6 heard an order and were counted.
 - The first benchmark ran 2,000 handsets on one `client.Loop`. That loop was saturated, and no press was granted. Ten loops work.
 - `listGroups` first dropped empty names to skip an absent home group, and so accepted an empty name in the scan list.
 
-## Design: private calls
+## Session 3
 
-The hard part is "200 new calls per second leave no state". Today a deleted group leaves a `FloorState` and a `GroupLocation` for good, a closed incarnation
-for its retention, and a tombstone in each member's record for a day. Build the removal first, with a test that compares snapshot sizes.
+On 32 idle cores, all 2,000 handsets of `BenchmarkAllCallOrder` played the order whole in three runs, and the totals took 1,072, 1,095 and 1,073 ms.
+The code was not changed for it, so the 1,865 above probably came from the busy machine.
 
-1. **Name.** Derive it from the two sorted handset names, with a comma, which no group's name can have. Two callers then race for one floor, and a repeated
-   call finds its recordings. Names have 128 bytes and the page's frame header allows 255, so hash longer pairs. `ValidateName` guards every read path, and needs an exception.
-2. **Creation.** A handset request to any server proposes a `GroupChange` with `expires_at`. The server checks the policy; the press is repeated meanwhile.
-   The path to the first word is the creation, the outbox, the profile push, the subscription and the grant. An incident takes 160 ms after its commit in simulation.
-   Give the caller its tone only when the callee has subscribed or after 700 ms, or else the first word expires.
-3. **Policy.** One overlay setting, distributed like `DefaultRetention`: `off`, `dispatchers` (the default: one side is a dispatcher), `shared_group` or `anyone`.
-   "Call my dispatcher" needs a `dispatcher` field in the profile.
-4. **Handset.** The call is an `Assignment` with a flag, so it arrives in `Selection.Assigned`, and ranks with orders. The callee's 10 s are the read-back's mechanism with
-   another timeout: generalize `readBack` in Go and `HeardOrders.findAwaitedReadBack` on the page. A missed call is a missed burst of a group that has ended, as for a closed incident.
-   Only the last eight ended assignments are sent, which calls would exhaust.
-5. **Expiry.** The range's leader deletes groups that have been idle for a minute, many in one command, and writes no audit entry per member. A new floor command
-   deletes the `FloorState` after the retention, and raises a minimum token in `FloorSnapshot`; extend `spec/` first. Ticket keys derive from the range's root key, so late uploads still verify.
-   The location index needs a removal command too.
-6. **Exclusions.** Rosters, `group list`, search and incidents' selectors must skip calls. Decide whether every dispatcher may replay them, as they may all other recordings.
+A SIP account joins its broadcast groups while it has a call. Every call hears a broadcast, because each may be a separate radio channel,
+unless one has dialed that group, which spares a console the copies. The handset's scan cannot choose, because all calls share one handset,
+so each bridge ranks its frames: its group's emergency, a broadcast, and then its group.
 
 ## Design: voice messages
 

@@ -4,6 +4,7 @@ Session 3.
 
 ## Open
 
+- **The first word took 1,121 ms at p99 in one of four runs of `storm_dispatch`,** against a target of 1 s. The median of about 640 ms leaves little room for a failover.
 - Emulated pages neither make nor take calls, so only the browser tests cover a page's calls.
 - SIP callers and Go handsets of dcdc0b6 take no calls. Their caller is told that they were not reached.
 - A handset's record lists its latest 32 peers. An older missed call is found only through its recording.
@@ -12,8 +13,8 @@ Session 3.
 - Below 480 px, an open alarm's row has no call button.
 - A location entry that arrives after its call's expiry stays until the range's next expiry.
 - Two of 300 random seeds failed in standing groups: 500000523 (`planned_gap`, not analysed) and 500000586 (`heard` counts only one run of a restarted handset).
-- Like every browser test that needs live audio, the first of `private_calls.test.ts` fails on a starved machine. It passed 28 of 28 times on two cores.
-  With three copies on them, the talker's page reported "Not going out live" and lost its connection.
+- Like every browser test that needs live audio, the first of `private_calls.test.ts` fails on a starved machine. A copy of its steps passed 28 of 28 times on two cores.
+  With three copies at once, the talker's page reported "Not going out live" and lost its connection.
 
 ## Design
 
@@ -43,6 +44,19 @@ In simulation, with `--parallel-sites --stub-cryptography`:
 | The same | **And two attempts per server** | 0 of 2,401 | 572, 847 |
 
 The second row missed 14 of 94,942 pairs without a violation. After 400 calls at 200 per second and their retention, a scenario test finds no state.
+
+On real processes with 32 idle cores (`71249db4` and `62b6d93b`), no run had a violation or a failed call:
+
+| Workload and seed | Missed pairs | Calls | Call to ear p50, p99, max, ms | vCPU wait, s |
+|---|---|---|---|---|
+| `storm_dispatch`, 4411 | 14 of 97,921 | 551 | 648, 832, 1,276 | 0.9 |
+| 4412 | 1 of 87,911 | 464 | 640, 912, 1,390 | 1.4 |
+| 4414 | 11 of 90,355 | 479 | 642, 914, 1,234 | 2.7 |
+| 4416 | 2 of 94,361 | 476 | 646, 1,121, 1,398 | 3.4 |
+| 20 s of 200 calls and 20 other presses per second, without faults or large groups, 4415 | 0 of 17,565 | 4,072 | 658, 880, 1,085 | 3.3 |
+
+A run on 13 cores of a machine with a load average above 100 (seed 4401) missed 99.4% and was invalid: its generator lagged by 947 ms at p99.
+Six servers and 300 handsets on two cores (4402) missed none of 1,738 pairs through a drain and a crash, with a p99 of 916 ms in 288 calls.
 
 In a rolling upgrade of three real servers from dcdc0b6, a call was refused with its reason until the last was upgraded, then worked,
 and was refused again after one server's rollback.
