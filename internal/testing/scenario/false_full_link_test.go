@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/network/netem"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -20,5 +19,5 @@ func TestLightLossAfterARestartDoesNotCountAsAFullLink(t *testing.T) {
 	f.InjectServerFault(sim.ActionRestart, server).EndAfter(4 * time.Second)
 	f.RunFor(4100 * time.Millisecond)
 	isLinkFull := f.WaitUntil(server.Node.Admission.IsLinkFull, 8*time.Second)
-	knownissue.ExpectFailure(t, "seeds-7", func(t knownissue.T) { assert.False(t, isLinkFull) })
+	assert.False(t, isLinkFull)
 }
