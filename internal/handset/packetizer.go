@@ -20,6 +20,8 @@ const (
 	shortRampFrameCount = 12
 	// repairReserve covers the jitter of a frame and of its repair, and the time to notice the loss.
 	repairReserve = 120 * time.Millisecond
+	// busyRepairReserve replaces it where small batches would cost presses.
+	busyRepairReserve = repairReserve - 2*wire.FrameDuration
 	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
 	// talker on a fast link has that time anyway.
 	relayFramesPerDatagram = 2
@@ -43,10 +45,14 @@ func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
 
 func (c *call) selectSteadyFramesPerDatagram() uint8 {
 	roundTrip, _ := c.uplink.GetRoundTripRange()
+	lacksRelays, reserve := c.uplink.LacksRelays(), repairReserve
+	if lacksRelays {
+		reserve = busyRepairReserve
+	}
 	switch configured := c.handset.config.FramesPerDatagram; {
 	case configured == 0 && c.handset.link.IsStalled():
 		return steadyFramesPerDatagram // Smaller batches would lengthen the link's queue.
-	case c.subscription.Route().GetUsesRelays() && roundTrip > wire.FrameDuration && configured != 1:
+	case c.subscription.Route().GetUsesRelays() && !lacksRelays && roundTrip > wire.FrameDuration && configured != 1:
 		return relayFramesPerDatagram
 	case configured != 0:
 		return uint8(configured)
@@ -56,6 +62,6 @@ func (c *call) selectSteadyFramesPerDatagram() uint8 {
 		return slowPageFramesPerDatagram
 	}
 	transitTime, repairTime := c.uplink.EstimateWorstListener()
-	slack := subscription.PlayoutDeadline - transitTime - repairTime - repairReserve
+	slack := subscription.PlayoutDeadline - transitTime - repairTime - reserve
 	return uint8(min(max(1+int(slack/wire.FrameDuration), minFramesPerDatagram), steadyFramesPerDatagram))
 }

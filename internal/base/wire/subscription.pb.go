@@ -423,6 +423,8 @@ type SubscribeReply struct {
 	IsLinkFull bool `protobuf:"varint,15,opt,name=is_link_full,json=isLinkFull,proto3" json:"is_link_full,omitempty"`
 	// The parent lacks the capacity for the single frames with which a burst would otherwise start.
 	NeedsLargeBatches bool `protobuf:"varint,60,opt,name=needs_large_batches,json=needsLargeBatches,proto3" json:"needs_large_batches,omitempty"`
+	// The group uses relays, but they carry few of the parent's listeners, and the parent is busy or a burst is costly for it.
+	LacksRelays bool `protobuf:"varint,61,opt,name=lacks_relays,json=lacksRelays,proto3" json:"lacks_relays,omitempty"`
 	// By how much an overload of the servers delays answers, or zero. Requests for which no user waits allow for it.
 	LatenessMs uint32 `protobuf:"varint,50,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
 	// The parent's Unix time minus its monotonic clock. Set only on a session with a long round trip.
@@ -571,6 +573,13 @@ func (x *SubscribeReply) GetIsLinkFull() bool {
 func (x *SubscribeReply) GetNeedsLargeBatches() bool {
 	if x != nil {
 		return x.NeedsLargeBatches
+	}
+	return false
+}
+
+func (x *SubscribeReply) GetLacksRelays() bool {
+	if x != nil {
+		return x.LacksRelays
 	}
 	return false
 }
@@ -1145,7 +1154,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xc5\x06\n" +
+	"usesRelays\"\xe8\x06\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1165,7 +1174,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\ais_busy\x18\x0e \x01(\bR\x06isBusy\x12 \n" +
 	"\fis_link_full\x18\x0f \x01(\bR\n" +
 	"isLinkFull\x12.\n" +
-	"\x13needs_large_batches\x18< \x01(\bR\x11needsLargeBatches\x12\x1f\n" +
+	"\x13needs_large_batches\x18< \x01(\bR\x11needsLargeBatches\x12!\n" +
+	"\flacks_relays\x18= \x01(\bR\vlacksRelays\x12\x1f\n" +
 	"\vlateness_ms\x182 \x01(\rR\n" +
 	"latenessMs\x12/\n" +
 	"\x14wall_clock_offset_ns\x18\r \x01(\x03R\x11wallClockOffsetNs\x120\n" +

@@ -29,6 +29,11 @@ const (
 	// with each rejection, up to maxSuspensionDoublings times.
 	relaySuspension        = time.Second
 	maxSuspensionDoublings = 6
+	// Relays need batches of half the size, which doubles the datagrams of all other listeners. On a busy server they
+	// must carry minRelayShare of the listeners for that (journal/capacity-weights.md).
+	minRelayShare = 0.25
+	// The start of a burst that takes costlyBurstLoad of the capacity brings an idle server near its limit.
+	costlyBurstLoad = 0.25
 )
 
 // relayState is a subscriber's part in the relay tree, which has one level.
@@ -120,6 +125,22 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 		child.relay, offered.children = offered, append(offered.children, child)
 		child.tagKey, child.traversal.offerCount, offered.traversal.isReached = child.session.GetTagKey(), 0, true
 	}
+}
+
+// assessRelays sets lacksRelays. Pages repair later than handsets, so a server that has some keeps the small batches.
+func (t *stream) assessRelays() {
+	if t.lacksRelays = false; !t.layout.usesRelays || t.local != nil {
+		return
+	}
+	var relayedCount, listenerCount float64
+	for _, child := range t.subscribers {
+		if !child.isServer && child.mode == subscription.ModeAll {
+			relayedCount, listenerCount = relayedCount+float64(len(child.children)), listenerCount+1
+		}
+	}
+	capacity := t.service.load.Stats().Capacity
+	isCostly := capacity > 0 && datagramsPerDelegatedListener*listenerCount >= costlyBurstLoad*capacity
+	t.lacksRelays = relayedCount < minRelayShare*listenerCount && (isCostly || t.service.load.IsBusy())
 }
 
 // offerRelays invites directly served listeners to the relays that have capacity.

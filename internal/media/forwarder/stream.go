@@ -41,6 +41,8 @@ type stream struct {
 	burst       burstState
 	end         endState
 	nacks       nackTally
+	// lacksRelays is the field of wire.SubscribeReply.
+	lacksRelays bool
 	// local is nil without a local subscriber.
 	local *localFeed
 
@@ -158,6 +160,7 @@ func (t *stream) update() {
 	t.updateUpstream()
 	t.admitSubscribers()
 	t.offerRelays()
+	t.assessRelays()
 	if len(t.subscribers) > 0 || t.upstream != nil || t.needsEndState(now) {
 		return
 	}

@@ -73,6 +73,7 @@ type parentReport struct {
 	isSelfAssigned    bool
 	mayBeCutOff       bool
 	needsLargeBatches bool
+	lacksRelays       bool
 	// isCold says that some listeners may not have subscribed to this replica. It expects them by warmAt.
 	isCold bool
 	warmAt clock.Time

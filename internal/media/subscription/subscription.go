@@ -232,7 +232,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		bootID: reply.BootId, observedAddress: reply.ObservedAddress, mayBeCutOff: reply.MayBeCutOff,
 		isSelfAssigned: reply.Route.GetDelegated() && hasParent(reply.Route, server),
 		isCold:         reply.WarmUpMs > 0, needsLargeBatches: reply.NeedsLargeBatches || reply.IsBusy,
-		warmAt: now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond),
+		warmAt: now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond), lacksRelays: reply.LacksRelays,
 	}
 	parent.ReportHost(time.Duration(reply.StallMs)*time.Millisecond, reply.IsBusy)
 	parent.ReportLink(reply.IsLinkFull)

@@ -243,6 +243,11 @@ func (u Uplink) HasFullLink() bool {
 	return slices.ContainsFunc(u.subscription.parents, (*parent).HasFullLink)
 }
 
+// LacksRelays reports whether a busy parent gains less from its relays than it would from full batches.
+func (u Uplink) LacksRelays() bool {
+	return slices.ContainsFunc(u.subscription.parents, func(target *parent) bool { return target.report.lacksRelays })
+}
+
 // NeedsLargeBatches reports whether the datagrams of small batches might overload a parent.
 func (u Uplink) NeedsLargeBatches() bool {
 	return u.subscription.config.Link.IsCongested() || slices.ContainsFunc(u.subscription.parents, func(target *parent) bool {

@@ -40,19 +40,6 @@ func TestMassConnectionOnSharedCoresCostsNoAudio(t *testing.T) {
 	knownissue.ExpectFailure(t, "surge-2", func(t knownissue.T) { assert.GreaterOrEqual(t, int(f.members[1].PlayedFrames), 190) })
 }
 
-// runIncidentOnSlowLinks runs an incident whose listeners have 40 ms of delay each way.
-func runIncidentOnSlowLinks(t *testing.T, packetRate int) *checker.Report {
-	report := runWorkload(t, parseWorkload(t, `{"name": "relays", "seed": %d, "duration_s": 16, "finish_s": 3,
-		"servers": 3, "sites": 3, "handsets": 200, "relay_fraction": 0.1, "server_packets_per_s": %d,
-		"groups": {"count": 5, "min_size": 5, "max_size": 10}, "talk": {"burst_ms_median": 3000, "burst_ms_p99": 6000},
-		"network": {"handset_delay_ms": 40, "handset_jitter_ms": 18, "site_delay_ms": 17},
-		"incidents": [{"at_s": 1, "members": 190, "join_window_s": 1, "requests_per_s": 0.5}]}`,
-		*defaultSeed, packetRate), nil)
-	require.Positive(t, report.Incident.Grants)
-	return report
-}
-
-func TestRelaysCarryAnIncidentOnSlowLinks(t *testing.T) {
-	share := runIncidentOnSlowLinks(t, 5000).RelayShare
-	knownissue.ExpectFailure(t, "relay-1", func(t knownissue.T) { assert.GreaterOrEqual(t, share, 0.3) })
+func expectRelaysToCarryNothing(t *testing.T, report *checker.Report) {
+	knownissue.ExpectFailure(t, "relay-1", func(t knownissue.T) { assert.GreaterOrEqual(t, report.RelayShare, 0.3) })
 }

@@ -179,3 +179,23 @@ func TestServerOnALimitedLinkHasNoWeightBeforeAnyIncident(t *testing.T) {
 	member, _ := ring.GetMember(limited.ID)
 	assert.Zero(t, ring.GetWeight(member.Capacity))
 }
+
+// At this delay no listener takes a relay.
+func TestBusyServersWithoutRelayedListenersGetLargerBatches(t *testing.T) {
+	sentCounts := map[sim.Phase]uint64{}
+	countSent := func(cluster *sim.Cluster, phase sim.Phase) {
+		sentCounts[phase] = sumServerCounts(cluster, func(server *sim.Server) uint64 { return server.Node.Endpoint.Stats().DatagramsSent })
+	}
+	report := runWorkload(t, parseWorkload(t, `{"name": "relays", "seed": %d, "duration_s": 24, "finish_s": 3,
+		"servers": 3, "sites": 3, "handsets": 200, "relay_fraction": 0.1, "server_packets_per_s": 5000,
+		"groups": {"count": 5, "min_size": 5, "max_size": 10}, "talk": {"burst_ms_median": 3000, "burst_ms_p99": 6000},
+		"network": {"handset_delay_ms": 40, "handset_jitter_ms": 18, "site_delay_ms": 17},
+		"incidents": [{"at_s": 1, "members": 190, "join_window_s": 1, "requests_per_s": 0.5}]}`, *defaultSeed), countSent)
+	require.Positive(t, report.Incident.Grants)
+	// Batches of two frames alone would take 0.5.
+	datagramsPerFrame := float64(sentCounts[sim.PhaseCheck]-sentCounts[sim.PhaseLoad]) / float64(report.ListenerFrames)
+	assert.Less(t, datagramsPerFrame, 0.5)
+	assert.Zero(t, report.Refusals["overloaded"])
+	assert.Zero(t, report.CountViolations(), report.FormatSummary())
+	expectRelaysToCarryNothing(t, report)
+}
