@@ -1,19 +1,72 @@
 # Capacity weights, link retests, and lateness that is taken for loss
 
-Session 2 continues session 1, whose work starts at "Problem".
+The newest session is first. That of session 1 starts at "Problem".
 
 ## Still open
 
-- **On real limited links, 0.06 to 2.3% of the pairs are missed**; the target is 0.1%, and the control missed none. The cause was not traced. Trains
-  run only up to the rate that a server's sessions need, so listeners may join before the limit is known. One of the three servers had not found it after 30 s.
-- **Relays still carry nothing at 40 ms of handset delay.** The attempt below is the commit "Offer relays without the repair margin when a server
-  lacks room", which the next one reverts. Its scenario test fails. Untried: earlier batches in each bundle instead of NACKs.
-- **A congestion of 3 s on a quarter of the servers still costs** 3.2% of the pairs, two `no_quorum` and 3.5% of the standing presses (one seed, before
-  small groups avoided shedding replicas). Leadership ignores the weights.
+- **Relays still carry nothing at 40 ms of handset delay** (relay-1). Full batches save more there, and a busy server now asks for those. Admission still
+  reserves the cost of small batches, and a server with pages never asks, because that was not measured.
+- **A limit that falls costs the bursts in progress** (capacity-1). A congestion of 3 s on 3 of 30 servers cost 0.35% of the pairs and no press (one seed, unchanged
+  code). The estimates were right 2 to 2.75 s after it, and the published capacities after 4.5 to 6.5 s. A limit that falls below `minCongestedRate` is noticed only by chance.
+- **Leadership ignores the weights.** One of 136 incident presses beside limited links got `no_quorum` in the simulator; the cause was not traced.
 - **Moving listeners disturbs a burst on nearly full servers.** While their server is late they also activate their standbys. With two incidents of
   half a server each, one of four seeds had a refusal and one missed 2.8%. Pages do not follow a weight at all, although `canRedistribute` assumes it.
-- **K52, K93, fix-130 and seeds-7 are open.** fix-130 fell from about 100 violations per seed to about 25 with the ledger. seeds-7 comes from
-  `takeSample`, which takes `mayOverflow` for a full link during a warm-up.
+- **K52, K93 and fix-130 are open**, and nothing was tried in session 3.
+
+## Session 3
+
+### Why limited links still lost audio
+
+Logs of every train, first on real processes and then in the simulator with links that are limited from the start, showed that the limit was found too late:
+
+1. A server sent trains only once it had subscribers, and a starved one postponed them by up to 2 minutes. By then the incident had filled the link, and no echo was prompt.
+2. Datagrams that the link had dropped counted as carried. One real server took its link of 1,500 packets/s for one of 2,339.
+3. A train behind a draining queue gave 3,200. Every later train overflowed the queue and lost its marker, and **a lost train counted for nothing**. That was the server
+   which had not found its limit after 30 s. The next attempt could also replace a train whose echo was still due.
+4. Without an incident nobody announced a capacity, so there was no median, and a small group's burst was on the slow replica when the incident's joins filled it.
+
+The workload has 30 servers, 420 handsets, an incident of 400, and three links of 1,500 packets/s.
+
+| Simulated, cumulative | Seeds | Pairs missed, % |
+|---|---|---|
+| Before | 2 to 5 | 0.21, 1.10, 1.22, 0.17 |
+| Trains from the start, for 128 further sessions; only lossless samples prove a rate | 2 to 5 | 0, 0.17, 1.39, 0 |
+| A lost train halves a rate that is no limit yet | 2 to 7 | 0.04, 0.82, 0.92, 0, 0, 0 |
+| A limited server announces, and a few fast ones raise the median | 3, 4, and the new 8 to 11 | All 0, with one violation |
+
+Real processes, on three cores of a loaded machine, then missed 0, 0.012 and 0.014% (seeds 2 to 4) and refused no press for load. Before, one run on eleven cores missed 0.50%, and an
+invalid one on three cores 7.6%.
+
+- Counting the 128 sessions in `callRate` too disabled the guard against jitter, and gave false limits in two of four seeds.
+- Timing a train between two markers was rejected without a run: on a link whose directions share a queue, the first echo waits behind the train.
+- The trains give neighbors idle sessions, which uncovered a bug: a controller never probed a proxy to which it had one, and so never answered through a follower.
+- **seeds-7** is fixed. Loss during a warm-up means a full link only if the link has a known limit. Comparing the rate with the proven one instead still failed 1 seed of 12.
+
+### Relays at 40 ms, second attempt
+
+Three servers with room, an incident of 440, 1% loss in runs of three, one seed. The first attempt lost its saving to the children's NACKs, so this one removes their causes.
+
+| Variant | Relay share | Datagrams per listener-frame | Missed |
+|---|---|---|---|
+| Unchanged: no relays, batches of two frames | 0 | 0.753 | 0 |
+| No repair margin | 0.33 | 1.110 | 0.06% |
+| Also the jitter allowance for children, and no direct delivery after a NACK | 0.69 | 0.818 | 0.43% |
+| Also each batch twice from the relay, interleaved, which halves its children | 0.38 | 0.736 | 0 |
+| Also the answer to a relay's NACK sent to its children | 0.37 | 0.709 | 0 |
+| No relays, batches of three frames | 0 | 0.587 | 0 |
+| **No relays, batches of four frames** | 0 | **0.497** | 0 |
+
+The fifth row reaches the share of 30%, but saves 6%, and costs relays twice the uplink per child. A relay takes 98 ms of the deadline to save the datagrams of a third of the listeners;
+two more frames per batch take 40 ms and save half of those of all. Talkers were halving their batches for relays that nobody used. So the relay variants are not in the tree, and
+`lacks_relays` ends the small batches. Earlier frames in each bundle were rejected by calculation: only two further batches are in time, and 44% of the runs are longer.
+
+| Servers that lack room, seeds 44 to 49 | Incident presses refused, of 111 | Pairs missed, % | Of admitted bursts, % | Violations |
+|---|---|---|---|---|
+| 3 of 12,000 datagrams/s: batches of two, three, four | 1, 0, 0 | 3.1, 1.4, 1.0 | 0.10, 0.13, 0.18 | 5, 3, 6 |
+| 3 of 9,000 | 32, 21, 7 | 39, 35, 19 | 3.5, 5.2, 4.1 | 56, 99, 67 |
+| 9 of 4,500 | 17, 8, 9 | 26, 14, 13 | 2.5, 1.9, 2.3 | 49, 28, 31 |
+
+Four frames halve the missed pairs, and cost the admitted bursts a little. A first rule asked for them from a measured load of 0.4 on, which they then ended themselves.
 
 ## Session 2
 

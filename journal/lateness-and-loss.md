@@ -11,13 +11,34 @@ Session 2. This amends [repair-policy.md](repair-policy.md) and [stalling-links.
   Without any repair an earlier version still had five per run: each stall costs two or three frames more than the oracle (the deadline of 385 ms, and the wait for a batch),
   and a long burst meets several. Untried: a talker that sends only probes during a stall, and its newest frames afterwards. That would beat the oracle's queue. But a talker cannot
   tell a stall of its uplink from one of its downlink, so the server would have to say that it hears nothing.
-- **K103 is smaller, not fixed.** Unannounced queues multiply the traffic by 1.8 to 3.2 in their first 4 s (up to 4.5 before), and then by 1.2 to 2.8. The first silence gets a full train,
+- **K103 is smaller, not fixed.** Unannounced queues multiply the traffic by 2.0 on average in their first 4 s, and by up to 2.9. The first silence gets a full train,
   which `TestLastRepairRoundsReachEveryReplica` requires of a link without a history.
 - **K104 is open.** A listener sends about 4.5 NACKs per burst against 2.1, and 89 datagrams in the stall test against 60; its bytes are within the limit now. Most NACKs follow a loss on the
   *talker's* link. Untried: the server answers a NACK for frames that it lacks, so that no train follows. That answer arrives about when the final phase begins, so it may have to be unsolicited.
   The third part of K104 asks for *more* NACKs at the other replicas, for which no link model shows a need.
 - **The evidence on a link has one owner, a server's statements do not quite.** `HasFullLink`, `HasBacklog` and `IsLoaded` are still read in `subscription`, `exchange` and `floor_request.go`.
 - A server learns that a listener's link queues only from its Subscribe, up to 12 s late.
+
+## Session 3: a NACK that many listeners send
+
+Behind an unannounced queue, a NACK that has crossed its frame looks like a loss to the server, and got nine probes on average. But listeners lose datagrams independently. Once more than
+three of them, and an eighth, have requested one frame, the others get one copy and no train.
+
+| | Without | With |
+|---|---|---|
+| Traffic in the first 4 s of queues: mean and maximum, of 300 and 120 seeds | 2.29, 4.07 | 2.01, 2.91 |
+| loss_runs, seeds 64 to 69: datagrams; missed; violations | 2.68; 0.23%; 4 | 2.54; 0.35%; 5 |
+| busy_stalls, the same seeds: missed; refusals | 16.5%; 416 | 14.2%; 322 |
+
+Single seeds of loss_runs miss 0.03 to 0.8%, so six do not settle whether the rule costs audio there. The next table has this rule together with the session's changes to trains and
+reconnections. All but busy_stalls are reduced to 400 or 600 handsets.
+
+| Seeds 61 to 63 | Missed, before and after, % | Violations |
+|---|---|---|
+| delay_spikes | 0.023, 0.022 | 0, 0 |
+| storm_cellular | 0.13, 0.11 | 0, 0 |
+| lte_trace | 11.9, 12.3 | 6, 5 |
+| busy_stalls, seeds 61 to 69 | 15.5, 15.1 | 0, **1**: one listener lost 12 frames before the stalls began; not traced |
 
 ## Problem
 

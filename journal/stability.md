@@ -1,20 +1,79 @@
 # Stability: a ring must recover from an overload
 
-Session 1.
+The newest session is first. That of session 1 starts at "Problem".
 
 ## Still open
 
-- **400,000 handsets that restart together need about 150 s**, not 120; see [the largest ring](#the-largest-ring). Servers then still send six times their idle pings.
-  Untraced, but seen in the profiles: `majority.Checker.Contact` calls every server, and provisioning gives each server a session with nearly all.
-- **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated) the 99th percentile of `reconnect_ms` is 24 s, and was 14 s at dcdc0b6.
-- **`collapse.py` needs its three runs of each kind on a quiet machine.** With the final code on a shared one, handsets that stay needed 20 and 10 s, and stopped ones with hogs 9 s.
-  Before the changes for the largest ring, on cores that other work shared, they needed 98 s.
-- **Overload seeds:** 2 of the first 10 fail. In 2000000001 a frame plays 416 ms after its capture, probably through a clock estimate from a handshake
-  that waited (handshake-1). 2000000006 loses 13 frames after the 30 s. Together they have 7 late reconnections. Neither was traced.
-- **K14, K55 and audio during a mass connection** are unchanged; nothing was tried. **K24** fell from 20 refusals in six seeds to 2.
+- **Whether 400,000 handsets that restart together now need under 120 s is not measured here.** They needed 150 s; see [the largest ring](#the-largest-ring).
+- **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated) the 99th percentile of `reconnect_ms` is 23.2 to 24.0 s. It was 14 s at dcdc0b6, and 24 s before
+  session 3, both without the cost of abandoned handshakes.
+- **`collapse.py` with handsets that stay needed 45 s in one of three runs**, on a host that withheld its cores.
+- **`target_small.json` without pages has violations**, and only one valid run of the present code. The three of that run were not traced.
+- **Overload seeds:** 1 of the first 11 fails. In 2000000009 two frames play 413 ms after their capture, probably through a clock estimate from a handshake
+  that waited (handshake-1). It was not traced.
+- **K14, K24, K55 and audio during a mass connection (surge-2)** are unchanged; nothing was tried.
 - Handsets of dcdc0b6 are never redirected and ignore the reported lateness, so only the servers' changes protect against their surge. That was not measured.
 - Run-queue load does not lower the capacity; see the wrong turns. The checker does not test the second half of P9.
 - Two things still grow with the ring, by reading: an alarm hub has a subscriber for each server of its site, and range 0 announces a revocation to every server.
+
+## Session 3
+
+### Where a mass connection's time goes
+
+The simulator charged only completed handshakes. A profile of real servers showed 27% in answering initiations and 11% in confirmations, where their operations have a ratio of 1.7.
+With each answer charged, 100 servers on five cores and 12,000 handsets (`BenchmarkMassConnection`) behave like the largest ring, and counts by message and by caller show three wastes.
+
+- **Two thirds of the answered handshakes had been abandoned.** A handset that heard nothing replaced a bootstrap dial every 0.67 s, while the earlier ones waited in a kernel's queue.
+- **Both ends sent heartbeats.** The answering end allowed the other only 40 ms of lateness.
+- **After 20 s, the receipts of pending joins went to any server**, which dialed the group's leader and stores. That, not provisioning, linked all pairs of servers, and it raised the lateness from
+  0.5 to 2.1 s. `majority.Checker.Contact` was a wrong lead: only API requests call it.
+
+| One seed, cumulative | Reconnection p50, p99, maximum in s |
+|---|---|
+| Before | 49.9, 107.8, 117.1 |
+| The heartbeat interval follows the starvation | 42.3, 91.5, 99.2 |
+| Bootstrap dials are replaced ever later (then up to 8 s) | 27.9, 65.4, 77.3 |
+| Receipts stay with the group's servers | 24.7, 63.7, 75.3 |
+| No further bootstrap dial while any lateness is reported; not kept | 23.6, 60.3, 71.8 |
+| Authorizations allow for the lateness | 22.7, 57.9, 69.6 |
+| The tree: up to 4.7 s between replacements, without the fifth row | 24.7, 63.9, 75.0 |
+
+The fifth row would keep a handset from leaving a failed site for 13 s wherever some host is always late. The cost of the third is that a handset whose first three addresses are dead
+tries further ones more slowly, unless a user waits.
+
+With 6,000 handsets and a sixth more capacity, the 99th percentile fell from 29.7 to 21.0 s.
+
+Two attempts failed:
+
+- **Dialing a group's second and third replica only after 20 to 60 retry delays** had 3,930 handsets connected at 20 s instead of 4,560. One dial gets fewer chances in a queue that drops most initiations.
+- **X25519 from `cloudflare/circl`** takes 36 µs instead of 43, and 24 µs for a key pair. That would be about 7% of a surge's processor time, which does not pay for a dependency.
+
+### Real processes
+
+Seeds 4401 to 4403, alternating, on 32 vCPUs. The four benchmarks of a run shared the machine, each on eight cores. The host was not quiet, so the columns compare nothing.
+
+| | `4f858a84` | `cbf5c725` |
+|---|---|---|
+| vCPU wait, s | 0.5, 1,339, 621 | 199, 735, 26 |
+| `collapse.py`, handsets stop: recovered within, s | 9, 9, 9 | 10, 8, 9 |
+| The same with eight busy loops per core | 9, 3, 9 | 8, 6, 9 |
+| Handsets stay | 10, 8 (with a third of the subscriptions missing), 39 | 30, 45, 19 |
+| `target_small.json` without pages: missed, % | 1.34, invalid (74), invalid (38) | Invalid (21), invalid (45), 0.42 |
+| Its valid run: violations; reconnection p99 | 10; 3.9 s | 3; 2.4 s |
+
+A run is invalid if its generator fell behind. None violated P1.
+
+### The slow link's verdict
+
+`slowLinkDelay` had been halved on the evidence of one seed ([measurements.md](measurements.md)). It gains and costs nothing measurable, and stays.
+
+| | 2 s | 1 s | 1 s, or 2 s with late timers |
+|---|---|---|---|
+| Seeds of 60 that fail `TestSlowLinkOfOneServerCausesNoRefusal` | 3 | | The same 3 |
+| Elections in 24 connection surges, and the most in one | 189, 20 | 243, 24 | 189, 20 |
+| Verdicts in `delay_spikes`, `busy_stalls` and `lte_trace`, one seed each | 0 | | 0 |
+
+All three failures are in "delay and loss", and are K14. So about one change of the execution in twenty turns that test red.
 
 ## Problem
 
