@@ -8,7 +8,8 @@ The newest session is first. That of session 1 starts at "Problem".
 - **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated) the 99th percentile of `reconnect_ms` is 23.2 to 24.0 s. It was 14 s at dcdc0b6, and 24 s before
   session 3, both without the cost of abandoned handshakes.
 - **`collapse.py` with handsets that stay needed 45 s in one of three runs**, on a host that withheld its cores.
-- **`target_small.json` without pages has violations**, and only one valid run of the present code. The three of that run were not traced.
+- **`target_small.json` without pages has violations**, and only one valid run of the present code. In it, and in the simulated seed 4412, one listener lost
+  3 to 7 s around the site's return. That was not traced.
 - **Overload seeds:** 1 of the first 11 fails. In 2000000009 two frames play 413 ms after their capture, probably through a clock estimate from a handshake
   that waited (handshake-1). It was not traced.
 - **K14, K24, K55 and audio during a mass connection (surge-2)** are unchanged; nothing was tried.
@@ -61,7 +62,7 @@ Seeds 4401 to 4403, alternating, on 32 vCPUs. The four benchmarks of a run share
 | `target_small.json` without pages: missed, % | 1.34, invalid (74), invalid (38) | Invalid (21), invalid (45), 0.42 |
 | Its valid run: violations; reconnection p99 | 10; 3.9 s | 3; 2.4 s |
 
-A run is invalid if its generator fell behind. None violated P1.
+A run is invalid if its generator fell behind. None violated P1. Simulated, seeds 4411 to 4413 of that workload missed 0.55, 0.44 and 0.36%, with a reconnection p99 of 1.3 s.
 
 ### The slow link's verdict
 
