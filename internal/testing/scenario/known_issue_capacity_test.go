@@ -34,10 +34,10 @@ func TestMassConnectionOnSharedCoresCostsNoAudio(t *testing.T) {
 	f.LimitServers(350)
 	f.members[0].PressButton(f.group, sim.PressConfig{Duration: 4 * time.Second})
 	f.RunFor(time.Second)
-	require.Greater(t, int(f.members[1].PlayedFrames), 25)
+	require.Greater(t, f.members[1].PlayedFrames, 25)
 	f.StartCrews(crews, time.Second)
 	f.RunFor(4 * time.Second)
-	knownissue.ExpectFailure(t, "surge-2", func(t knownissue.T) { assert.GreaterOrEqual(t, int(f.members[1].PlayedFrames), 190) })
+	knownissue.ExpectFailure(t, "surge-2", func(t knownissue.T) { assert.GreaterOrEqual(t, f.members[1].PlayedFrames, 190) })
 }
 
 func expectRelaysToCarryNothing(t *testing.T, report *checker.Report) {
