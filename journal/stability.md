@@ -12,6 +12,7 @@ The newest session is first. That of session 1 starts at "Problem".
   3 to 7 s around the site's return. That was not traced.
 - **Overload seeds:** 1 of the first 11 fails. In 2000000009 two frames play 413 ms after their capture, probably through a clock estimate from a handshake
   that waited (handshake-1). It was not traced.
+- **Seed 9101463 has a planned gap of 380 ms** in the first burst of an incident, during a drain. It also has it without the rule for common NACKs, and was not traced.
 - **K14, K24, K55 and audio during a mass connection (surge-2)** are unchanged; nothing was tried.
 - Handsets of dcdc0b6 are never redirected and ignore the reported lateness, so only the servers' changes protect against their surge. That was not measured.
 - Run-queue load does not lower the capacity; see the wrong turns. The checker does not test the second half of P9.
