@@ -44,6 +44,28 @@ Each cell has the delay's p50 / p95 in ms, then per minute the pauses of any len
 **50, 10 and 30** was chosen. The large step learns a stall at once, which the busy hosts of the browser tests need.
 On recorded speech from `codec2-examples`, a scaled frame changes by 4.7 to 5.7 ms on average, and by 6.5 to 7.4 ms if any period is accepted. The emulation uses 5 and 7.
 
+## Measurements
+
+`conversation.json` with `page_fraction` 1 on a quiet 32-core machine, seeds 4401 to 4403, alternately; medians in ms. No run had a violation.
+The second row also has the controller's earlier commit, and changes to the gateway. It precedes the declined grants and the tail's 7 ms, which have had no quiet run.
+
+| Version | vCPU wait, s | Playout (p95) | Press to ear (p95) | Release to grant (p95) | Emergency | Pauses above 100 ms per minute | Missed, % |
+|---|---|---|---|---|---|---|---|
+| `4f858a84` | 0.9, 0.5, 1.1 | 199 to 200 (270) | 336 to 338 (368) | 421 to 423 (570 to 579) | 538 to 543 | 1.18 to 1.27 | 0.003, 0, 0 |
+| `17326a92` | 2.1, 1.1, 0.2 | 192 (215) | 293 to 295 (326) | 318 to 321 (578 to 612) | 475 to 480 | 0.02 to 0.04 | **0.07, 0.21**, 0 |
+| Target | | 200 | 210 | 300 | 420 | 1 | |
+
+Each step has one run with a quarter of that workload, on three cores of a busy host. Release to grant was 357 ms with the first jitter buffer, 321 with the smaller
+reserve and the earlier commit, and 316 with the tail. That last run had three presses refused for load.
+
+`npm run time:conversation` has two Chromium pages on the same links, and 15 rounds per run. The host was busy. The last two columns include the 20 ms that a frame takes to capture. The first pair of runs overlapped with other tests on its cores.
+
+| Version | Playout | Press to ear | Release to the next talker's first frame |
+|---|---|---|---|
+| `4f858a84` | 187, 222, 238 | 338, 334, 336 | 359, 414, 415 |
+| Before the earlier commit and the tail | 194 | 287 | 358 |
+| `26a7f743` | 201, 193 | 285, 278 | 286, 291 |
+
 ## Where the time is
 
 - **Press to grant is 145 ms, against a UDP handset's 114.** The gateway is a further hop to the controller, and the page waits for a slot of 10 ms.
@@ -72,4 +94,11 @@ headset also sends when it is taken off. It therefore plays only during a press,
 
 Its limit of three workers had no recorded reason. The files take 1,900 s together, and the longest 123 s, mostly in the product's own timeouts, so no wait was shortened.
 It now has one worker per three cores, at most eight, and starts the long files first.
+On 14 cores at a load average of up to 250, 177 tests passed and none failed before the run was ended at 330 s, with all 45 files started.
 
+| Runs of the tests that had failed | Result |
+|---|---|
+| The three whole files, 12 times, at a load average of about 100 | All passed. Silence was at most 90 ms, and the similarity at least 0.88 |
+| Their six audio tests on three cores with two busy loops, 10 times | 8 passed, with at most 140 ms. In one, a talker reported that it was not live. In the last, **five tests failed**, four with 3 to 7 s of lost frames |
+
+The last run began with a whole CI run on the same cores. Neither failure was traced; both look like K120.
