@@ -13,6 +13,7 @@ Session 3.
 - Below 480 px, an open alarm's row has no call button.
 - A location entry that arrives after its call's expiry stays until the range's next expiry.
 - Two of 300 random seeds failed in standing groups: 500000523 (`planned_gap`, not analysed) and 500000586 (`heard` counts only one run of a restarted handset).
+  Both pass at `dd3f9feb`, as do 120 further seeds, but other changes have shifted their timing, so neither is known to be fixed.
 - Like every browser test that needs live audio, the first of `private_calls.test.ts` fails on a starved machine. A copy of its steps passed 28 of 28 times on two cores.
   With three copies at once, the talker's page reported "Not going out live" and lost its connection.
 
