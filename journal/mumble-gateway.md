@@ -61,3 +61,6 @@ system call keeps its processor. More processors alone removed the loss. In the 
 
 With `-pause 5s`, which is 50% of the time, three runs at a load of 110 to 144 used 0.93 to 0.95 cores. They lost 0, 611 and 244 frames, and 136, 30,728 and
 32,523 were late. The gateway was then half idle, so the host causes much of the lateness.
+
+The final code, at 90% and a load of 30 to 56, used 1.46, 1.56 and 1.61 cores. It lost 8, 0 and 98 frames, and 23,674, 23,130 and 84,136 were late (p50 205 to
+255 ms, p99 420 to 493 ms). All clients logged in within 2.3 s. The cause of the late frames is not isolated, and no run had a quiet host.
