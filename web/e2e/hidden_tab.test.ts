@@ -7,6 +7,7 @@ import puppeteer, { type Browser, type Page } from "puppeteer-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { getChromiumOptions } from "./browsers";
 import { Fixture } from "./fixture";
+import { installNetworkFaults } from "./network";
 import { installProbe } from "./probe";
 import { computeSimilarity, MIN_SIMILARITY, trimSilence } from "./speech";
 
@@ -61,7 +62,7 @@ async function signInPair(group: string) {
   await cluster.runCommand("group", "create", group, `${group} 1`, `${group} 2`);
   const page = await browser.newPage();
   onTestFinished(() => page.close());
-  await page.evaluateOnNewDocument(installProbe);
+  for (const script of [installProbe, installNetworkFaults]) await page.evaluateOnNewDocument(script);
   await page.goto(`${cluster.getUrl()}/#code=${encodeURIComponent(await cluster.addHandset(`${group} 1`))}`);
   await waitForText(page, ".display", "Floor is free");
   await page.click(".display");
@@ -88,7 +89,7 @@ test("a hidden tab plays a burst whole", async () => {
   expect(computeSimilarity(trimSilence(outputLevels), fixture.speechLevels)).toBeGreaterThan(MIN_SIMILARITY);
 });
 
-test("a headset's button talks from a hidden tab, and starts anew after a pre-emption", async () => {
+test("a headset's button talks from a hidden tab, starts anew after a pre-emption, and records offline", async () => {
   const { page, other } = await signInPair("Headset");
   await page.click("[title=Settings]");
   await page.locator("button::-p-text(Use for Talk)").click();
@@ -115,6 +116,13 @@ test("a headset's button talks from a hidden tab, and starts anew after a pre-em
   await sendMediaKey("PlayPause");
   await other.waitForText(".display", "Headset 1is talking");
   expect(await page.evaluate(() => window.probe.microphoneOpenCount)).toBe(3);
+
+  await page.evaluate(() => window.setCoverage(false));
+  await waitForText(page, ".display", "Recording a voice message");
+  await page.evaluate(() => window.resetProbe());
+  await expect.poll(() => page.evaluate(() => window.probe.encodedFrameCount)).toBeGreaterThan(25);
+  await sendMediaKey("PlayPause");
+  await expect.poll(() => page.evaluate(() => window.microphoneTrack?.enabled)).toBe(false);
 });
 
 test("a frozen tab is shown as suspended, and offers the missed burst when it resumes", async () => {

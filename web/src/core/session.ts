@@ -313,7 +313,7 @@ export class Session implements ConnectionListener, MembershipListener {
   private handlePressChange(press: Press): void {
     if (press.phase === "requesting") this.updatePrimary();
     if (press.phase === "holding") this.reception.handleOwnHold(press.group, press.token);
-    if (press.reason) this.headsetButton.release();
+    if (press.reason && !this.transmitter.recorder.isRecording) this.headsetButton.release();
     this.heardOrders.handlePress(press);
     this.givenOrders.handlePress(press);
     this.notifyChange();
