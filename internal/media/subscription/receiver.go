@@ -44,7 +44,9 @@ type Receiver struct {
 	originalArrivedAt clock.Time
 	// isLatestBatchLate says that the source's latest such batch has waited in a queue.
 	isLatestBatchLate bool
-	repair            repairState
+	// isStartRegular says that the first batch of the burst was neither delayed nor a repair.
+	isStartRegular bool
+	repair         repairState
 }
 
 // NewReceiver returns a receiver that owns subscription.
@@ -90,6 +92,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	insertion := r.buffer.Insert(now, batch, origin)
 	if insertion.StartsBurst {
 		r.burstStartedAt, batchSize = now, batch.FramesPerDatagram
+		r.isStartRegular = batch.Flags&(wire.BatchIsDelayed|wire.BatchIsRepair) == 0
 		// The frames take about one round trip if the talker's link is like this one.
 		initial := min(path.GetRoundTrip(session), maxInitialArrival)
 		r.arrival.Restart(initial, (initial+GetBatchingDelay(batchSize))/24)

@@ -13,7 +13,8 @@ func AddStartRedundancy(span Span) Span {
 	return span
 }
 
-// HasStartRedundancy reports whether AddStartRedundancy applies to the current burst.
+// HasStartRedundancy reports whether AddStartRedundancy protects the start of the current burst. It does not suffice
+// during a planned change, which permits no gap above 200 ms.
 func (r *Receiver) HasStartRedundancy() bool {
-	return r.buffer.burst.FramesPerDatagram == 1 && !r.route.GetDelegated()
+	return r.isStartRegular && r.buffer.burst.FramesPerDatagram == 1 && !r.route.GetDelegated()
 }
