@@ -58,7 +58,7 @@ To count violations, I cut the trace to the 40 s that contain its long stalls. T
 |---|---|---|
 | Before | 82 | |
 | One chunk instead of a window while the link delivers nothing; no query after 300 ms | 56 | Yes |
-| Also probes after the deadline at a third of the rate | 52 | Yes |
+| Also probes after the deadline at a third of the rate | 52 | **No, after it had landed:** long outages had 11 violations instead of 6 in ten seeds. The rows with "also" and the last two include it |
 | Also no redundant copies above a round trip of 300 ms | 50 | Yes. It saves 1.5% of the datagrams |
 | Also half the budget for repeating a burst's start | 42 | No: `loss_runs` lost 278 frames instead of 213 |
 | The second row, and the small budget for every talker and start | 47 | No: 16 violations in one seed of `loss_runs` |

@@ -209,7 +209,7 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 		return attempt, situation.RoundTime
 	case lateness >= maxOutageLateness || budget.getRemainingBytes() <= 0:
 		attempt.ProbeCount = 1
-		return attempt, max(lateness, wire.FrameDuration)
+		return attempt, max(lateness/3, wire.FrameDuration)
 	case lateness >= maxFinalLateness:
 		if attempt.ProbeCount = 1; budget.HasSurplus() {
 			attempt.FrameCount = outageFrameCount
