@@ -135,7 +135,7 @@ Not built: a follower in the talker's site could send the grant as soon as it ha
 
 ### Real processes
 
-A quiet 32-core machine, `conversation.json` with seeds 4401 to 4403, alternating; p50 / p95 in ms. No run missed a burst or had a violation.
+A quiet 32-core machine, before the first frame was held during planned changes. `conversation.json` with seeds 4401 to 4403, alternating; p50 / p95 in ms. No run missed a burst or had a violation.
 
 | Run | vCPU wait, s | Playout | Press to ear | Release to grant | Emergency (14 to 23 samples) | Pauses above 100 ms per minute |
 |---|---|---|---|---|---|---|
@@ -144,3 +144,25 @@ A quiet 32-core machine, `conversation.json` with seeds 4401 to 4403, alternatin
 | 4402 | 0.19 | 194 / 210 | 203 / 224 | 264 / 434 | 400 / 586 | 0.52 |
 | 4403 | 0.21 | 194 / 210 | 203 / 228 | 264 / 419 | 410 / 472 | 0.48 |
 | Target | | 200 | 210 | 300 | 420 | 1 |
+
+One later run on 14 shared cores of a machine with a load of 130 had 202, 218, 273 and 400 ms, and 120 ms to the grant instead of 114.
+
+### Other workloads
+
+Simulated at full size, before the first frame was held during planned changes.
+
+| Workload, seeds | Before | After |
+|---|---|---|
+| `storm_small`; 2 and 3 | `dcdc0b6`: turnover 468 ms, 0.575 datagrams, 9 missed pairs. The session's start, seed 2: 337 ms, 0.624 | 301 / 483 ms, 0.614 (+6.9%), 29 pairs |
+| `delay_spikes`; 2 | 3 pairs | 2 |
+| `busy_stalls`; 2 | 781 pairs | 552 |
+| `storm_cellular`; 2 | 148 pairs, no violation | 179, and one violation, after which the [rarer late probes](stalling-links.md) were reverted |
+| `lte_trace`; 3 to 6 | 1.24 times the bound; 10, 7, 5 and 46 violations | 1.22; 27, 2, 4 and 1 |
+| `talker_stops`; 3 to 6 | | No missed pair |
+| `loss_runs`; 11 to 16 | | 0.19%, and three violations |
+
+Without the bursts whose talker the workload killed, each run of `storm_small` missed one pair, before and after. Whether such a talker has frames waiting for their batch is chance.
+
+28,000 new seeds, from 9,400,000 and 9,500,000, had no violation of P1 on that code. Twelve failed otherwise: the two of [the first frame](playout.md#the-first-frame); three on other gaps
+during planned changes (9411528, 9503389, 9507149); three on `lost_acknowledgement` (9404414, 9502967, 9504969); two on `no_resumption` (9504142, 9506509); one on `late_alarm` (9409959) and one on a
+receipt (9413961). Those ten were not traced.

@@ -159,6 +159,10 @@ A frame that has played cannot divide the following pause, so its successor has 
 - Repeated predecessors in a large group failed two tests. They multiply a relay's bytes, and a standby's first frame is followed by 265 ms of silence if the fan-out server has failed.
   They and the early start of frame 0 are therefore for small groups only. A server of the previous release repeats nothing, and its listeners cannot tell.
 
+**That version landed with a bug.** Two of 28,000 random scenarios (9417440, 9419719) had a gap of 219 ms after frame 0 during a planned change, which P4 forbids. In one, the talker
+changed its replica after that frame; in the other, a run of losses outlasted the redundancy. A server now marks a burst's first batch as delayed while any member drains or stops, and
+for 10 s after any change of a member, and the listener then holds frame 0 as before. Both seeds pass with only that change. Outside such changes the rare gap remains, and breaks no promise.
+
 ### `PlaysAtOnce`
 
 The short lifetimes were a second kind of deadline, with their own bookkeeping in the player, the call and the callback queue. The next hold waited 10 ms for the last of them,
