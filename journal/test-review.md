@@ -357,5 +357,6 @@ No release accepts a name that starts with `_`, so no stored group has the name 
 | Four browser tests of a press without coverage | They expect a voice message. That of the stalled downlink reads the display instead of the microphone | Follows the feature |
 | The checker's erased acknowledgements, `heard` after a step of the clocks, and fallback with five sites | Each excuses less | Stricter |
 
-`duplicates` found imports, generated code and declarations, and no logic to merge.
-Of 2,400 new random seeds, two failed: 9101463, and 500101562, which is the known gap of an addition while a listener cannot reach a replica.
+`duplicates` found imports, generated code, declarations, and nine lines of `LoadConfig` in the radio and the Mumble gateway. Nothing was merged.
+The rolling upgrade from `dcdc0b6` passed on `288ddeae` and on `9f738921`, with no violation and no lost frame. Its longest gaps were 45 and 43 ms.
+Of 2,400 new random seeds on `f4450b42`, two failed: 9101463, and 500101562, which is the known gap of an addition while a listener cannot reach a replica.
