@@ -157,12 +157,12 @@ Simulated at full size, before the first frame was held during planned changes.
 | `delay_spikes`; 2 | 3 pairs | 2 |
 | `busy_stalls`; 2 | 781 pairs | 552 |
 | `storm_cellular`; 2 | 148 pairs, no violation | 179, and one violation, after which the [rarer late probes](stalling-links.md) were reverted |
-| `lte_trace`; 3 to 6 | 1.24 times the bound; 10, 7, 5 and 46 violations | 1.22; 27, 2, 4 and 1 |
+| `lte_trace`; 3 to 6 | 1.24 times the bound; 10, 7, 5 and 46 violations | 1.22; 27, 2, 4 and 1. Final code: 1.22; 10, 3, 6 and 47 |
 | `talker_stops`; 3 to 6 | | No missed pair |
-| `loss_runs`; 11 to 16 | | 0.19%, and three violations |
+| `loss_runs`; 11 to 16 | 0.23%, and three violations | 0.19%, and three. Final code: 0.16%, and four |
 
 Without the bursts whose talker the workload killed, each run of `storm_small` missed one pair, before and after. Whether such a talker has frames waiting for their batch is chance.
 
 28,000 new seeds, from 9,400,000 and 9,500,000, had no violation of P1 on that code. Twelve failed otherwise: the two of [the first frame](playout.md#the-first-frame); three on other gaps
 during planned changes (9411528, 9503389, 9507149); three on `lost_acknowledgement` (9404414, 9502967, 9504969); two on `no_resumption` (9504142, 9506509); one on `late_alarm` (9409959) and one on a
-receipt (9413961). Those ten were not traced.
+receipt (9413961). Those ten were not traced. 6,000 seeds from 9,700,000 all pass on the final code.

@@ -74,7 +74,10 @@ On an earlier build, with three seeds:
 | Also the small budget for every link that has received 100 datagrams and lost none | 27 |
 | Instead, every budget near zero and no copies of late batches | 23 |
 
-So **no repair policy reaches zero.** What remains is the talker's queue of first transmissions, renewals and subscriptions, which costs every listener about five frames. A listener's own stall, or a second group, adds the rest.
+**The whole trace does not confirm the gain in violations.** Four new seeds had 68 before and 66 after, because one talker's stall can count 40 times. The frames lost beyond
+the excuses fell by 13%, and the misses from 1.24 to 1.22 times the bound.
+
+So **no repair policy that I tried reaches zero.** What remains is the talker's queue of first transmissions, renewals and subscriptions, which costs every listener about five frames. A listener's own stall, or a second group, adds the rest.
 
 Not built:
 
