@@ -4,12 +4,13 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 
 ## Open
 
-- **A page costs 3.2 times a UDP handset on `pages.json`, not 2.** The server's own loop alone takes as much as UDP handsets do in all. No other part exceeds a tenth.
-- **`pages.json` has one valid run in Session 3**, with 0.046% missed, no refusal for load, and one gap of 209 ms against the 200 of P4. A run of `target_small.json` on the development host had one of 207 ms. Both were in the first frames of a burst,
-  about a second before a drain ended, and neither was traced. So gateway-1 stays listed.
-- **`target_small.json` missed 0.93% against 0.5%**, before pages left stalling gateways. Over half were the last frames of a burst, in the samples those of killed talkers.
-  The emulated link drops a killed handset's packets in flight, which a network would deliver.
-- **2% loss has only small runs**: 0.015 and 0.023% of the admitted pairs, with 450 pages and no fault.
+- **A page costs 2.6 times a UDP handset on `pages.json`, not 2** (3.2 in an earlier pair of runs). The server's own loop alone takes about as much as UDP handsets do in all.
+- **`pages.json` misses 0.04 to 0.15%, not 0.05%**, and had one violation of P3 in three runs: 390 ms of one listener's audio without a fault. It was not traced. No valid run refused a press for load,
+  but the cluster's did, so gateway-1 stays listed.
+- **Three runs each had one gap of 201 to 209 ms against the 200 of P4.** All were in the first five frames of a burst, about a second before a drain ended, which suggests one cause. It was not found.
+- **`target_small.json` misses 0.82% against 0.5%**, or 0.52% without the bursts of killed talkers. The emulated link drops a killed handset's packets in flight, which a network would deliver.
+  The largest other misses follow the pause of a server.
+- **2% loss has one full run**, which missed 0.078%.
 - **One-core servers refuse presses at a third of their CPU time.** One run of Session 2. Suspect `nominalSocketRate` and the host's busy share.
 - **A page whose two gateways are in one site keeps them.** That happens after repeated failures, and the site's loss then costs about 350 ms.
 - **K51 is open**; its [entry](bugs/bug-K51-pages-on-a-full-link.md) has a new upper bound.
@@ -63,6 +64,10 @@ These ran on the machine of 32 EPYC cores, at 1% loss unless stated.
 | All steps, with a trace and `perf` | `pages.json`, 4402 | **62** | 6.4 | 51 | 23.4 |
 | The same | `target_small.json`, 4402 | **624** | 11.7 | 14 | 43.5 |
 | The same | `pages.json` at 2% loss, 4403 | **147** | Cut from the output | 7,783 | |
+| Final (65fd8433) | `pages.json`; 4404, 4405, 4406 | 8.7, 1.7, 0.6 | 0.145, 0.079, 0.037 | 1, 0, 0 | 23.1, 22.6, 22.7 |
+| The same | The same with UDP handsets, 4404 | 0.3 | 0 | 0 | 8.8 |
+| The same | `pages.json` at 2% loss, 4407 | 0.7 | 0.078 | 1 | 21.8 |
+| The same | `target_small.json`, 4408. 99% had returned after 1.05 s | 9.5 | 0.82 | 0 | 31.5 |
 
 On three cores of the development host, 500 pages on three servers without faults cost 25.9 µs at 1% loss and 21.9 on clean links, and UDP handsets 11.1 and 9.5. That is 2.3 times, in one run each.
 Two larger runs there were overloaded by other work: `target_small.json` missed 3.8%, and `pages.json` was invalid.

@@ -4,8 +4,7 @@ Sessions 2 and 3.
 
 ## Open
 
-- **The target is not shown at 2% loss.** The only quiet runs at that loss, below, precede the longer frame lifetime of pages and the copies of a cold link,
-  whose gain was not measured by itself. [browser-gateway.md](browser-gateway.md) has later runs at 1%, and the cost, which is far above twice a UDP handset's.
+- **At 2% loss, `pages.json` missed 0.078% against 0.05%**, in one run. [browser-gateway.md](browser-gateway.md) has the runs and the cost.
 - **A third of a gateway's datagrams carry no new frame**: repairs and copies 11%, pongs 5%, acknowledgements 5%, and control messages the rest.
 - **Long runs of losses.** A repair has up to 16 packets whatever the link. With runs of 8, 0.2% of the frames are late in the model. The probes could grow per link.
 - **Overload.** The repairs' budget lets a late server double its datagrams. In the overloaded runs below, pages had up to 3.2 packets per listener-frame, and UDP handsets 2.7.
