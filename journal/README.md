@@ -79,7 +79,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [large-restore](large-restore.md) | A restore's repair waits for its other ranges, and large bodies travel in parts | |
 | [lost-ranges](lost-ranges.md) | No change precedes a restore, and a recovery keeps the state that it replaces | |
 | [presence](presence.md) | Who is listening is merged from subscriptions and registrations for each query | |
-| [dispatch](dispatch.md) | Profiles, broadcast groups, orders and private calls | |
+| [dispatch](dispatch.md) | Profiles, broadcast groups and orders | |
+| [private-calls](private-calls.md) | A call is a group of two, whose state expires | |
 | [voice-messages](voice-messages.md) | A message takes the next number of its group without a grant, and is then uploaded like a burst | |
 
 ## Transport and CPU cost

@@ -114,3 +114,28 @@ was connected 0.8 s after its own start at the median, and 8.2 s at p99. Earlier
 ## The storm
 
 The question for separate machines: does `storm.json` (300 servers, 40,000 UDP handsets) still keep its promises after this round's changes, and where does its time go?
+
+**The run does not answer it.** It used 48 server hosts of six vCPUs and 48 generator hosts of four, under half of the earlier series' machines, to save budget. The generators lagged by 2.6 s at p99, and 26% were missed.
+That was our mistake: take the earlier sizes. The code was ba99770e with the paced stream updates.
+
+| Phase | Compute | Send | Disk | Stolen | Idle, of 6 | Datagrams sent per host and second | Frames lost inside bursts, on six generators |
+|---|---|---|---|---|---|---|---|
+| Steady talk, 2.0 million listener-frames per second | 0.4 | 1.1 | 0.14 | 1.2 | 2.7 | 31,000 | 0.03 to 0.07% |
+| Ten servers are added | 0.5 | 1.3 | 0.17 | 1.1 | 2.4 | 40,000 | 0.1 to 0.3% |
+| A site is cut off, and the 5 s after | 1.1 | 1.7 | 0.14 | 0.8 | 1.8 | 72,000; at most 103,000 | 6 to 26% |
+
+A listener-frame cost 25 µs over the run, against a limit of 2.5. **The isolation tripled the datagrams**, the tunnels then dropped up to 14% of them, and the rate stayed doubled for 10 s after the healing.
+We did not separate the isolation's own traffic from the repairs of those drops. A simulated isolation of 30 servers has 0.56 datagrams per listener-frame at dcdc0b6 and 0.59 now, and misses nothing.
+The checker took seven minutes for this history, nearly half of that in `findCauses`, which scans every relay's departure for each gap.
+
+## The target at the session's end
+
+Commit 15e563a3, on hosts with more steal time than the second run's (1.2 against 0.8 cores in steady talk). **72% were missed**, and the run is invalid (generator lag 191 ms at p99).
+
+| Phase | Limit | 50% | 90% | Last | Compute | Send | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| 70,000 handsets connect (30 generator hosts) | 20 s | 34 s | 37 s | 40 s | 1.1 | 1.05 | 0.18 | 1.0 | 4.35 |
+| Steady talk, 1.2 million listener-frames per second | | | | | 1.3 | 1.6 | 0.09 | 1.2 | 3.4 |
+| 23,300 handsets return | 1.3 s | 1.9 s | 5.5 s | 22 s; p99 9.8 s | 2.6 | 1.95 | 0.10 | 0.8 | 2.1 |
+
+Press to grant took 209 ms at p50 and 1,265 at p99, press to ear 400 and 1,454, and a listener-frame 67 µs. Two thirds of the last tenth to return were UDP handsets, which wait for the handshake rate.
