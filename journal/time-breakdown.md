@@ -139,3 +139,15 @@ Commit 15e563a3, on hosts with more steal time than the second run's (1.2 agains
 | 23,300 handsets return | 1.3 s | 1.9 s | 5.5 s | 22 s; p99 9.8 s | 2.6 | 1.95 | 0.10 | 0.8 | 2.1 |
 
 Press to grant took 209 ms at p50 and 1,265 at p99, press to ear 400 and 1,454, and a listener-frame 67 µs. Two thirds of the last tenth to return were UDP handsets, which wait for the handshake rate.
+
+That run was worse than the second, so we asked whether the later changes had cost anything. Four runs of the first 30 s without admission followed each other on one set of hosts.
+They show no regression. They do not measure the gains well: all are invalid, and two or three generator hosts stalled so much that they missed most bursts.
+
+| Code | Steal, cores | Missed | The median generator host's listeners | Page to page | µs per listener-frame |
+|---|---|---|---|---|---|
+| c280953a | 0.9 | 9.6% | 4.5% | 1.2% | 36 |
+| Pages stay on a stalling gateway | 1.1 | 14% | 5.4% | 1.9% | 40 |
+| All streams update in one wake-up | 1.5 | 13% | 8.0% | 5.3% | 40 |
+| The second run's | 1.5 | 24% | 10% | 5.5% | 53 |
+
+The runs of this entry cost 475 core-hours.
