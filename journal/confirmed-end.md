@@ -147,6 +147,10 @@ A quiet 32-core machine, before the first frame was held during planned changes.
 
 One later run on 14 shared cores of a machine with a load of 130 had 202, 218, 273 and 400 ms, and 120 ms to the grant instead of 114.
 
+The final code (`54915dc2`), without alternating runs of the release, seeds 4405 to 4407, vCPU wait 1.15, 0.20 and 0.17 s: playout 194, 193 and 195 ms; press to ear 204, 203 and 204;
+release to grant 265, 264 and 266; emergency 401, 396 and 398; 0.61, 0.52 and 0.60 long pauses per minute; no miss and no violation. One run of `storm_small` (4405) had a turnover
+of 319 / 491 ms, 0.612 datagrams per listener-frame and no violation. It missed 8 pairs, all in bursts whose talker the workload killed.
+
 ### Other workloads
 
 Simulated at full size, before the first frame was held during planned changes.

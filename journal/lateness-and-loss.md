@@ -4,7 +4,6 @@ Session 2. This amends [repair-policy.md](repair-policy.md) and [stalling-links.
 
 ## Still open
 
-- **storm_small takes 8.5% more datagrams than before** the ramp of batches, this change and the confirmed ends, against a limit of 8%. Frames add 0.026 per listener-frame and probes 0.008.
   The half train after a proof, which this change deleted, is the first suspect for the probes.
 - **The code did not shrink.** This change added 93 lines, and each remaining rule that was removed for a trial gains on some link.
 - **K78 is smaller, not fixed.** lte_trace has 7 or 8 violations per run instead of 35 to 38, and misses 1.22 times its bound instead of 1.23. With loss added, nothing has changed.
