@@ -198,7 +198,7 @@ during the 300 s of seeds 21, 22 and 23. A generator lag above 50 ms invalidates
 | | 22 | 29 | 3.3% | 384 P3, 637 P4 | 297 | 462 | 13.2 |
 | | 23 | 1 | 0.31% | 9 P4 | 290 | 421 | 11.5 |
 
-Five of these were repeated at `41d8223` on a quiet host, and are in docs/performance.md. Seed 23 of `storm_stalls` then missed 0.036%.
+Five of these were repeated at `41d8223` on a quiet host, and are [below](#the-storms-at-41d8223). Seed 23 of `storm_stalls` then missed 0.036%.
 Its 2.0% were admitted bursts, with no press refused for load. Both the host and the code changed, so the cause is not established.
 
 The capacity runs of docs/cost.md alternated with `69fb68a`, which does not record. It used 1.76, 1.59 and 1.60 cores for 359,000
@@ -277,6 +277,82 @@ Seeds 4301 to 4303, alternating, on a quiet machine with 32 AMD EPYC vCPUs. Each
 That verdict now waits one heartbeat instead of two, which ends the three refusals. This is the evidence of one seed; a longer transfer timeout gave 1 refusal alone, and 4 with it.
 The shorter wait for every server raised the elections of `TestRingOnSharedCoresRecoversFromAConnectionSurge` above its limit, to 41, so a server whose own timers are late keeps two.
 
+## Session 3: pages and the storm against dcdc0b6
+
+Seeds 4701 to 4703, alternating, on a machine with 32 AMD EPYC vCPUs and Go 1.26.8. Each run had `storm_small` and then `pages`, and its vCPU wait covers both.
+These are all the runs. Times are in ms.
+
+| | `dcdc0b6` | `8664c31c` |
+|---|---|---|
+| vCPU wait, s | **164, 1,047**, 11.3 | 1.1, **127**, 9.1 |
+| storm_small: valid | All | All |
+| storm_small: violations | 0, 0, 0 | 0, **6 `planned_gap`**, 0 |
+| storm_small: missed, % | 0.0091, 0.0074, 0.0079 | **0.066, 0.063**, 0.0011 |
+| storm_small: missed pairs | 7, 6, 7 | 51, 51, 1 |
+| storm_small: admitted bursts missed, % | 0.0026, 0, 0 | 0, **0.055**, 0.0011 |
+| storm_small: refusals, all `queue_full` | 0, 10, 7 | 0, 10, 7 |
+| storm_small: cancelled presses | 1,293, 1,291, 1,277 | 1,261, 1,268, 1,253 |
+| storm_small: press to ear p50 | 296, 289, 290 | 267, 276, 255 |
+| storm_small: press to ear p99 | 371, 369, 362 | 366, **433**, 357 |
+| storm_small: press to grant p99 | 187, 170, 182 | 187, 205, 178 |
+| storm_small: release to grant p50 | 476, 475, 475 | 318, 325, 319 |
+| storm_small: emergency to grant p50 | 648, 654, 647 | 490, 539, 488 |
+| storm_small: µs per listener-frame | 11.3, 10.5, 9.7 | 10.5, 11.0, 10.0 |
+| storm_small: datagrams per listener-frame | 0.615, 0.584, 0.598 | 0.618, 0.654, 0.620 |
+| storm_small: largest RSS, MB | 114, 116, 112 | **124, 134, 126** |
+| storm_small: generator lag p99 | 2, 2, 1 | 1, 5, 1 |
+| pages: valid | Yes, **no**, yes | All |
+| pages: violations | 741, 4,622, 32 | 0, 0, 0 |
+| pages: missed, % | 53.2, 85.1, 5.6 | 0.025, 0.045, 0.13 |
+| pages: refused as `overloaded`; as `no_quorum` | 466, 774, 27; 0, 30, 0 | None |
+| pages: cancelled presses | 90, 53, 196 | 190, 221, 202 |
+| pages: press to ear p50 | 353, 435, 343 | 350, 350, 346 |
+| pages: press to ear p99 | 7,847, 3,032, 508 | 450, 427, 419 |
+| pages: release to grant p50 | 588, 780, 585 | 514, 509, 505 |
+| pages: emergency to grant p50 | 713, none, 850 | 528, 800, 875 |
+| pages: µs per listener-frame | 72.9, 156, 41.3 | 21.9, 19.9, 20.5 |
+| pages: generator lag p99 | 19, 1,173, 2 | 2, 2, 2 |
+
+The violations of `dcdc0b6` with pages, by rule:
+
+| Seed | `loss_without_failure` | `planned_gap` | `audio_loss` | `late_frame` | `unanswered_press` | `late_answer` |
+|---|---|---|---|---|---|---|
+| 4701 | 55 | 682 | 3 | 1 | 0 | 0 |
+| 4702 | 4,207 | 354 | 3 | 3 | 30 | 25 |
+| 4703 | 5 | 27 | 0 | 0 | 0 | 0 |
+
+Only seed 4703 had similar waits on both sides, so it is the one fair comparison of pages. No run violated P1.
+
+**The candidate missed more in two of the three storms, and neither run was traced.** With seed 4701 it missed no admitted burst and refused no press, so its 51 pairs belong to
+killed talkers. With seed 4702, the one sampled violation was a gap of 241 ms, with 11 lost frames, in `group-1` while a server was added. The host may explain that run,
+but the waits are not split by workload, and the storms of `dcdc0b6` had no violation in runs with longer waits. A regression is not excluded.
+
+## The storms at 41d8223
+
+This table was in docs/performance.md, which keeps a part of it.
+
+Commit `41d8223`, with real sockets, fsync, encryption and recording, on an otherwise idle virtual machine with 32 AMD EPYC
+vCPUs and Go 1.26. Each run lasts 60 s and delivers about 284,000 listener-frames/s. Cells list the runs in seed order.
+All five are valid, and none had a violation or refused a press for load.
+
+| | Target | `storm_small` | `storm_stalls` | `storm_cellular` |
+|---|---|---|---|---|
+| Seeds | | 21, 22 | 21, 23 | 21 |
+| Missed bursts | | 0.0012, 0.0085% | 0.092, 0.036% | 0.27% |
+| Without those of killed talkers | 0.005; 0.02; 0.15% | 0.0012, 0.0012% | 0.0024, 0.0025% | **0.18%** |
+| Press to grant p99, ms | 200 for `storm_small` | 162, 162 | 269, 294 | 218 |
+| Press to ear p99, ms | 400 for `storm_small` | 352, 356 | 399, 448 | 422 |
+| Release to grant p50, ms | 510 | 475, 476 | 475, 478 | 476 |
+| Emergency to grant p50, ms | 560 | **612, 611** | **622, 619** | **621** |
+| Join to audio p99, ms | 350 | 225, 229 | 240, 223 | 257 |
+| Missed pairs not recovered from the [recordings](../docs/recording.md) | 0 | No catch-up | No catch-up | 0 |
+| Catch-up p99, ms | 2,000 | | | 1,623 |
+| Server CPU per listener-frame, µs | | 10.0, 8.4 | 9.2, 9.1 | 8.5 |
+| Server datagrams per listener-frame | | 0.57, 0.56 | 0.57, 0.57 | 0.58 |
+| Largest server RSS, MB | | 108, 107 | 113, 113 | 107 |
+| Relay share of the incident | | 0.47, 0.49 | 0.43, 0.43 | 0.36 |
+| Packets per minute of an idle handset | | 88, 86 | 84, 89 | 85 |
+
 ## Moved from docs/performance.md
 
 These figures need a host that gives the servers their cores. Nine runs of a slightly earlier commit on a contended host missed
@@ -298,3 +374,15 @@ These figures need a host that gives the servers their cores. Nine runs of a sli
 | Server CPU per listener-frame, µs | 9.9, 9.4, 8.9 | 10.2, 10.4, 10.3 |
 
 A contended host breaks the limits of audio. With seeds 81 to 83, that happened to `f440436` twice, while its vCPUs waited 15 and 151 s in all, and to `eda8ba3` once, with 116 s.
+
+## Moved from docs/cost.md and docs/dispatch.md
+
+The sizing table used 7.4 cores and 0.60 datagrams per listener-frame, from a run of `storm_quarter.json` that `dc78ff5` reported, but linked to the later run at `103ad2d`.
+It now uses the latter's report, with 8.74 cores and 0.583 datagrams. The numbers of hosts did not change.
+
+`BenchmarkAllCallOrder` had these ranges in three runs, with three servers and all handsets on three cores of a busy AMD EPYC machine:
+
+| Members | Played the order whole | Release to the correct totals | Until every handset has its profile |
+|---|---|---|---|
+| 7 | 7 | 0.74 to 0.83 s | 21 to 41 ms |
+| 2,000 | 1,865 in one run, 2,000 in two | 1.11 to 1.16 s | 179 to 363 ms |
