@@ -100,6 +100,24 @@ the first parent's token was outdated, no replica had a true age, and a wall clo
 covered. The check now asks for evidence instead: a count is exact only if the burst is dated within this run or follows its first live audio.
 Asking the leader for the first token would also do, at the cost of a read per join.
 
+## Session 3: a grant that arrives late (seeds-17, open)
+
+Seed 9710762 (at 0e30c2d4) fails with `unrecovered_burst`. The grant of token 2 was proposed at 7.85 s, for a queued talker that was paused, and defined the burst with the
+group's version of that time. A removed member was added again at 8.27 s. The leader then paused, the range had no majority until 15.10 s, and the next leader offered the same grant
+for a new lease. The first frame followed at 15.28 s. The member played 233 of 369 frames. The burst was stored whole, but every listing omitted it, so the
+handset treated it as one that it had joined in the middle: no `EventBurstMissed`, and no replay.
+
+The access rule ("a member from the grant") holds if the grant is its commit. But that handset was a member for 7 s before the talker had its grant, so
+the checker stays as it is. Without a server's fault the window is one lease; each change of the leader extends it. The burst's date is early by the same time.
+
+| Option | Why it was not built |
+|---|---|
+| Define the burst again when the grant is delivered | A new leader cannot know whether its predecessor delivered the ticket, so one token could have two definitions |
+| End an untaken grant whose group has changed, and grant again with a new token | The likely fix. It must wait out the earlier lease and keep the request's position, so it needs a new log command and an extension of `spec/grant.pml`. There was no time for that |
+| Entitle by the date of the first frame | It bases access on a talker's statement and on wall clocks, where it now needs neither |
+| Report each unlisted burst with lost frames as missed | The application could not fetch it, and every member that is added during a burst would get the event |
+| Excuse it in the checker | A history does not show the commit, so it would excuse every removal since the press |
+
 ## Not done
 
 - The second copy is 13 datagrams per burst. A stream with segmentation offload would save most of that.
