@@ -99,6 +99,12 @@ every join. Neither was built; the case stays a known issue.
 **K25** has no exact solution: a registrar that fails may or may not have counted its last report. Counting only after the handset's confirmation
 would lose that report instead. `handset_bursts_inherited_total` now bounds the excess.
 
+**Seed 9413961** (at 0e30c2d4): `offline` for a handset that had played the burst. Three of four servers had wrong clocks: -1 h, -1 h, 0 and +1 h. With an even count the median is an interval, in which
+each server takes its own clock. So the controller, which had restarted with an empty disk, dated the burst an hour earlier than the other servers dated the join, and no server had observed a step. The
+answering server took the burst for an hour old, and did not wait for the receipt. A store now also returns the dates between the two middle clocks as ambiguous while those differ, which can only turn
+an answer into `unknown`. That covers the present minute on both clocks, in which a handset with coverage reports. An older burst of a handset that has not reported it stays in K16. Not built: an interval back to the start of the
+run, which would make every dated answer `unknown` on two servers whose clocks differ by 2 s.
+
 **Seed 9370387** (at 4f858a84): an order's status had none of three stored acknowledgements, and was not partial. A cut-off store had put the second copy on a
 server that joined beyond the partition, and both then failed. One failed store had counted as harmless, since its partner would answer. An order's status is
 now partial if a silent store had not failed before the order. `heard` keeps the old rule, or one lost server would make all earlier answers `unknown`.

@@ -111,14 +111,28 @@ func describeStep(before, after clockPeriod) ClockCorrection {
 }
 
 // ListAmbiguousDates returns the dates around each step of GetRingTime, which do not show the order of events.
+// It adds those between the two middle clocks if they differ, since each half of the servers then keeps its own time.
 func (o *Overlay) ListAmbiguousDates() (intervals []*wire.DateInterval) {
 	o.GetRingTime() // It notices a step.
-	for _, correction := range o.ListClockCorrections() {
+	corrections := o.ListClockCorrections()
+	if lower, upper := o.findMiddleClocks(); upper.offset-lower.offset > maxClockDeviation {
+		corrections = append(corrections, describeStep(lower, upper))
+	}
+	for _, correction := range corrections {
 		if correction.StepMs == 0 {
 			intervals = append(intervals, &wire.DateInterval{FirstMs: correction.FirstMs, LastMs: correction.LastMs})
 		}
 	}
 	return intervals
+}
+
+// findMiddleClocks returns the two middle wall clocks of the peers and this server, as read now. They are the same one
+// if the number of clocks is odd.
+func (o *Overlay) findMiddleClocks() (lower, upper clockPeriod) {
+	now := o.env.Scheduler.Now()
+	offsets := append(slices.Clone(o.listClockOffsets()), time.Duration(o.env.WallClock().UnixNano()-int64(now)))
+	slices.Sort(offsets)
+	return clockPeriod{offsets[(len(offsets)-1)/2], now, now}, clockPeriod{offsets[len(offsets)/2], now, now}
 }
 
 // ResumeClockCorrections takes an earlier run's result of ListClockCorrections. onStep runs whenever that result may have changed.

@@ -75,7 +75,7 @@ type evidence struct {
 	mayLackReports bool
 	// hasSilentStore says that a store which may have run during the burst did not answer.
 	hasSilentStore bool
-	// ambiguousDates surround the steps of the stores' clocks.
+	// ambiguousDates surround the steps of the stores' clocks, and a present difference between two halves of them.
 	ambiguousDates []*wire.DateInterval
 	// members are those at the grant, sorted. It is empty if they are unknown.
 	members []string

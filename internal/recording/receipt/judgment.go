@@ -126,7 +126,7 @@ func (e *evidence) explainGap(handset string, joins joinHistory) string {
 	case e.wasRevokedBeforeItsReport(handset):
 		return "it was revoked before its report was due"
 	case slices.ContainsFunc(e.ambiguousDates, joins.hasDateWithin):
-		return "the servers' clocks were changed near the burst or near its last report"
+		return "the servers' clocks were changed or differed near the burst or near its last report"
 	}
 	return ""
 }
