@@ -10,6 +10,8 @@ Session 2.
 - A member that neither selects nor scans a group gets no notice of its orders. The talker sees it as missing.
 - An order in a group whose recording is off has no receipts, because reports take the group's retention.
 - An order's status reads no joins, so a silent member is "no report", not "offline". `heard` has the reason after 15 s.
+- `heard` can lack receipts that are no answers for up to about 2 s after a range regains its majority, until their stores have entered the index. Only answers wait for that.
+- An answer on a replica is confirmed at once. If the range then moves and loses its majority before that store has published itself, a status can lack the answer. No seed has shown it.
 - The status is polled. A console does so every 2 s for each notice until it is removed. `BurstNotice` could push it.
 - The read-back is the handset's own statement. No server checks that the named burst is that handset's.
 - Emulated pages report orders, but give and acknowledge none. The simulator and the generator have no scan, so there a broadcast
@@ -89,6 +91,21 @@ The code was not changed for it, so the 1,865 above probably came from the busy 
 A SIP account joins its broadcast groups while it has a call. Every call hears a broadcast, because each may be a separate radio channel,
 unless one has dialed that group, which spares a console the copies. The handset's scan cannot choose, because all calls share one handset,
 so each bridge ranks its frames: its group's emergency, a broadcast, and then its group.
+
+### Confirmed answers that a status lacked
+
+Seeds 9404414, 9502967 and 9504969 (the last at ba99770e) failed with `lost_acknowledgement`, for one reason. The range had no majority, so both copies of an answer went to servers
+that are no replicas, and those could not publish themselves in the index. Within 110 ms of the majority's return, a query got the current index from all replicas,
+asked neither store, and was not partial. The answer was not lost, but the status was wrong. No store was silent, so 7b0c07ec did not cover it.
+
+| Option | Verdict |
+|---|---|
+| Ask every server for a status | Rejected without building: statuses are polled, and any silent server would make them partial |
+| Treat the index as rebuilding for some time after an election | Rejected without building: a store can be cut off for longer than any such time |
+| **Confirm an answer only if one of its stores is a replica or is in the index** (`RunIfIndexed`) | The handset repeats it until then. It costs nothing while a replica takes a copy, and otherwise three calls per batch and group |
+
+Seed 9409959 (`late_alarm`, 1.2 s) is open. A console that had just connected got no reply to its first three `AlarmWatch` messages, which back off from 200 ms to 1 s.
+A server answers every watch and the link loses packets in runs, so one such run is the probable cause. The packets were not traced.
 
 ## Design: voice messages
 

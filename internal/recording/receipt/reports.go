@@ -79,11 +79,16 @@ type reportBatch struct {
 type acknowledgement struct {
 	session   *transport.Session
 	requestID uint64
-	// needsBothCopies is set for an answer to an order, whose user is told that it is stored. Its handset repeats it.
-	needsBothCopies bool
+	group     wire.ID
+	// isAnswer is set for an answer to an order, whose user is told that it is stored. Its handset repeats it until it
+	// has both copies, and queries find one of them.
+	isAnswer bool
 }
 
 func (a acknowledgement) send() {
+	if a.session.IsClosed() {
+		return
+	}
 	reply := &wire.ReceiptsReply{Id: a.requestID}
 	a.session.SendProtoWithOptions(wire.KindReceiptsReply, reply, transport.SendOptions{IsDeferrable: true})
 }
@@ -128,7 +133,7 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
 				s.scheduleReportFlush(lane)
 			}
-			reply := acknowledgement{session, request.Id, slices.ContainsFunc(receipts, (*wire.Receipt).IsAnswer)}
+			reply := acknowledgement{session, request.Id, id, slices.ContainsFunc(receipts, (*wire.Receipt).IsAnswer)}
 			if mustBeDurable {
 				batch := s.getReportBatch(lane, id)
 				batch.acknowledgements = append(batch.acknowledgements, reply)
@@ -218,9 +223,15 @@ func (s *Service) flushReports(lane *reportLane) {
 // If every store is full, it discards a batch that its handsets will repeat.
 func (s *Service) storeReports(batch *reportBatch) {
 	copies := replication.Placement{Group: batch.group, Policy: replication.PlaceNewReport}
+	var stores []wire.ID
 	copies.Send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
 		request := &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes(), IsUrgent: batch.isUrgent}
-		s.Store.SendReports(server, request, done)
+		s.Store.SendReports(server, request, func(refusal wire.RecordingRefusal) {
+			if refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED {
+				stores = append(stores, server)
+			}
+			done(refusal)
+		})
 	}
 	s.Store.PlaceCopies(copies, func(storedCount int, refusal wire.RecordingRefusal) {
 		if storedCount == 0 && (refusal == unavailable || batch.hasAcknowledgedReceipts) {
@@ -237,13 +248,29 @@ func (s *Service) storeReports(batch *reportBatch) {
 		for _, report := range batch.reports {
 			s.reports.byteCount -= len(report.Receipts)
 		}
-		for _, reply := range batch.acknowledgements {
-			isStored := refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED || !reply.needsBothCopies
-			if storedCount > 0 && isStored && !reply.session.IsClosed() {
-				reply.send()
-			}
+		if storedCount > 0 {
+			s.acknowledgeBatch(batch, stores, refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED)
 		}
 	})
+}
+
+// acknowledgeBatch replies to the handsets of a batch that stores have committed.
+func (s *Service) acknowledgeBatch(batch *reportBatch, stores []wire.ID, hasBothCopies bool) {
+	answersByGroup := map[wire.ID][]acknowledgement{}
+	for _, reply := range batch.acknowledgements {
+		if !reply.isAnswer {
+			reply.send()
+		} else if hasBothCopies {
+			answersByGroup[reply.group] = append(answersByGroup[reply.group], reply)
+		}
+	}
+	for _, group := range wire.SortedIDs(answersByGroup) {
+		s.Store.RunIfIndexed(group, stores, func() {
+			for _, reply := range answersByGroup[group] {
+				reply.send()
+			}
+		})
+	}
 }
 
 // findReportExpiry passes the Unix time until which receipt is kept to done. That is no earlier than the expiry of

@@ -185,6 +185,28 @@ func (q *Query) listUnrestoredStores() []wire.ID {
 	})
 }
 
+// RunIfIndexed calls run once if every query of group asks one of stores, because it is a replica or the index names it.
+// A store that is no replica cannot enter the index while the range has no majority.
+func (s *Store) RunIfIndexed(group wire.ID, stores []wire.ID, run func()) {
+	replicas := s.Locations.ListReplicas(group)
+	isStore := func(server wire.ID) bool { return slices.Contains(stores, server) }
+	if slices.ContainsFunc(replicas, isStore) {
+		run()
+		return
+	}
+	// A call without a method returns only the index's entry.
+	request, hasRun := &wire.ArchiveCall{Locate: &wire.ArchiveCall_Lookup{Group: group.Bytes()}}, false
+	isEncodedStore := func(encoded []byte) bool { return isStore(wire.ParseID(encoded)) }
+	for _, replica := range replicas {
+		s.Call(replica, request, func(result *wire.ArchiveResult) {
+			if !hasRun && slices.ContainsFunc(result.Stores, isEncodedStore) {
+				hasRun = true
+				run()
+			}
+		})
+	}
+}
+
 // MayHideRecords reports whether the silent servers of a query may have something that the others lack.
 // One that has failed has only what is stored, and so has a second copy.
 func (s *Store) MayHideRecords(silent []wire.ID) bool {
