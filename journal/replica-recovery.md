@@ -5,6 +5,9 @@
 - Without `marker_directory`, K47 to K49 remain in a narrower form: a reboot within 10 s of another failure, and a second failure
   while the first voter is suspended. The second is new for outages between 8 s and the hold-down period, and is the price of the first.
   The two exclude each other: see "Session 3".
+- **joint-2** (seeds 9504142, and 9506509 at ba99770e). After a suspension, one step can promote two learners and demote the leader. That leader keeps the joint configuration for the 2 s
+  of its successors' warm-up, and the outgoing half has only two voters, so the failure of either stops the range although the incoming three work. Promoting one learner at a time while
+  a range has two voters would avoid it, and was not tried.
 - Nothing verifies that `marker_directory` is on another volume. A device number would not prove it: a snapshot of a virtual machine covers all its disks.
 - A run of dcdc0b6, or one on the directory beneath a volume that failed to mount, leaves the former marker valid. Only the peers' lineage records cover that.
 - A mass failure is judged from the peers that one server watches, so before the hold-down period a server may undercount it and suspend a voter.
