@@ -107,6 +107,8 @@ asked neither store, and was not partial. The answer was not lost, but the statu
 Seed 9409959 (`late_alarm`, 1.2 s) is open. A console that had just connected got no reply to its first three `AlarmWatch` messages, which back off from 200 ms to 1 s.
 A server answers every watch and the link loses packets in runs, so one such run is the probable cause. The packets were not traced.
 
+With the fix, 929 of 930 seeds from 9,800,000 pass. Seed 9800775 also fails without it, and was not traced: `heard` says `offline` for a handset that played 45 frames.
+
 ## Design: voice messages
 
 A recording's key is its group and token, and missed bursts are found as gaps in tokens. A message without a token would need a second index, listing and catch-up.
