@@ -169,4 +169,4 @@ Without the bursts whose talker the workload killed, each run of `storm_small` m
 
 28,000 new seeds, from 9,400,000 and 9,500,000, had no violation of P1 on that code. Twelve failed otherwise: the two of [the first frame](playout.md#the-first-frame); three on other gaps
 during planned changes (9411528, 9503389, 9507149); three on `lost_acknowledgement` (9404414, 9502967, 9504969); two on `no_resumption` (9504142, 9506509); one on `late_alarm` (9409959) and one on a
-receipt (9413961). The receipt is explained in [heard-receipts.md](heard-receipts.md#session-3-facts-in-place-of-dates); the other nine were not traced. 6,000 seeds from 9,700,000 all pass on the final code.
+receipt (9413961). The receipt is explained in [heard-receipts.md](heard-receipts.md#session-3-facts-in-place-of-dates), and the acknowledgements in [dispatch.md](dispatch.md). `no_resumption` is the known issue joint-2. The gaps and the alarm were not traced. 6,000 seeds from 9,700,000 all pass on the final code.

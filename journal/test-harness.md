@@ -48,3 +48,11 @@ does not name: 200 ms of random loss per burst, and 2 s for an election after a 
 
 In the last two, and in 41000352, the cause is a `cut_access` that the listener seemed to have recovered from, because it had played
 frames from another server. The checker then blames a planned change. That errs on the strict side, and stays.
+
+## Session 3: the duration of CI
+
+The models now run side by side, and beside the linters and the mutation tests. The browser suite has eight workers. CI fell from 33 to 15 minutes on 32 cores.
+The README's test command passed in 27 minutes on two pinned cores of the same machine, with a warm build cache (c280953a).
+
+One run (8664c31c) failed six browser tests of three files, all within two minutes in which every file ran at half speed. The same files then passed on that commit.
+We had no record of steal time for those minutes. It reached 22% a few minutes later, and two other builds had just started, so the cause is not established.
