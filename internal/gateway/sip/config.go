@@ -27,7 +27,8 @@ const (
 type Config struct {
 	// Listen is the UDP and TCP address for SIP. The default is 127.0.0.1:5060.
 	Listen netip.AddrPort `yaml:"listen"`
-	// TLS is nil unless SIP is served over TLS too.
+	// TLS serves SIP over TLS too. It is off because it needs a certificate that the phones trust. Turn it on if calls
+	// cross an untrusted network. See journal/sip-gateway.md.
 	TLS *TLSConfig `yaml:"tls"`
 	// Advertise is the IP address at which callers reach the gateway. The default is that of Listen.
 	Advertise netip.Addr `yaml:"advertise"`
@@ -63,7 +64,8 @@ type PortRange struct {
 type Account struct {
 	CredentialsFile string `yaml:"credentials_file"`
 	Password        string `yaml:"password"`
-	// VoiceThresholdDBFS, unless it is zero, makes louder audio request the floor.
+	// VoiceThresholdDBFS, unless it is zero, makes louder audio request the floor. It is off because a phone's background
+	// noise would take the floor. Turn it on for a radio gateway that sends no DTMF. See journal/sip-gateway.md.
 	VoiceThresholdDBFS float64 `yaml:"voice_threshold_dbfs"`
 	// FollowsIncidents moves a call into each incident of the account. It is off because the caller then no longer hears
 	// the dialed group. Turn it on for a phone or a radio gateway. See journal/sip-gateway.md.

@@ -33,7 +33,10 @@ export class HeadsetButton {
     return "mediaSession" in navigator;
   }
 
-  /** It is off by default, because it takes the button from other applications, and a car can send "play" by itself. */
+  /**
+   * It is off by default, because it takes the button from other applications, and a car can send "play" by itself.
+   * Turn it on to talk without looking at the page. See journal/page-playout.md.
+   */
   get isEnabled(): boolean {
     return this.silence !== undefined;
   }
