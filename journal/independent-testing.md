@@ -130,3 +130,13 @@ Only restore-3 has a test and a row in docs/known-issues.md.
 | A reused handset name, restored in mixed and upgraded overlays, once with a server killed | With the new command, the new holder kept the name and got no group |
 | 13 changes that a proxy delivers after a later one, six of them after a crash of all servers | All refused |
 | Ten restrictions in an incident while its group changes and a server is killed or paused | All held |
+
+### Session 3's features through a crash
+
+A model that wrote none of them used three real servers, Chromium and SIGKILL, on a busy machine.
+
+- **Private calls** passed six of six runs. One lost 3 of 270 frames, and said so.
+- **Voice messages** arrived once, with their capture time, in seven of seven runs. Offline recording starts only 1.9 s after the press. One message of 3 s had 104 frames, for an unknown reason.
+- **Open: Mumble.** In `mumble.test.ts`, kill the gateway's configured server after 50 frames, and reply 3 s later. In 13 of 13 runs all frames arrived, but they started
+  after 520 ms instead of 170 and played 8% shorter, with a similarity of 0.53 to 0.77. It is normal 8 s later. The unchanged test failed one of three runs under that load.
+- SIP's voice keying, incidents and TLS, and the headset button, have no test through a crash, and were not tried.

@@ -62,3 +62,17 @@ On a loaded host, the lost share fell below the oracle's bound. No product commi
 five further calls on its late event loop had returned, and a late talker skips capture time (174 of 250 frames), which the bound still counted as frames.
 The fault now records the hold's own period, and `floor_end` has `capture_lags`. With the test's process stopped for 150 ms at a time during the stall, it failed in 2 of 2 runs
 before and in 0 of 2 after. Open: the excuses still assume one frame per 20 ms.
+
+## Session 3: all changes together
+
+Several changes of this session skipped these models, so its first and last code ran on each, with the seeds 9900001 to 9900003 (simulated, stub cryptography).
+The simulator has no pages, so this does not cover the gateway or the page. It does not show any change by itself.
+
+| Model | Missed, %: 4f858a84 | ab2aaacb | Violations: 4f858a84 | ab2aaacb |
+|---|---|---|---|---|
+| `delay_spikes` | 0.105, 0.018, 0.012 | 0.115, 0, 0.025 | 0, 1, 0 | 0, 0, 1 |
+| `busy_stalls` | 8.8, 15.1, 3.4 | 11.2, 9.1, 3.9 | None | None |
+| `storm_cellular` | 0.18, 0.25, 0.25 | 0.18, 0.17, 0.36 | 0, 1, 0 | None |
+| `lte_trace` | 14.5, 12.3, 12.1 | 14.1, 12.4, 12.0 | 8, 10, 4 | 8, 6, 6 |
+
+All violations are `loss_without_failure`. The one of `delay_spikes` with seed 9900003 is new, and was not traced. Datagrams per listener-frame fell by up to 4%.

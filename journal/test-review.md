@@ -360,3 +360,12 @@ No release accepts a name that starts with `_`, so no stored group has the name 
 `duplicates` found imports, generated code, declarations, and nine lines of `LoadConfig` in the radio and the Mumble gateway. Nothing was merged.
 The rolling upgrade from `dcdc0b6` passed on `288ddeae` and on `9f738921`, with no violation and no lost frame. Its longest gaps were 45 and 43 ms.
 Of 2,400 new random seeds on `f4450b42`, two failed: 9101463, and 500101562, which is the known gap of an addition while a listener cannot reach a replica.
+
+### The test files that lost the most lines since the release
+
+A model that wrote none of them compared 25 files with dcdc0b6, by reading. Of 132 Go tests, 105 only moved, 22 changed and are as strict or follow new behavior,
+and five lost a case or were removed with their mechanism. No seed or timeout became less strict. These are weaker, and not restored:
+
+- The mixer's test of a mobile link required a first burst without a gap. It now expects pauses there, and only the second must have none (78894a35).
+- The mixer's gap after an underrun may be 180 ms instead of 160.
+- `TestPagesOfOneGatewayGetFramesOnlyWhileTheyAreMembers` has 150 frames and three listeners, where its predecessor had 450 and four.
