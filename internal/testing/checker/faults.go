@@ -18,6 +18,8 @@ type fault struct {
 	handsets []*handsetHistory
 	// cutHandsets are the only handsets that lose the target servers, if there are any.
 	cutHandsets []*handsetHistory
+	// affected is the set of handsets and cutHandsets, which can have tens of thousands of elements.
+	affected map[*handsetHistory]bool
 }
 
 func newFault(record *history.Record) *fault {
@@ -67,11 +69,21 @@ func (f *fault) isPending(lastPlayed, limit history.Time) bool {
 // canAffect reports whether the fault can be on the path from the talker of hold to listener.
 // A history does not name the servers or the relay of a path, so any of them may be.
 func (f *fault) canAffect(hold *request, listener *member) bool {
-	affected := slices.Concat(f.handsets, f.cutHandsets)
-	return len(affected) == 0 || slices.ContainsFunc(affected, func(target *handsetHistory) bool {
-		return target == hold.handset || target == listener.handset ||
-			(listener.usesRelay && hold.group.members[target] != nil)
-	})
+	return len(f.affected) == 0 || f.affected[hold.handset] || f.affected[listener.handset] ||
+		(listener.usesRelay && hasCommonKey(f.affected, hold.group.members))
+}
+
+// hasCommonKey iterates over the smaller of the two maps.
+func hasCommonKey[K comparable, A, B any](a map[K]A, b map[K]B) bool {
+	if len(b) < len(a) {
+		return hasCommonKey(b, a)
+	}
+	for key := range a {
+		if _, isPresent := b[key]; isPresent {
+			return true
+		}
+	}
+	return false
 }
 
 // faultIndex holds the faults in order of time. scheduled omits relay churn.
@@ -92,6 +104,10 @@ func newFaultIndex(faults []*fault, handsets map[string]*handsetHistory) *faultI
 			if handset := handsets[name]; handset != nil {
 				fault.cutHandsets = append(fault.cutHandsets, handset)
 			}
+		}
+		fault.affected = map[*handsetHistory]bool{}
+		for _, handset := range slices.Concat(fault.handsets, fault.cutHandsets) {
+			fault.affected[handset] = true
 		}
 		if !fault.Churn {
 			index.scheduled = append(index.scheduled, fault)
