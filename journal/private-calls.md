@@ -4,6 +4,7 @@ Session 3.
 
 ## Open
 
+- A deletion is compared with a burst by their dates (K16), and is forgotten if its range is lost and restored from a backup that precedes the handset.
 - **The first word took 1,121 ms at p99 in one of four runs of `storm_dispatch`,** against a target of 1 s. The median of about 640 ms leaves little room for a failover.
 - Emulated pages neither make nor take calls, so only the browser tests cover a page's calls.
 - SIP callers and Go handsets of dcdc0b6 take no calls. Their caller is told that they were not reached.
@@ -70,3 +71,14 @@ and was refused again after one server's rollback.
 - An import first kept later calls only when it was a corrected one, which failed 14 recovery seeds.
 - A server that had not joined the cluster yet answered that an upgrade was pending.
 - `ringtalk bench` had never created a workload's broadcast groups, and the history's validation refused orders. Both are fixed.
+
+## Session 4: a reused name
+
+The API checked only the name, so a dispatcher that got a deleted handset's name could list, play and export its calls, and read `heard`.
+`TestNewHolderOfANameHasNoAccessToTheCallsOfTheDeletedOne` confirmed it. The handsets' own path already refuses a burst that precedes the device's enrollment.
+
+| Option | Verdict |
+|---|---|
+| The enrollment, as for handsets | Rejected: a dispatcher's search would silently omit its own calls after each new sign-in |
+| A new version of the call when a member is deleted | Rejected: a deletion would have to find every call of the name, in every range |
+| **The deletion that the record already stores** | One read, and only for a call that precedes the caller's certificate. If that range has no majority, such a request gets 503 |

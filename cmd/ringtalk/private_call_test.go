@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/recording/query"
 )
 
 func TestPrivateCallIsOpenOnlyToItsMembersAndOperators(t *testing.T) {
@@ -48,4 +49,40 @@ func TestPrivateCallIsOpenOnlyToItsMembersAndOperators(t *testing.T) {
 	}
 	// Without a majority, the status would have the call's tree.
 	assert.Contains(t, s.runCommand(2, "group show "+group+" --credentials eve.pem"), "is a private call")
+}
+
+func TestNewHolderOfANameHasNoAccessToTheCallsOfTheDeletedOne(t *testing.T) {
+	const group = "_call-alice~dana"
+	s := startOperatorShell(t)
+	var asDana string
+	enrollDana := func(command string) {
+		code := enrollmentCodePattern.FindString(s.runCommand(0, command))
+		s.runCommand(0, "enroll "+code+" "+code+".pem")
+		asDana = " --credentials " + code + ".pem"
+	}
+	caller := s.connectHandset("alice", func(client.Event) {})
+	storeCall := func() {
+		s.waitUntil("the call", func() bool {
+			call, _ := caller.StartCall(t.Context(), "dana")
+			return call.Group == group
+		})
+		s.storeBursts(group)
+	}
+	enrollDana("handset add dana --role dispatcher")
+	storeCall()
+	enrollDana("handset code dana")
+	assert.Contains(t, s.runCommand(0, "recording list"+asDana), group, "a new device keeps the handset's calls")
+
+	s.runCommand(0, "handset delete dana")
+	enrollDana("handset add dana --role dispatcher")
+	assert.NotContains(t, s.runCommand(0, "recording list"+asDana), group)
+	storeCall()
+	assert.Len(t, runForJSON[query.Page](s, "recording list --group "+group).Recordings, 2)
+	visible := runForJSON[query.Page](s, "recording list --group "+group+asDana).Recordings
+	require.Len(t, visible, 1)
+	assert.Equal(t, uint64(2), visible[0].Token)
+	s.runCommand(0, "recording heard "+group+" 2"+asDana)
+	for _, command := range []string{"heard " + group + " 1", "heard " + group + " 1 alice", "get " + group + " 1"} {
+		assert.Contains(t, s.runCommand(2, "recording "+command+asDana), "earlier handset")
+	}
 }

@@ -1,15 +1,18 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/recording"
 	"ringtalk/internal/recording/query"
 )
 
@@ -47,24 +50,68 @@ func (r *request) checkCallAccess(group string) error {
 	return nil
 }
 
-// searchVisible is query.Service.Search without the hidden calls. It reads further pages until it has search.Limit
+// selectVisible passes entries to done, without the hidden calls and those of a deleted handset that had the caller's
+// name. Only a call that precedes the caller's certificate needs a read of the directory.
+func (r *request) selectVisible(entries []query.Entry, done func([]query.Entry, error)) {
+	entries = slices.DeleteFunc(entries, func(entry query.Entry) bool { return r.isHiddenCall(entry.Group) })
+	isCallBefore := func(instant time.Time) func(query.Entry) bool {
+		return func(entry query.Entry) bool { return wire.IsCallGroup(entry.Group) && entry.StartedAt.Before(instant) }
+	}
+	if r.caller.Role >= identity.RoleOperator || !slices.ContainsFunc(entries, isCallBefore(r.caller.IssuedAt)) {
+		done(entries, nil)
+		return
+	}
+	r.handler.config.Directory.FetchNameHistory([]string{r.caller.Name}, func(history directoryservice.NameHistory) {
+		if deletedAt, err := history.GetDeletionTime(r.caller.Name); err != nil {
+			done(nil, err)
+		} else {
+			done(slices.DeleteFunc(entries, isCallBefore(deletedAt)), nil)
+		}
+	})
+}
+
+// awaitBurst is awaitAudited for a result about one burst. It refuses a burst that selectVisible omits.
+func awaitBurst[T any](
+	r *request, entry directory.AuditEntry, getStart func(T) time.Time, start func(*recording.Service, func(T, error)),
+) (T, error) {
+	return awaitAudited(r, entry, func(service *recording.Service, done func(T, error)) {
+		start(service, func(result T, err error) {
+			if err != nil {
+				done(result, err)
+				return
+			}
+			burst := query.Entry{Group: entry.Target, StartedAt: getStart(result)}
+			r.selectVisible([]query.Entry{burst}, func(visible []query.Entry, err error) {
+				if err == nil && len(visible) == 0 {
+					err = httpapi.NewError(http.StatusForbidden,
+						"the burst of %q is from a private call of an earlier handset named %q", entry.Target, r.caller.Name)
+				}
+				done(result, err)
+			})
+		})
+	})
+}
+
+// searchVisible is query.Service.Search with selectVisible. It reads further pages until it has search.Limit
 // recordings, and may return more.
 func (r *request) searchVisible(service *query.Service, search query.Request, done func(query.Page, error)) {
 	ctx := r.Context()
 	var readPage func(earlier query.Page)
 	readPage = func(earlier query.Page) {
 		service.Search(search, func(page query.Page, err error) {
-			visible := slices.DeleteFunc(page.Recordings, func(entry query.Entry) bool { return r.isHiddenCall(entry.Group) })
-			page.Recordings = slices.Insert(earlier.Recordings, len(earlier.Recordings), visible...)
-			page.UnreachableServers = append(page.UnreachableServers, earlier.UnreachableServers...)
-			if earlier.LatestExpiry.After(page.LatestExpiry) {
-				page.LatestExpiry = earlier.LatestExpiry
-			}
-			if err != nil || page.NextCursor == "" || len(page.Recordings) >= max(search.Limit, 1) {
-				done(page, err)
-			} else if search.Cursor = page.NextCursor; ctx.Err() == nil {
-				readPage(page)
-			}
+			r.selectVisible(page.Recordings, func(visible []query.Entry, accessErr error) {
+				page.Recordings = slices.Insert(earlier.Recordings, len(earlier.Recordings), visible...)
+				page.UnreachableServers = append(page.UnreachableServers, earlier.UnreachableServers...)
+				if earlier.LatestExpiry.After(page.LatestExpiry) {
+					page.LatestExpiry = earlier.LatestExpiry
+				}
+				if err = cmp.Or(err, accessErr); err != nil || page.NextCursor == "" ||
+					len(page.Recordings) >= max(search.Limit, 1) {
+					done(page, err)
+				} else if search.Cursor = page.NextCursor; ctx.Err() == nil {
+					readPage(page)
+				}
+			})
 		})
 	}
 	readPage(query.Page{Recordings: []query.Entry{}})

@@ -120,7 +120,8 @@ func (s recordingSource) Fetch(group string, token uint64) (query.Recording, err
 	fetch := func(service *recording.Service, done func(query.Recording, error)) {
 		service.Queries.Fetch(group, token, done)
 	}
-	fetched, err := awaitAudited(s.request, entry, fetch)
+	getStart := func(fetched query.Recording) time.Time { return fetched.StartedAt }
+	fetched, err := awaitBurst(s.request, entry, getStart, fetch)
 	if err == nil {
 		err = s.request.fillDisplayNames([]displayNameField{newTalkerField(&fetched.Entry)})
 	}
@@ -129,7 +130,8 @@ func (s recordingSource) Fetch(group string, token uint64) (query.Recording, err
 
 func (s recordingSource) FetchDeliveries(group string, token uint64) ([]receipt.Delivery, error) {
 	entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: fmt.Sprint("token ", token)}
-	list, err := awaitAudited(s.request, entry,
+	getStart := func(list []receipt.Delivery) time.Time { return list[0].StartedAt } // It has at least the talker.
+	list, err := awaitBurst(s.request, entry, getStart,
 		func(service *recording.Service, done func([]receipt.Delivery, error)) {
 			service.Receipts.FetchDeliveries(group, token, done)
 		})
