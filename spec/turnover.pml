@@ -232,8 +232,63 @@ proctype run_confirmed_end() {
   od
 }
 
+/*
+ * 3. The withheld grant: the next grant commits before the previous burst is over, and an emergency may pre-empt it.
+ *
+ * A controller that has committed a grant and has not sent it returns the grantee to the queue without asking it.
+ * Nothing is then awaited but the end of the previous burst, whose confirmation stays valid until a grant is sent.
+ * The epoch changes at any time. A proposal then commits before the new controller acts, or never.
+ * A grant may be delayed without bound, so a token may be in use from its first transmission on.
+ */
+
+#define MAX_TOKEN 3
+
+byte token;            /* Token 0 is that of the previous burst. */
+bool is_held;
+byte used_tokens = 1;  /* a bit for each token that a talker may use, or whose frames may play */
+bool is_waiting_for_end = true;
+
+bool is_withheld, is_requeue_proposed, is_inquiry_open = true; /* These are valid within one epoch. */
+
+proctype run_withheld_grant() {
+  do
+  :: d_step { used_tokens = used_tokens & ~1 } /* The last listener finishes the previous burst. */
+  :: d_step { is_inquiry_open && (used_tokens & 1) == 0 -> is_waiting_for_end = false } /* The last report arrives. */
+  :: d_step { !is_held && token < MAX_TOKEN -> token++; is_held = true; is_withheld = true }
+  :: d_step { /* The controller sends the grant. */
+#ifndef WITHOUT_END_OF_OFFERS_AT_REQUEUE
+       !is_requeue_proposed &&
+#endif
+       is_held && !is_waiting_for_end ->
+       assert((used_tokens & ~(1 << token)) == 0);
+       used_tokens = used_tokens | 1 << token;
+#ifndef WITHOUT_RECORD_OF_TRANSMISSION
+       is_withheld = false;
+#endif
+#ifndef WITHOUT_END_OF_INQUIRY_AT_TRANSMISSION
+       is_inquiry_open = false
+#endif
+     }
+  :: d_step { is_held && is_withheld -> is_requeue_proposed = true }
+  :: d_step { is_requeue_proposed -> is_held = false; is_requeue_proposed = false }
+  :: d_step { is_held && !is_requeue_proposed -> is_held = false; is_waiting_for_end = true } /* Any other end. */
+  :: d_step { /* All frames of the ended holds expire. */
+       is_waiting_for_end -> used_tokens = used_tokens & (is_held -> 1 << token : 0); is_waiting_for_end = false
+     }
+  :: d_step { /* A new epoch starts. */
+       is_requeue_proposed = false; is_inquiry_open = false;
+#ifdef WITHOUT_DISTRUST_OF_EARLIER_EPOCH
+       is_withheld = is_held
+#else
+       is_withheld = false
+#endif
+     }
+  od
+}
+
 init {
   if
+  :: run run_withheld_grant()
   :: run run_sole_forwarder()
   :: run run_confirmed_end()
   fi

@@ -52,6 +52,8 @@ type leaderState struct {
 	// frame later than endingAt.
 	endingToken uint64
 	endingAt    clock.Time
+	// isGrantWithheld means that the latest grant was committed in this epoch, and has not been sent.
+	isGrantWithheld bool
 	// isGrantDue lets the next grant follow the cancellation of a holder in the same round trip.
 	isGrantDue    bool
 	lastRequestAt clock.Time
@@ -110,6 +112,7 @@ func (a *arbiter) observeState(command *wire.FloorCommand) {
 		a.heldToken, a.grantedAt, a.frameExpiryLimit = state.Token, now, clock.Never
 		a.frameLifetime = floor.GetFrameLifetime(state.Grantee)
 		if a.floors.epoch != nil {
+			a.isGrantWithheld = true
 			a.floors.service.stats.Grants++
 		}
 	}
@@ -253,6 +256,11 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 		return &wire.FloorCommand{
 			Operation: wire.FloorCommand_OPERATION_END, Entry: state.Grantee, Reason: wire.Reason_REASON_LEASE_EXPIRED,
 		}
+	}
+	if state.Revocation == wire.Reason_REASON_PREEMPTED && a.isGrantWithheld {
+		// The grantee cannot have a lease, so the emergency does not wait for its answer. spec/turnover.pml is the model.
+		a.markHoldEnding()
+		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: state.Token}
 	}
 	if state.Revocation != wire.Reason_REASON_UNSPECIFIED {
 		return nil

@@ -42,7 +42,8 @@ func (f *rangeFloors) handleSeal(group wire.ID, request *wire.FloorRequest) {
 	seal := request.Seal
 	a := f.service.findGranteeArbiter(group, seal.Token, request.Entry.Handset)
 	if a == nil || a.getState().Grantee.Instance != request.Entry.Instance || a.inquiry.token == seal.Token ||
-		len(seal.Servers) > maxSealedServerCount || f.service.ring.ClusterVersion() < wire.ProtocolVersion4 {
+		a.isGrantWithheld || len(seal.Servers) > maxSealedServerCount ||
+		f.service.ring.ClusterVersion() < wire.ProtocolVersion4 {
 		return
 	}
 	a.inquiry = endInquiry{token: seal.Token, hasReported: map[wire.ID]bool{}, endsAt: a.getTime()}
@@ -85,10 +86,9 @@ func (a *arbiter) advanceInquiry() {
 	if inquiry.hasReported == nil || state.GetHeld() && state.Token == inquiry.token {
 		return
 	}
-	// The next grant may have been committed, and then waits for nextHoldAt before it is sent.
-	isNextGrantWithheld := state.GetHeld() && state.Token == inquiry.token+1
+	// Later grants may have been committed. sendGrant ends the inquiry before any of them can have a frame.
 	switch {
-	case state.GetToken() != inquiry.token && !isNextGrantWithheld || a.getTime() >= a.nextHoldAt:
+	case a.getTime() >= a.nextHoldAt:
 		*inquiry = endInquiry{token: inquiry.token}
 	case inquiry.pendingCount == 0:
 		a.nextHoldAt, *inquiry = min(a.nextHoldAt, inquiry.endsAt), endInquiry{token: inquiry.token}
@@ -107,7 +107,7 @@ func (a *arbiter) advanceInquiry() {
 // frames, and is withheld until getEarliestHold. The replicas accept no earlier frame after a grant, so it waits for the
 // seal or for the expiry.
 func (a *arbiter) getGrantProposalTime() clock.Time {
-	isSealed := a.inquiry.token == a.getState().Token && a.inquiry.hasReported != nil
+	isSealed := a.inquiry.hasReported != nil
 	if isSealed && a.getEarliestHold() == a.nextHoldAt {
 		return a.getTime()
 	}

@@ -162,6 +162,9 @@ func (a *arbiter) sendGrant(confirmed transmission) {
 			status.Replica = a.reservedReplica.Bytes()
 		}
 	}
+	if a.isGrantWithheld = false; a.inquiry.token != state.Token {
+		a.inquiry = endInquiry{} // The end of an earlier burst no longer bounds nextHoldAt.
+	}
 	a.floors.service.sendStatus(confirmed, status)
 }
 
@@ -171,6 +174,9 @@ func (a *arbiter) notifyHolder() {
 		return
 	}
 	state := a.getState()
+	if a.isGrantWithheld && a.pendingEmergencyCount > 0 && state.Grantee.Priority < floor.EmergencyPriority {
+		return // The emergency's commit will pre-empt the grant.
+	}
 	needsNotice := a.notice.token != a.heldToken || a.notice.phase != wire.FloorPhase_FLOOR_PHASE_REVOKED
 	if state.Revocation != wire.Reason_REASON_UNSPECIFIED && needsNotice {
 		holder := a.contacts[getRequester(state.Grantee)]

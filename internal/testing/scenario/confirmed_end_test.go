@@ -61,6 +61,41 @@ func TestEmergencyDuringATurnoverPrecedesOrPreemptsTheNextHold(t *testing.T) {
 	})
 }
 
+// The next talker cannot decline a grant, and the emergency must not wait for the lease of one that was never sent.
+func TestEmergencyDuringATurnoverDoesNotWaitForACrashedNextTalker(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		f := startSmallGroupWithSeed(t, seed)
+		hold := f.startTalking(f.members[0])
+		f.enqueuePress(f.members[1])
+		f.RunFor(time.Second)
+		f.InjectHandsetFault(workload.ActionKill, f.members[1])
+		hold.ReleaseButton()
+		f.RunFor(time.Duration(seed) * 40 * time.Millisecond)
+		emergency := f.members[2].PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency, Duration: time.Second})
+		f.requireWithin(500*time.Millisecond, emergency.IsGranted)
+		f.RunFor(2 * time.Second)
+		f.requirePromises()
+	})
+}
+
+// A new controller cannot know whether the grant was sent.
+func TestControllerCrashDuringThePreemptionOfAWithheldGrantKeepsThePromises(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		f := startSmallGroupWithSeed(t, seed)
+		hold := f.startTalking(f.members[0])
+		f.enqueuePress(f.members[1])
+		f.RunFor(time.Second)
+		hold.ReleaseButton()
+		f.RunFor(100 * time.Millisecond)
+		emergency := f.members[2].PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency, Duration: time.Second})
+		f.RunFor(time.Duration(seed) * 15 * time.Millisecond)
+		f.InjectServerFault(workload.ActionKill, f.FindController(f.group))
+		f.requireWithin(3*time.Second, emergency.IsGranted)
+		f.RunFor(4 * time.Second)
+		f.requirePromises()
+	})
+}
+
 func TestConfirmationsOfFanoutServersAndRelaysChildrenAreAggregated(t *testing.T) {
 	f := startCluster(t, 9)
 	relay := handset.RelayConfig{UplinkBitsPerSecond: 500_000}
