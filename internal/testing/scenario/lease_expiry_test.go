@@ -27,21 +27,28 @@ func startHoldOnThreeServers(t *testing.T, seed uint64, diskLatency time.Duratio
 	return f, press
 }
 
+// isHoldExpiredByLoss reports whether a hold ends when its controller's link and then its talker's lose lossPercent.
+func isHoldExpiredByLoss(t *testing.T, seed uint64, lossPercent float64) bool {
+	lossyLink := netem.Profile{Jitter: 200 * time.Millisecond, LossPercent: lossPercent, LossBurst: 3}
+	f, press := startHoldOnThreeServers(t, seed, 20*time.Millisecond)
+	f.FindController(f.group).SetLink(lossyLink)
+	f.RunFor(time.Second)
+	f.members[0].SetLink(lossyLink)
+	f.RunFor(floor.LeaseDuration)
+	if press.Reason != "" {
+		require.Equal(t, handset.ReasonLeaseExpired, press.Reason)
+	}
+	return press.Reason != ""
+}
+
 // Renewals that back off regardless of the remaining lease lose about one hold in ten. No lease survives every run of
 // losses, so about one in 250 expires.
 func TestMostHoldsSurviveLossyLinksOfTheirControllerAndTheirTalker(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 300
-	lossyLink := netem.Profile{Jitter: 200 * time.Millisecond, LossPercent: 40, LossBurst: 3}
 	expiredCount := 0
 	for seed := uint64(1); seed <= maxSeed; seed++ {
-		f, press := startHoldOnThreeServers(t, seed, 20*time.Millisecond)
-		f.FindController(f.group).SetLink(lossyLink)
-		f.RunFor(time.Second)
-		f.members[0].SetLink(lossyLink)
-		f.RunFor(floor.LeaseDuration)
-		if press.Reason != "" {
-			require.Equal(t, handset.ReasonLeaseExpired, press.Reason)
+		if isHoldExpiredByLoss(t, seed, 40) {
 			expiredCount++
 		}
 	}
