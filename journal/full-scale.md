@@ -303,3 +303,8 @@ at the first release, which does not record and has its own checker. All four ru
 | Press to grant p99; first release | 197; 198 | 197; 190 |
 | Press to ear p99; first release | 392; 390 | 390; 384 |
 | Server CPU per listener-frame in µs; first release | 14.7; 12.0 | 14.9; 11.7 |
+
+## Session 4: is the storm worse than at the release?
+
+The question for separate machines: session 3's run of `storm.json` had too few hosts, and its isolation tripled the packets. Does today's code do worse than
+`dcdc0b6` on hosts of the earlier size, and in which phase? One machine cannot carry even `storm_quarter.json`, so both versions run it alternately on the same 60 hosts.
