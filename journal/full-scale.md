@@ -308,3 +308,18 @@ at the first release, which does not record and has its own checker. All four ru
 
 The question for separate machines: session 3's run of `storm.json` had too few hosts, and its isolation tripled the packets. Does today's code do worse than
 `dcdc0b6` on hosts of the earlier size, and in which phase? One machine cannot carry even `storm_quarter.json`, so both versions run it alternately on the same 60 hosts.
+
+There were 30 generator hosts of four vCPUs and 30 server hosts of three, and seed 21. **All runs are invalid**, because other tenants took over half of the time of a few generator hosts.
+A first attempt had one generator loop per host. Four hosts then played almost nothing, so we stopped it and used `--loops 3`. All of it cost 61 core-hours.
+
+| In order | b532a367 | `dcdc0b6` | b532a367 | `dcdc0b6` |
+|---|---|---|---|---|
+| Generator lag p99, ms | 239 | 256 | 129 | 392 |
+| Missed | 6.4% | 5.3% | 2.9% | 8.4% |
+| Missed by the worst generator host's listeners | 78% | 71% | 21% | 89% |
+| Violations, none of P1 | 5,625 | 3,778 | 1,433 | 6,240 |
+| µs per listener-frame | 19.2 | 17.3 | 19.0 | 19.2 |
+| Datagrams per second of a generator host before the isolation, and during it | 3,800; **8,300** | 3,100; 4,400 | 3,200; **9,100** | 4,300; 5,600 |
+| Groups in handoff, at most | **21%** | 10% | **27%** | 10% |
+
+The misses follow the generators' lag, not the version. **The isolation is a regression**: it makes the handsets send twice as much as at the release.
