@@ -167,6 +167,9 @@ func (r *Range) confirmQuorum(next configuration) bool {
 // selectVoters adds the learners that are ready to the voters, and drops the voters that they
 // replace. A range shrinks only when a server leaves or fails and the overlay has no other to take over.
 func (r *Range) selectVoters(placement []wire.ID) []member {
+	if voters := r.completeVoters(); len(voters) > len(r.configuration.listVoters()) {
+		return voters
+	}
 	voters := slices.DeleteFunc(slices.Clone(r.configuration.members), func(m member) bool {
 		return m.isLearner() && !r.isPromotable(m)
 	})
@@ -195,6 +198,23 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 		})
 		if !r.toleratesReboot(voters) { // Servers of protocol version 3 consent to no suspension.
 			dropVoters(overlay.ReplicaCount-1, func(m member) bool { return !r.canAcknowledge(m) })
+		}
+	}
+	return voters
+}
+
+// completeVoters fills the vacancies among the voters with learners that are ready, from other sites and hosts if
+// possible. It replaces nobody: an outgoing leader keeps the joint configuration during its successor's warm-up, and
+// a half with two voters survives no failure (spec/promotion.pml).
+func (r *Range) completeVoters() []member {
+	voters := r.configuration.listVoters()
+	isUnrestricted := func(_, _ *overlay.Member) bool { return false }
+	for _, isShared := range []func(a, b *overlay.Member) bool{sharesSite, (*overlay.Member).SharesHost, isUnrestricted} {
+		for _, m := range r.configuration.members {
+			isCandidate := len(voters) < overlay.ReplicaCount && !slices.Contains(voters, m) && r.isPromotable(m)
+			if isCandidate && !r.sharesDomain(m, voters, isShared) {
+				voters = append(voters, m)
+			}
 		}
 	}
 	return voters

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/testing/knownissue"
 )
@@ -19,7 +17,7 @@ func (c *testCluster) expectFailedElection(bugID string) {
 	knownissue.ExpectFailure(c.t, bugID, func(t knownissue.T) { assert.True(t, hasLeader, replicas) })
 }
 
-// With durable markers, these three cases resume: see TestAnyTwoVotersWithDurableMarkersResume.
+// With durable markers, these cases resume: see TestAnyTwoVotersWithDurableMarkersResume.
 
 func TestRebootOfAllServersWithOneLostReplicaResumes(t *testing.T) {
 	c, leader, _, wiped := startRange(t)
@@ -49,34 +47,12 @@ func TestReturnedServerReplacesFailedVoter(t *testing.T) {
 	c.expectFailedElection("K49")
 }
 
-func TestHandoffFromTwoVotersToleratesOneFailure(t *testing.T) {
-	c := startCluster(t, 1, 3, 16)
-	suspended, survivor, failed := c.servers[0], c.servers[1], c.servers[2]
-	c.killServers(suspended)
+func TestResumedServerReplacesCrashedVoterAfterALongPause(t *testing.T) {
+	c, leader, _, paused := startRange(t)
+	paused.computer.Pause()
 	c.network.RunFor(toleratedOutage)
-	// Several learners become ready at once if they arrive while the ranges have no majority.
-	c.killServers(failed)
-	c.bootServers(suspended)
-	for range 6 {
-		c.addServer()
-	}
-	c.network.RunFor(time.Second)
-	c.bootServers(failed)
-	// An outgoing leader keeps the joint configuration until a successor has warmed up.
-	var rangeID wire.RangeID
-	c.waitUntil(10*time.Second, func() bool {
-		for r := range survivor.iterateReplicas {
-			self, _ := r.configuration.findMember(r.replicaID)
-			_, outgoing := r.configuration.listVoterIDs()
-			if r.leadership != nil && len(outgoing) == 2 && r.configuration.isJoint() && !self.isVoter {
-				rangeID = r.id
-				return true
-			}
-		}
-		return false
-	})
-	c.network.RunFor(warmUpPeriod / 4)
-	c.killServers(failed)
-	_, err := c.storeCommand(survivor, rangeID)
-	knownissue.ExpectFailure(t, "joint-2", func(t knownissue.T) { assert.NoError(t, err) })
+	c.mustStore(leader, 0)
+	c.killServers(leader)
+	paused.computer.Resume()
+	c.expectFailedElection("pause-1")
 }

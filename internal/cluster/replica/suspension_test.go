@@ -80,6 +80,30 @@ func TestSuspendedVoterVotesAgainSoonAfterItsReturn(t *testing.T) {
 	}
 }
 
+func TestHandoffFromTwoVotersToleratesOneFailure(t *testing.T) {
+	c := startCluster(t, 1, 3, 16)
+	suspended, survivor, failed := c.servers[0], c.servers[1], c.servers[2]
+	c.killServers(suspended)
+	c.network.RunFor(toleratedOutage)
+	// Several learners become ready at once if they arrive while the ranges have no majority.
+	c.killServers(failed)
+	c.bootServers(suspended)
+	for range 6 {
+		c.addServer()
+	}
+	c.network.RunFor(time.Second)
+	c.bootServers(failed)
+	c.waitUntil(10*time.Second, func() bool {
+		return !slices.ContainsFunc(survivor.ListLocalRanges(), (*Range).isUnderReplicated)
+	})
+	// An outgoing leader would keep the joint configuration until a successor has warmed up.
+	c.network.RunFor(warmUpPeriod / 4)
+	c.killServers(failed)
+	for rangeID := range wire.RangeID(c.rangeCount) {
+		c.mustStore(survivor, rangeID)
+	}
+}
+
 func TestVoterThatOnePeerReachesIsNotSuspended(t *testing.T) {
 	for peerIndex := range 2 {
 		c, leader, follower, third := startRange(t)
@@ -141,6 +165,12 @@ func TestAnyTwoVotersWithDurableMarkersResume(t *testing.T) {
 			c.powerOffServers(c.servers...)
 			other.memoryDisk = storage.NewMemoryDisk()
 			c.bootServers(c.servers...)
+		},
+		"one resumes after a long pause and replaces another": func(c *testCluster, leader, other *testServer) {
+			other.computer.Pause()
+			c.network.RunFor(toleratedOutage)
+			c.killServers(leader)
+			other.computer.Resume()
 		},
 		"one returns after a long outage and replaces another": func(c *testCluster, leader, other *testServer) {
 			c.powerOffServers(other)
