@@ -159,9 +159,7 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 	r.reporter.RemoveIntervals(response.AcknowledgedIntervals)
 	if r.registrar == nil || r.registrar == session {
 		if response.IsRegistered {
-			if response.Profile == nil { // The push of a profile names no server.
-				r.site.follow(response.SiteServer)
-			}
+			r.site.follow(response.SiteServer)
 			r.handleSuccess(session)
 		} else {
 			r.handleRedirect(response.Registrars)

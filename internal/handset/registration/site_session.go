@@ -15,7 +15,7 @@ type siteSession struct {
 	session *transport.Session
 }
 
-// follow takes the site_server of each refresh, which may be nil. Its query keeps the session and its NAT mapping open.
+// follow takes the site_server of each response, which may be nil. Its query keeps the session and its NAT mapping open.
 func (s *siteSession) follow(server *wire.RegistrarAddress) {
 	previous := s.session
 	s.session = nil

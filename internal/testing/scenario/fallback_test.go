@@ -142,7 +142,7 @@ func TestCrewsWithoutAParentInTheirSiteEnterFallbackInTime(t *testing.T) {
 			for index := range 20 {
 				f.crews = append(f.crews, f.AddHandset(sim.HandsetConfig{Name: fmt.Sprint("idle-", index)}))
 			}
-			f.RunFor(20 * time.Second) // The first refresh of a registration names the server.
+			f.RunFor(time.Second) // This precedes the first refresh of a registration.
 			f.cutOffSite()
 			f.requireBurst(time.Second)
 		})

@@ -54,6 +54,7 @@ type binding struct {
 	session     *transport.Session
 	refreshedAt clock.Time
 	user        presence.User
+	siteServer  *wire.RegistrarAddress
 	// acknowledged is the revision of the profile that the handset has.
 	acknowledged *wire.DirectoryRevision
 	pushTimer    *clock.Timer
@@ -94,15 +95,14 @@ func (r *Registrar) handleRequest(session *transport.Session, request *wire.Regi
 	b := r.ensureBinding(session)
 	b.refreshedAt, b.acknowledged = r.Env.Scheduler.Now(), request.ProfileRevision
 	if !request.IsAcknowledgement {
-		b.user = presence.DecodeUser(request.User)
+		b.user, b.siteServer = presence.DecodeUser(request.User), r.selectSiteServer(session, request.Quality.GetSite())
 	}
 	if r.findUnacknowledgedProfile(b) != nil {
 		b.pushCount = 0
 		r.pushProfile(b)
 	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
 		session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
-			IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs,
-			SiteServer: r.selectSiteServer(session, request.Quality.GetSite()),
+			IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs, SiteServer: b.siteServer,
 		})
 	}
 }
@@ -208,7 +208,9 @@ func (r *Registrar) pushProfile(b *binding) {
 	if profile == nil || b.pushCount == maxPushAttempts {
 		return
 	}
-	b.session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{IsRegistered: true, Profile: profile})
+	b.session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
+		IsRegistered: true, Profile: profile, SiteServer: b.siteServer,
+	})
 	b.pushTimer.ResetAfter(pushRetryInterval << b.pushCount)
 	b.pushCount++
 }
