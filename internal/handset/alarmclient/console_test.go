@@ -100,6 +100,20 @@ func TestConsoleIsNotCurrentWhileItsServerIsSilent(t *testing.T) {
 	assert.Equal(t, WatchCurrent, status)
 }
 
+func TestNewConsoleIsCurrentWithinOneSecondDespiteFourLostWatches(t *testing.T) {
+	const lostCount = 4
+	f, watchCount := newFixture(t), 0
+	transport.HandleProto(f.server, wire.KindAlarmWatch, transport.FromHandsets, func(session *transport.Session, _ *wire.AlarmWatch) {
+		if watchCount++; watchCount > lostCount {
+			session.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{IsCurrent: true})
+		}
+	})
+	console := NewConsole(f.env, f.endpoint, f.pool, f.exchanges, func() {})
+	f.RunFor(time.Second)
+	_, status := console.TakeChanges()
+	assert.Equal(t, WatchCurrent, status)
+}
+
 func TestListsThatExceedTheLimitDoNotCauseARefreshEach(t *testing.T) {
 	f, watchCount := newFixture(t), 0
 	transport.HandleProto(f.server, wire.KindAlarmWatch, transport.FromHandsets, func(session *transport.Session, _ *wire.AlarmWatch) {

@@ -23,6 +23,8 @@ const (
 	// The subscriptions are refreshed every refreshInterval, and every connectInterval until one is current.
 	refreshInterval = time.Second
 	connectInterval = 200 * time.Millisecond
+	// The backoff starts after promptSearchCount attempts, which an alarm's deadline of 1 s has room for.
+	promptSearchCount = 5
 	// A server that is silent for staleTimeout no longer counts as current, and is replaced.
 	staleTimeout    = 3 * time.Second
 	standbyInterval = 5 * time.Second
@@ -77,7 +79,7 @@ func (c *Console) refreshSubscriptions() {
 	c.updateStatus()
 	c.sendDueChecks()
 	if c.status == WatchConnecting || c.searchCount > 0 {
-		c.timer.ResetAfter(c.env.ComputeBackoff(connectInterval, refreshInterval, c.searchCount-1))
+		c.timer.ResetAfter(c.env.ComputeBackoff(connectInterval, refreshInterval, c.searchCount-promptSearchCount))
 	} else {
 		c.timer.ResetAfter(refreshInterval)
 	}
