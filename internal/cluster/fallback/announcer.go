@@ -90,11 +90,18 @@ func (a *announcer) findOfferedGroup() string {
 		return ""
 	}
 	for _, group := range a.groups {
-		if a.reachesMajority(wire.GetPinnedRange(group)) {
+		if rangeID := wire.GetPinnedRange(group); a.reachesMajority(rangeID) && !a.isMissingVoter(rangeID) {
 			return group
 		}
 	}
 	return ""
+}
+
+// isMissingVoter reports whether this server is a voter of a site's range, but has lost its replica or cannot recover it.
+func (a *announcer) isMissingVoter(rangeID wire.RangeID) bool {
+	local := a.host.GetRange(rangeID)
+	return !rangeID.IsPinnedToServer() && (local == nil || local.IsAwaitingPeers()) &&
+		slices.Contains(a.ring.LocateRange(rangeID).ListVoters(), a.ring.SelfID())
 }
 
 // reachesMajority also counts the voters of an unreachable site that this server does not watch as down.

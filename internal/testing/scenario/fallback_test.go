@@ -408,3 +408,39 @@ func TestRecoveryOfAFallbackGroupNeedsEveryServerOfItsSite(t *testing.T) {
 	f.cutOffSite()
 	require.Greater(t, f.requireBurst(time.Second).Token, first.Token)
 }
+
+func TestIntactServerOfTwoRebuildsTheFallbackGroupAfterAnErasedDisk(t *testing.T) {
+	for wipedIndex := range 2 {
+		t.Run(fmt.Sprint("server ", wipedIndex), func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: 6, RangeCount: 16, HasFallbackGroups: true})
+			cut, wiped := f.cutOffSite(), f.ListSiteServers(0)[wipedIndex]
+			held := f.crews[1].PressButton(f.fallback, sim.PressConfig{Duration: 3 * time.Second})
+			f.requireWithin(time.Second, held.IsGranted)
+			f.InjectServerFault(workload.ActionWipe, wiped).End()
+			f.RunFor(fallbackTimeout)
+			require.Greater(t, f.requireBurst(newGenerationTimeout-fallbackTimeout).Token, held.Token)
+			cut.End()
+			f.requireWithin(time.Minute, f.AreServersReady)
+
+			f.InjectServerFault(workload.ActionWipe, wiped).End()
+			f.RunFor(20 * time.Second)
+			f.requireWithin(time.Minute, f.DrainServer(wiped).IsEnded)
+		})
+	}
+}
+
+func TestRebootedServerOfTwoLeavesTheRebuildToTheOperator(t *testing.T) {
+	f := startFallbackFixture(t, sim.Config{ServerCount: 6, RangeCount: 16, HasFallbackGroups: true})
+	servers := f.ListSiteServers(0)
+	reboot := f.InjectServerFault(sim.ActionPowerLoss, servers[0])
+	f.InjectServerFault(workload.ActionWipe, servers[1]).End()
+	reboot.End()
+	f.RunFor(20 * time.Second)
+	cut := f.CutOffSite(0)
+	f.RunFor(fallbackTimeout)
+	require.False(t, slices.ContainsFunc(f.crews, isInFallback), "a group without a majority is offered")
+	cut.End()
+	f.RunFor(10 * time.Second)
+	require.NoError(t, f.recoverRange())
+	f.requireServiceInACut()
+}
