@@ -28,7 +28,7 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
-			CertificateIssuedAtS: member.CertificateIssuedAtS, Capacity: member.Capacity,
+			CertificateIssuedAtS: member.CertificateIssuedAtS, Capacity: member.Capacity, DoubleLossAtS: member.DoubleLossAtS,
 			DrainRequest: overlay.DrainRequest{Version: member.DrainRequestVersion, IsDraining: member.IsDrainRequested},
 		}
 		// A drain continues after a restart, and a drained server does not rejoin by itself.
@@ -76,7 +76,7 @@ func encodeMembers(members []overlay.Member) []byte {
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
 			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
-			CertificateIssuedAtS: member.CertificateIssuedAtS, Capacity: member.Capacity,
+			CertificateIssuedAtS: member.CertificateIssuedAtS, Capacity: member.Capacity, DoubleLossAtS: member.DoubleLossAtS,
 			DrainRequestVersion: member.DrainRequest.Version, IsDrainRequested: member.DrainRequest.IsDraining,
 		}
 		if member.Address.IsValid() {

@@ -47,6 +47,7 @@ type OverlayMember struct {
 	IsDrainRequested    bool   `protobuf:"varint,21,opt,name=is_drain_requested,json=isDrainRequested,proto3" json:"is_drain_requested,omitempty"`
 	// Since protocol version 4.
 	Capacity      uint32 `protobuf:"varint,13,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	DoubleLossAtS uint64 `protobuf:"varint,22,opt,name=double_loss_at_s,json=doubleLossAtS,proto3" json:"double_loss_at_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +183,13 @@ func (x *OverlayMember) GetIsDrainRequested() bool {
 func (x *OverlayMember) GetCapacity() uint32 {
 	if x != nil {
 		return x.Capacity
+	}
+	return 0
+}
+
+func (x *OverlayMember) GetDoubleLossAtS() uint64 {
+	if x != nil {
+		return x.DoubleLossAtS
 	}
 	return 0
 }
@@ -689,7 +697,7 @@ var File_overlay_proto protoreflect.FileDescriptor
 
 const file_overlay_proto_rawDesc = "" +
 	"\n" +
-	"\roverlay.proto\x12\bringtalk\"\x87\x04\n" +
+	"\roverlay.proto\x12\bringtalk\"\xb0\x04\n" +
 	"\rOverlayMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -707,7 +715,8 @@ const file_overlay_proto_rawDesc = "" +
 	"\x17certificate_issued_at_s\x18\f \x01(\x03R\x14certificateIssuedAtS\x122\n" +
 	"\x15drain_request_version\x18\x14 \x01(\x04R\x13drainRequestVersion\x12,\n" +
 	"\x12is_drain_requested\x18\x15 \x01(\bR\x10isDrainRequested\x12\x1a\n" +
-	"\bcapacity\x18\r \x01(\rR\bcapacity\"\xe2\x01\n" +
+	"\bcapacity\x18\r \x01(\rR\bcapacity\x12'\n" +
+	"\x10double_loss_at_s\x18\x16 \x01(\x04R\rdoubleLossAtS\"\xe2\x01\n" +
 	"\fOverlayRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\rR\arangeId\x12\x1e\n" +
 	"\n" +

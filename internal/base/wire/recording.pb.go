@@ -1884,8 +1884,10 @@ type ArchiveResult struct {
 	IsAbsenceALoss bool `protobuf:"varint,20,opt,name=is_absence_a_loss,json=isAbsenceALoss,proto3" json:"is_absence_a_loss,omitempty"`
 	// Of Receipts: the dates around each step of the callee's clock, which do not show the order of events.
 	AmbiguousDates []*DateInterval `protobuf:"bytes,21,rep,name=ambiguous_dates,json=ambiguousDates,proto3" json:"ambiguous_dates,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of CatchUp: the caller's earlier run may have had the only copy of a record of a server that was removed.
+	HadOnlyCopies bool `protobuf:"varint,22,opt,name=had_only_copies,json=hadOnlyCopies,proto3" json:"had_only_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveResult) Reset() {
@@ -2021,6 +2023,13 @@ func (x *ArchiveResult) GetAmbiguousDates() []*DateInterval {
 		return x.AmbiguousDates
 	}
 	return nil
+}
+
+func (x *ArchiveResult) GetHadOnlyCopies() bool {
+	if x != nil {
+		return x.HadOnlyCopies
+	}
+	return false
 }
 
 type DateInterval struct {
@@ -3715,7 +3724,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
-	"\x06method\"\xb0\x05\n" +
+	"\x06method\"\xd8\x05\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -3734,7 +3743,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x12.\n" +
 	"\x13are_copies_replaced\x18\r \x01(\bR\x11areCopiesReplaced\x12)\n" +
 	"\x11is_absence_a_loss\x18\x14 \x01(\bR\x0eisAbsenceALoss\x12?\n" +
-	"\x0fambiguous_dates\x18\x15 \x03(\v2\x16.ringtalk.DateIntervalR\x0eambiguousDates\x1a:\n" +
+	"\x0fambiguous_dates\x18\x15 \x03(\v2\x16.ringtalk.DateIntervalR\x0eambiguousDates\x12&\n" +
+	"\x0fhad_only_copies\x18\x16 \x01(\bR\rhadOnlyCopies\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"B\n" +

@@ -20,6 +20,15 @@ func (o *Overlay) AnnounceAwaitsCopies(awaitsCopies bool) {
 	}
 }
 
+// AnnounceDoubleLoss raises this server's DoubleLossAtS to unixSeconds.
+func (o *Overlay) AnnounceDoubleLoss(unixSeconds uint64) {
+	if member := o.self.Member; unixSeconds > member.DoubleLossAtS {
+		member.DoubleLossAtS = unixSeconds
+		o.announceSelf(member)
+		o.queueNotification(o.self.ID)
+	}
+}
+
 func (o *Overlay) computeNextLossNumber() (lossNumber uint64) {
 	lossNumber = uint64(max(o.GetRingTime().Unix(), 0))
 	for _, entry := range o.ring {

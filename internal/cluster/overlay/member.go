@@ -55,6 +55,9 @@ type Member struct {
 	RepairedLossNumber uint64
 	// AwaitsCopies says that the server has lost recordings which a peer has not replaced yet.
 	AwaitsCopies bool
+	// DoubleLossAtS is the latest Unix time known to the server at which an erased store found that a record may have
+	// lost its other copy too, or zero.
+	DoubleLossAtS uint64
 	// CertificateIssuedAtS dates, in Unix seconds, the certificate with which the server announced the record.
 	// Protocol version 3 sets it only for StateLeft.
 	CertificateIssuedAtS int64
@@ -79,7 +82,7 @@ func encodeMember(entry *memberEntry) *wire.OverlayMember {
 		Name: entry.Name, Site: entry.Site, Url: entry.URL, BootId: entry.BootID,
 		State: uint32(entry.State), Version: entry.Version, IsReportedFailed: entry.isReportedFailed(),
 		LossNumber: entry.LossNumber, RepairedLossNumber: entry.RepairedLossNumber, AwaitsCopies: entry.AwaitsCopies,
-		CertificateIssuedAtS: entry.CertificateIssuedAtS, Capacity: entry.Capacity,
+		CertificateIssuedAtS: entry.CertificateIssuedAtS, Capacity: entry.Capacity, DoubleLossAtS: entry.DoubleLossAtS,
 		DrainRequestVersion: entry.DrainRequest.Version, IsDrainRequested: entry.DrainRequest.IsDraining,
 	}
 	if entry.Address.IsValid() {
@@ -93,7 +96,7 @@ func decodeMember(record *wire.OverlayMember) (member Member, isValid bool) {
 		ID: wire.ServerID(record.Name), Name: record.Name, Site: record.Site, URL: record.Url,
 		BootID: record.BootId, State: State(record.State), Version: record.Version,
 		LossNumber: record.LossNumber, RepairedLossNumber: record.RepairedLossNumber, AwaitsCopies: record.AwaitsCopies,
-		CertificateIssuedAtS: record.CertificateIssuedAtS, Capacity: record.Capacity,
+		CertificateIssuedAtS: record.CertificateIssuedAtS, Capacity: record.Capacity, DoubleLossAtS: record.DoubleLossAtS,
 		DrainRequest: DrainRequest{Version: record.DrainRequestVersion, IsDraining: record.IsDrainRequested},
 	}
 	if len(record.Address) > 0 && member.Address.UnmarshalBinary(record.Address) != nil {

@@ -67,7 +67,7 @@ func (o *Overlay) initializeMembership() {
 		if member.ID == o.self.ID {
 			o.requireVersionAbove(member.Version)
 			o.self.DrainRequest = member.DrainRequest
-			o.hasEarlierRun = member.BootID != 0
+			o.hasEarlierRun, o.self.DoubleLossAtS = member.BootID != 0, member.DoubleLossAtS
 			o.self.RepairedLossNumber, o.self.AwaitsCopies = member.RepairedLossNumber, member.AwaitsCopies
 		} else if o.members[member.ID] == nil {
 			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)

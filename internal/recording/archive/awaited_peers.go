@@ -17,6 +17,8 @@ type AwaitedPeers struct {
 	// FailedVersions has the record versions of the failed peers. While such a record is current, even an old copy
 	// of the index has all that it shares with that peer.
 	FailedVersions map[wire.ID]uint64
+	// IsErased says that IDs follow from an empty or old volume, and not merely from a reboot or from damage.
+	IsErased bool
 }
 
 func encodeIDs(ids []wire.ID) (encoded []byte) {
@@ -38,7 +40,11 @@ func (t *transaction) setAwaitedPeers(peers AwaitedPeers) {
 	for _, peer := range wire.SortedIDs(peers.FailedVersions) {
 		failed.Value = binary.BigEndian.AppendUint64(append(failed.Value, peer[:]...), peers.FailedVersions[peer])
 	}
-	t.changes = append(t.changes, awaited, failed, Change{[]byte{lineagePrefix}, encodeNumber(peers.Lineage)})
+	erased := Change{Key: []byte{erasedPrefix}}
+	if peers.IsErased {
+		erased.Value = []byte{1}
+	}
+	t.changes = append(t.changes, awaited, failed, erased, Change{[]byte{lineagePrefix}, encodeNumber(peers.Lineage)})
 }
 
 // ListAwaitedPeers returns the argument of the latest write with ActionSetAwaitedPeers.
@@ -53,5 +59,7 @@ func (a *Archive) ListAwaitedPeers() (AwaitedPeers, error) {
 	for ; len(failed) >= entrySize; failed = failed[entrySize:] {
 		peers.FailedVersions[wire.ParseID(failed[:wire.IDSize])] = binary.BigEndian.Uint64(failed[wire.IDSize:])
 	}
-	return peers, cmp.Or(awaitedErr, lineageErr, failedErr)
+	erased, erasedErr := a.volume.Get([]byte{erasedPrefix})
+	peers.IsErased = len(erased) > 0
+	return peers, cmp.Or(awaitedErr, lineageErr, failedErr, erasedErr)
 }

@@ -30,6 +30,7 @@ const (
 	// Earlier releases ignore these keys.
 	awaitedPrefix = 'a' // -> server IDs
 	clockPrefix   = 'c' // -> Write.ClockCorrections
+	erasedPrefix  = 'w' // -> AwaitedPeers.IsErased
 	lineagePrefix = 'l' // -> AwaitedPeers.Lineage
 	failedPrefix  = 'v' // -> server ID and record version of each failed peer
 	expiredPrefix = 'e' // -> expiredBounds

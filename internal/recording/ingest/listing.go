@@ -230,7 +230,8 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 // both copies. Without such a failure, the hold had no speech, or its talker has not uploaded it.
 func (s *Service) isAbsenceALoss(id wire.ID, token uint64) bool {
 	return floor.ExpectsRecording(s.Controller.GetFloor(id), token, s.getWallMillis()) &&
-		(floor.PrecedesGeneration(token, s.Locations.LocateRange(id).Generation) || s.Store.HasLostTwoPartners())
+		(floor.PrecedesGeneration(token, s.Locations.LocateRange(id).Generation) ||
+			!s.Store.FindDoubleLossTime().IsZero())
 }
 
 // addTiming returns info, or a copy with AgeMs and IsAwaited if the local replica showed the hold. AgeMs is a

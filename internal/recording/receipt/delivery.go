@@ -75,6 +75,8 @@ type evidence struct {
 	mayLackReports bool
 	// hasSilentStore says that a store which may have run during the burst did not answer.
 	hasSilentStore bool
+	// precedesDoubleLoss says that two stores may have been lost together since the burst.
+	precedesDoubleLoss bool
 	// ambiguousDates surround the steps of the stores' clocks, and a present difference between two halves of them.
 	ambiguousDates []*wire.DateInterval
 	// members are those at the grant, sorted. It is empty if they are unknown.
@@ -166,8 +168,9 @@ func (s *Service) collectReceipts(
 ) {
 	e := &evidence{
 		info: info, receipts: map[wire.ID][]*wire.Receipt{},
-		findRevocation: s.Directory.FindEntry,
-		isRecent:       s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds(),
+		precedesDoubleLoss: time.UnixMilli(info.StartedAtMs).Before(s.Store.FindDoubleLossTime()),
+		findRevocation:     s.Directory.FindEntry,
+		isRecent:           s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds(),
 	}
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: &wire.ArchiveCall_Receipts{
 		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token,

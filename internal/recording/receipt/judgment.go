@@ -121,6 +121,8 @@ func (e *evidence) explainGap(handset string, joins joinHistory) string {
 		return "recording is off for the group"
 	case len(e.unreachable) > 0 || e.mayLackReports:
 		return "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
+	case e.precedesDoubleLoss:
+		return "its report may have been lost together with two servers"
 	case e.isRecent:
 		return fmt.Sprintf("it has not reported yet, which takes up to %.0f s with coverage", reportDuration.Seconds())
 	case e.wasRevokedBeforeItsReport(handset):

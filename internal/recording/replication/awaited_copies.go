@@ -22,6 +22,8 @@ type awaitedCopies struct {
 	stored    archive.AwaitedPeers
 	timer     *clock.Timer
 	isPolling bool
+	// isErased is the next value of stored.IsErased. It also holds for a new server, which only has had no earlier run.
+	isErased bool
 	// lineage is that of the volume, once it has opened.
 	lineage uint64
 	// failedVersions is the value of stored.FailedVersions when the store opened, if a new lineage is its only loss.
@@ -79,6 +81,8 @@ func (s *Store) scheduleFailedVersionsWrite() {
 func (s *Store) loadAwaitedPeers(stored archive.AwaitedPeers, lineage uint64, hasRecords bool) {
 	a := &s.awaited
 	a.stored, a.lineage, a.failedVersions = stored, lineage, stored.FailedVersions
+	isOld := stored.Lineage != lineage && s.Overlay.HasDurableMarker(s.Overlay.SelfID())
+	a.isErased = stored.IsErased || s.catchUp.unconfirmed == nil && (isOld || stored.Lineage == 0 && !hasRecords)
 	if s.awaitCopiesSinceStart(stored.IDs...); !hasRecords || a.requests[wire.ID{}] != nil {
 		a.failedVersions = nil
 	}
@@ -135,6 +139,9 @@ func (s *Store) resolveAwaitedPeers(peers []wire.ID) {
 			isNoPartner := s.awaited.failedVersions != nil && !s.areSeparate(s.Overlay.SelfID(), peer)
 			return isNoPartner || hadFailed && member.Version == version
 		})...)
+		if s.countRequiredCopies() == 1 {
+			s.reportLossOfOtherCopy()
+		}
 		s.scheduleAwaitedPeersWrite()
 	}
 }
@@ -162,6 +169,9 @@ func (s *Store) pollAwaitedPeers() {
 		case request == nil || peer.IsZero():
 			finish()
 		case member.State == overlay.StateLeft || !isKnown && ring.KnowsRing():
+			if member.LossNumber != 0 && s.areSeparate(ring.SelfID(), peer) {
+				s.reportLossOfOtherCopy()
+			}
 			s.removeAwaitedPeer(peer, request)
 			finish()
 		default:
@@ -190,15 +200,11 @@ func (s *Store) listAwaitedPeers() (peers [][]byte) {
 	return peers
 }
 
+// scheduleAwaitedPeersWrite also stores the lineage, so that the next run can tell an unused store from an erased one.
 func (s *Store) scheduleAwaitedPeersWrite() {
-	if !slices.Equal(wire.SortedIDs(s.awaited.requests), s.awaited.stored.IDs) {
-		s.writer.timer.ResetIfEarlier(s.getTime())
-	}
-}
-
-// scheduleLineageWrite runs before a stop, so that the next run can tell a store without commits from an emptied one.
-func (s *Store) scheduleLineageWrite() {
-	if s.writer.isOpen && s.awaited.stored.Lineage != s.awaited.lineage {
+	a := &s.awaited
+	a.isErased = a.isErased && len(a.requests) > 0
+	if !slices.Equal(wire.SortedIDs(a.requests), a.stored.IDs) || s.writer.isOpen && a.stored.Lineage != a.lineage {
 		s.writer.timer.ResetIfEarlier(s.getTime())
 	}
 }
@@ -208,7 +214,9 @@ func (s *Store) addAwaitedPeersWrite(batch *writeBatch) {
 	a := &s.awaited
 	isOutdated := s.writer.isOpen && (a.lineage != a.stored.Lineage || a.hasUnstoredFailure())
 	if ids := wire.SortedIDs(a.requests); isOutdated || !slices.Equal(ids, a.stored.IDs) {
-		peers := archive.AwaitedPeers{IDs: ids, Lineage: a.lineage, FailedVersions: maps.Clone(a.currentFailedVersions)}
+		peers := archive.AwaitedPeers{
+			IDs: ids, Lineage: a.lineage, FailedVersions: maps.Clone(a.currentFailedVersions), IsErased: a.isErased,
+		}
 		batch.writes = append(batch.writes, &archive.Write{Action: archive.ActionSetAwaitedPeers, AwaitedPeers: peers})
 	}
 }

@@ -34,7 +34,9 @@ type catchUp struct {
 	// ring.
 	wasEmpty, includesAllPeers bool
 	// hasWitness says that a peer has answered whether it knows an earlier run.
-	hasWitness      bool
+	hasWitness bool
+	// knowsEarlierRun says that a peer does.
+	knowsEarlierRun bool
 	isCheckingAudio bool
 	timer           *clock.Timer
 	pollCount       int
@@ -160,8 +162,10 @@ func (s *Store) askPeer(peer wire.ID, finish func()) {
 	wasVerified := s.repair.unverified[peer] == 0 || s.catchUp.wasEmpty
 	handleResult := func(result *wire.ArchiveResult) {
 		if result.KnowsEarlierRun {
+			s.catchUp.knowsEarlierRun = true
 			s.includeAllPeers()
 		}
+		s.checkOtherCopy(peer, result)
 		isVerified := s.repair.unverified[peer] == 0
 		if result.Refusal == storeFailed || result.Refusal == accepted && wasVerified && isVerified {
 			delete(s.catchUp.unconfirmed, peer)
@@ -192,6 +196,7 @@ func (s *Store) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp) 
 	}
 	_, hasRestarted := s.repair.restartedAt[caller]
 	result := &wire.ArchiveResult{KnowsEarlierRun: hasRestarted && !s.repair.wasDrained[caller]}
+	result.HadOnlyCopies = result.KnowsEarlierRun && s.hadEarlierRunOnlyCopies(caller)
 	member, _ := s.Overlay.GetMember(caller)
 	switch {
 	case s.writer.state == storeStateFailed:

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
@@ -22,6 +21,7 @@ type lostServers struct {
 	// unindexed has the stores that every query asks, because the store that would name them in the index has lost its
 	// records: those that await copies, and those that failed before they repaired a loss.
 	unindexed map[wire.ID]bool
+	doubleLosses
 }
 
 // initializeLostServers must follow initializeRepair, so that the pass for a lost server is due when its loss is
@@ -29,7 +29,8 @@ type lostServers struct {
 func (s *Store) initializeLostServers() {
 	s.lost = lostServers{
 		numbers: map[wire.ID]uint64{}, requests: replacementRequests{}, unindexed: map[wire.ID]bool{},
-		timer: s.env.Scheduler.NewTimer(s.announceRepairedLosses),
+		timer:        s.env.Scheduler.NewTimer(s.announceRepairedLosses),
+		doubleLosses: doubleLosses{records: map[wire.ID]overlay.Member{}, earlierRecords: map[wire.ID]overlay.Member{}},
 	}
 	for _, member := range s.Overlay.Members() {
 		s.recordLoss(member.ID)
@@ -39,6 +40,7 @@ func (s *Store) initializeLostServers() {
 
 func (s *Store) recordLoss(server wire.ID) {
 	member, _ := s.Overlay.GetMember(server)
+	s.observeRecord(member)
 	if s.updateUnindexed(member); member.LossNumber == 0 {
 		delete(s.lost.numbers, server)
 		return
@@ -87,39 +89,6 @@ func (s *Store) announceRepairedLosses() {
 	} else {
 		s.lost.timer.ResetAfter(repairDelay)
 	}
-}
-
-// HasLostTwoPartners reports whether two servers that may have shared records were both removed without a drain,
-// and neither had replaced the other's copies.
-func (s *Store) HasLostTwoPartners() bool { return s.findLatestDoubleLoss() != 0 }
-
-// findLatestDoubleLoss returns the highest loss number of such a pair, or zero.
-func (s *Store) findLatestDoubleLoss() (lossNumber uint64) {
-	hadOnlyCopies := func(server, partner wire.ID) bool {
-		member, _ := s.Overlay.GetMember(server)
-		return member.RepairedLossNumber < s.lost.numbers[partner]
-	}
-	for first, number := range s.lost.numbers {
-		for second := range s.lost.numbers {
-			if s.areSeparate(first, second) && hadOnlyCopies(first, second) && hadOnlyCopies(second, first) {
-				lossNumber = max(lossNumber, number)
-			}
-		}
-	}
-	return lossNumber
-}
-
-// FindLossTime returns the end of the latest failure that may have destroyed both copies of a record: the removal of two
-// partners, or the recovery or restore of any range. It is zero if there was none.
-func (s *Store) FindLossTime() time.Time {
-	seconds := s.findLatestDoubleLoss()
-	for rangeID := range wire.RangeID(s.Overlay.RangeCount()) {
-		seconds = max(seconds, s.Overlay.LocateRange(rangeID).Generation) // It is at least a Unix time.
-	}
-	if seconds == 0 {
-		return time.Time{}
-	}
-	return time.Unix(int64(seconds)+1, 0).UTC()
 }
 
 // listUnreplacedStores returns the lost servers whose records may have their only copy on one of silent.

@@ -129,7 +129,7 @@ func (s *Store) handleMemberChange(server wire.ID) {
 	previous, current, isSelf := s.repair.members[server], getMemberStatus(member), server == s.Overlay.SelfID()
 	s.repair.members[server] = current
 	if isSelf && member.State != overlay.StateActive {
-		s.scheduleLineageWrite()
+		s.scheduleAwaitedPeersWrite()
 	}
 	// A server that has returned may be what a pass waits for.
 	if s.repair.retryCount > 0 && s.Overlay.IsAlive(server) {

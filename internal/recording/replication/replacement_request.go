@@ -26,12 +26,17 @@ func (s *Store) requestReplacement(peer wire.ID, request *replacementRequest, fi
 	}
 	s.Call(peer, s.newCatchUpCall(), func(result *wire.ArchiveResult) {
 		// A peer that has lost its own copies cannot replace the unreadable ones here.
-		dependsOnThisStore := !s.writer.isOpen && slices.ContainsFunc(result.AwaitedPeers, func(encoded []byte) bool {
-			awaited := wire.ParseID(encoded)
-			return awaited.IsZero() || awaited == s.Overlay.SelfID()
-		})
-		request.isConfirmed = confirmsReplacement(result) && !dependsOnThisStore
+		request.isConfirmed = confirmsReplacement(result) && (s.writer.isOpen || !s.awaitsThisStore(result))
+		s.checkOtherCopy(peer, result)
 		finish()
+	})
+}
+
+// awaitsThisStore reports whether the sender of result may have lost copies that only this store could replace.
+func (s *Store) awaitsThisStore(result *wire.ArchiveResult) bool {
+	return slices.ContainsFunc(result.AwaitedPeers, func(encoded []byte) bool {
+		awaited := wire.ParseID(encoded)
+		return awaited.IsZero() || awaited == s.Overlay.SelfID()
 	})
 }
 

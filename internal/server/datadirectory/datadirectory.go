@@ -40,6 +40,7 @@ type Member struct {
 	DrainRequestVersion  uint64 `json:"drain_request_version,omitempty"`
 	IsDrainRequested     bool   `json:"is_drain_requested,omitempty"`
 	Capacity             uint32 `json:"capacity,omitempty"`
+	DoubleLossAtS        uint64 `json:"double_loss_at_s,omitempty"`
 }
 
 type membersFile struct {

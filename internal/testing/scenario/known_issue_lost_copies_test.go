@@ -27,3 +27,8 @@ func TestFailedStoreDrainsAfterItRebootedTogetherWithAWipedOne(t *testing.T) {
 	isDrained := drainFailedStoreBesideAWipedOne(t, sim.ActionPowerLoss, false)
 	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
 }
+
+func TestSearchWarnsAfterTwoOldDisksWithoutDurableMarkers(t *testing.T) {
+	lossTime := searchAfterTwoOldDisks(t, 0)
+	knownissue.ExpectFailure(t, "loss-1", func(t knownissue.T) { assert.NotZero(t, lossTime) })
+}

@@ -92,3 +92,112 @@ func TestRecordingWhoseTwoCopiesAreLostIsLostUntilItsExpiry(t *testing.T) {
 		})
 	}
 }
+
+// startWithTwoStores is startWithStoredBurst with six servers and config.
+func startWithTwoStores(t *testing.T, config sim.Config) (f *recordingFixture, press *sim.Press, first, second *sim.Server) {
+	config.ServerCount, config.HoldDown = 6, 5*time.Second
+	f = startRecordedGroup(t, config)
+	press = f.storeBurst(f.members[0])
+	f.storeBurst(f.members[0]) // The floor's state describes the latest burst.
+	f.flushCaches()
+	return f, press, f.listStorageServers(press)[0], f.listStorageServers(press)[1]
+}
+
+// eraseStores restarts servers together, without their recordings.
+func (f *recordingFixture) eraseStores(servers ...*sim.Server) {
+	crash := f.InjectServerFault(workload.ActionKill, servers...)
+	for _, server := range servers {
+		copyLosses["empty store"](f.t, server)
+	}
+	crash.End()
+	f.RunFor(20 * time.Second)
+}
+
+// searchLossTime returns Page.LostBefore of a search without a filter.
+func (f *recordingFixture) searchLossTime() time.Time {
+	f.t.Helper()
+	page, err := f.search(query.Request{})
+	require.NoError(f.t, err)
+	return page.LostBefore
+}
+
+func TestSearchWarnsAfterBothCopiesAreLostWithoutARecovery(t *testing.T) {
+	for name, loseCopies := range map[string]func(f *recordingFixture, first, second *sim.Server){
+		"erased together": func(f *recordingFixture, first, second *sim.Server) { f.eraseStores(first, second) },
+		"erased and restarted while the other is down": func(f *recordingFixture, first, second *sim.Server) {
+			secondOutage := f.InjectServerFault(workload.ActionKill, second)
+			f.eraseStores(first)
+			firstOutage := f.InjectServerFault(workload.ActionKill, first)
+			copyLosses["empty store"](f.t, second)
+			secondOutage.End()
+			f.RunFor(20 * time.Second)
+			f.InjectServerFault(workload.ActionKill, second).End()
+			firstOutage.End()
+		},
+		"erased and then the other is removed": func(f *recordingFixture, first, second *sim.Server) {
+			f.InjectServerFault(workload.ActionKill, second)
+			f.eraseStores(first)
+			f.removeMember(second)
+		},
+		"erased after the other was removed": func(f *recordingFixture, first, second *sim.Server) {
+			outage := f.InjectServerFault(workload.ActionKill, first)
+			f.InjectServerFault(workload.ActionKill, second)
+			f.removeMember(second)
+			copyLosses["empty store"](f.t, first)
+			outage.End()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, press, first, second := startWithTwoStores(t, sim.Config{})
+			loseCopies(f, first, second)
+			f.flushCaches()
+			f.requireLossNotices(time.Time{}, true, true)
+			f.requireAbsence(press.Token, true)
+			f.requireLossNotices(f.WallClock(), false, true)
+
+			// The warning does not depend on the server that noticed the loss.
+			for _, server := range []*sim.Server{first, second} {
+				if server.IsRunning() {
+					f.InjectServerFault(workload.ActionWipe, server).End()
+					f.RunFor(20 * time.Second)
+				}
+			}
+			require.NotZero(t, f.searchLossTime())
+		})
+	}
+}
+
+// searchAfterTwoOldDisks returns Page.LostBefore after both stores of a burst have returned with disks that precede it.
+func searchAfterTwoOldDisks(t *testing.T, durableMarkerCount int) time.Time {
+	f, _, _, _ := startWithTwoStores(t, sim.Config{DurableMarkerCount: durableMarkerCount})
+	f.storeBursts(12)
+	for _, server := range f.Servers {
+		server.SaveDiskCopy()
+	}
+	stores := f.listStorageServers(f.storeBurst(f.members[0]))
+	f.flushCaches()
+	f.InjectServerFault(workload.ActionRollback, stores...).End()
+	f.RunFor(20 * time.Second)
+	return f.searchLossTime()
+}
+
+func TestSearchWarnsAfterTwoOldDisksWithDurableMarkers(t *testing.T) {
+	require.NotZero(t, searchAfterTwoOldDisks(t, 6))
+}
+
+func TestSearchDoesNotWarnIfEveryRecordKeptACopy(t *testing.T) {
+	f, press, first, second := startWithTwoStores(t, sim.Config{})
+	f.InjectServerFault(sim.ActionPowerLoss, f.Servers...).End()
+	f.RunFor(20 * time.Second)
+	require.Zero(t, f.searchLossTime(), "after a power loss")
+	f.eraseStores(first)
+	f.eraseStores(second)
+	require.Zero(t, f.searchLossTime(), "after two erasures in sequence")
+	f.eraseStores(slices.DeleteFunc(slices.Clone(f.Servers), func(s *sim.Server) bool { return s.Site() != first.Site() })...)
+	require.Zero(t, f.searchLossTime(), "after the erasure of one site")
+	f.InjectServerFault(workload.ActionKill, second)
+	f.removeMember(second)
+	f.eraseStores(first)
+	require.Zero(t, f.searchLossTime(), "after an erasure that followed the repair of a removal")
+	require.True(t, f.isInTwoSites(press))
+}
