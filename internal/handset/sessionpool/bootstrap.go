@@ -58,7 +58,7 @@ func (p *Pool) dialBootstrap() {
 		p.addressPollTimer.ResetIfEarlier(now.Add(addressPollInterval))
 	}
 	addresses := p.listUnusedAddresses()
-	if len(p.bootstrapDials) >= len(addresses) {
+	if !slices.ContainsFunc(addresses, p.lacksBootstrapDial) {
 		return
 	}
 	p.nextBootstrap = now.Add(bootstrapInterval)
@@ -95,7 +95,17 @@ func (p *Pool) dialNextAddress(addresses []netip.AddrPort) {
 	if len(p.entries) == 1 && p.entries[0].session.RemoteAddress() == addresses[p.bootstrapIndex] {
 		p.bootstrapIndex = (p.bootstrapIndex + stride) % len(addresses) // The caller needs another server.
 	}
+	// addresses changes as sessions fall silent, so the index can return to an address that is still being dialed.
+	for range addresses {
+		if !p.lacksBootstrapDial(addresses[p.bootstrapIndex]) {
+			p.bootstrapIndex = (p.bootstrapIndex + stride) % len(addresses)
+		}
+	}
 	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(addresses[p.bootstrapIndex], wire.ID{}))
+}
+
+func (p *Pool) lacksBootstrapDial(address netip.AddrPort) bool {
+	return !slices.ContainsFunc(p.bootstrapDials, func(dial *transport.Session) bool { return dial.RemoteAddress() == address })
 }
 
 // computeStride returns a step that visits every index. It leaves the current site, whether the addresses are
