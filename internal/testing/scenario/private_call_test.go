@@ -246,3 +246,18 @@ func TestCallsLeaveNoStateBeyondTheirRetention(t *testing.T) {
 	require.Nil(t, server.Node.Controller.GetFloor(wire.GroupID(f.group.Name)))
 	require.Greater(t, f.storeCallBurst(crews[0], crews[1]).Token, first.Token)
 }
+
+// The callee can join the earlier call, which takes no press until the new request is stored.
+func TestRepeatedCallIsConfirmedOnlyWhenItTakesPresses(t *testing.T) {
+	f := startCallFixture(t, sim.Config{ServerCount: 3})
+	caller, callee := f.members[0], f.members[1]
+	f.storeCallBurst(caller, callee)
+	f.RunFor(2 * wire.CallPressWindow)
+	f.InjectServerFault(sim.ActionStallDisk, f.Servers...).EndAfter(700 * time.Millisecond)
+	isPeerReached, err := f.startCall(caller, callee.Name())
+	require.NoError(t, err)
+	require.True(t, isPeerReached)
+	f.RunFor(time.Millisecond)
+	press := f.pressInCall(caller, callee)
+	require.True(t, press.IsGranted(), press.Reason)
+}

@@ -35,7 +35,7 @@ func (s *Service) serveCallNotices() {
 			} else if setup := s.calls.awaitingPeer[receipt.Id]; setup != nil && wire.ParseID(receipt.Callee) == wire.HandsetID(setup.peer) {
 				delete(s.calls.awaitingPeer, receipt.Id)
 				setup.isPeerReached = true
-				setup.finish(callAccepted)
+				setup.finishIfReached()
 			}
 		})
 }

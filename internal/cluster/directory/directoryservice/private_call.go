@@ -42,6 +42,9 @@ type callSetup struct {
 	// peer is empty until the dispatcher of the caller's profile is known.
 	peer                      string
 	awaitsPeer, isPeerReached bool
+	// isOpened says that the call's range has stored the request. Until then, the callee may have joined an earlier call
+	// that takes no press.
+	isOpened bool
 }
 
 // callRequests is a server's state of the requests for calls.
@@ -79,6 +82,13 @@ func (c *callSetup) sendReply() {
 func (c *callSetup) finish(refusal wire.CallReply_Refusal) {
 	c.reply = &wire.CallReply{Id: c.id, Refusal: refusal, Peer: c.peer}
 	c.sendReply()
+}
+
+// finishIfReached replies without waiting for the members' records.
+func (c *callSetup) finishIfReached() {
+	if c.isOpened && c.isPeerReached {
+		c.finish(callAccepted)
+	}
 }
 
 func (s *Service) handleCallRequest(session *transport.Session, request *wire.CallRequest) {
@@ -140,7 +150,7 @@ func (s *Service) openCall(setup *callSetup) {
 			setup.finish(wire.CallReply_REFUSAL_NO_SUCH_HANDSET)
 		default:
 			if s.storeCall(setup, callee); setup.awaitsPeer {
-				s.notifyPeer(setup, callee) // The callee can join only a call that is stored.
+				s.notifyPeer(setup, callee)
 			}
 		}
 	})
@@ -162,11 +172,14 @@ func (s *Service) storeCall(setup *callSetup, callee *wire.HandsetRecord) {
 		s.StoreCommand(rangeID, &wire.DirectoryCommand{Changes: changes[rangeID]}, func(result *wire.DirectoryResult, err error) {
 			if err != nil || len(result.Failures) > 0 {
 				refusal = wire.CallReply_REFUSAL_NO_QUORUM
+			} else if rangeID == callRange {
+				setup.isOpened = true
+				setup.finishIfReached()
 			}
 			finish()
 		})
 	}, func() {
-		if !setup.isPeerReached {
+		if !setup.isOpened || !setup.isPeerReached {
 			setup.finish(refusal)
 		}
 	})
