@@ -16,7 +16,7 @@ import (
 
 // The list of unused addresses grows while a dial of the last is unanswered.
 func TestSearchDialsEveryAddressAfterItsSessionsHaveClosed(t *testing.T) {
-	for _, runningIndex := range 2 {
+	for runningIndex := range 2 {
 		network := simnet.New(1)
 		authority, err := identity.NewAuthority(network.NewEntropy())
 		require.NoError(t, err)
