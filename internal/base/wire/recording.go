@@ -88,6 +88,9 @@ func (b *BurstInfo) IsComplete() bool {
 	return b.GetIsFinal() && (b.PresentFrameCount == b.FrameCount || !b.IsRecorded())
 }
 
+// GetAudienceVersion returns the version of the group whose members could hear the whole burst.
+func (b *BurstInfo) GetAudienceVersion() uint64 { return max(b.GroupVersion, b.FirstFrameVersion) }
+
 // Supersedes reports whether b has more of the burst than other, which may be nil.
 func (b *BurstInfo) Supersedes(other *BurstInfo) bool {
 	switch {

@@ -213,9 +213,12 @@ type BurstInfo struct {
 	IsOrder bool `protobuf:"varint,20,opt,name=is_order,json=isOrder,proto3" json:"is_order,omitempty"`
 	// Part of the definition of a voice message, from protocol version 4: when its first frame was captured, by its
 	// talker's statement. started_at_ms is when it got its token.
-	CapturedAtMs  int64 `protobuf:"varint,21,opt,name=captured_at_ms,json=capturedAtMs,proto3" json:"captured_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CapturedAtMs int64 `protobuf:"varint,21,opt,name=captured_at_ms,json=capturedAtMs,proto3" json:"captured_at_ms,omitempty"`
+	// The group's version when a replica accepted the first frame live, if that is later than group_version. A grant can
+	// commit long before its talker takes it. From protocol version 4.
+	FirstFrameVersion uint64 `protobuf:"varint,22,opt,name=first_frame_version,json=firstFrameVersion,proto3" json:"first_frame_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BurstInfo) Reset() {
@@ -356,6 +359,13 @@ func (x *BurstInfo) GetIsOrder() bool {
 func (x *BurstInfo) GetCapturedAtMs() int64 {
 	if x != nil {
 		return x.CapturedAtMs
+	}
+	return 0
+}
+
+func (x *BurstInfo) GetFirstFrameVersion() uint64 {
+	if x != nil {
+		return x.FirstFrameVersion
 	}
 	return 0
 }
@@ -3521,7 +3531,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\xf9\x03\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xa9\x04\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3542,7 +3552,8 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"is_awaited\x18\x0e \x01(\bR\tisAwaited\x12\x19\n" +
 	"\bis_order\x18\x14 \x01(\bR\aisOrder\x12$\n" +
-	"\x0ecaptured_at_ms\x18\x15 \x01(\x03R\fcapturedAtMs\"y\n" +
+	"\x0ecaptured_at_ms\x18\x15 \x01(\x03R\fcapturedAtMs\x12.\n" +
+	"\x13first_frame_version\x18\x16 \x01(\x04R\x11firstFrameVersion\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +

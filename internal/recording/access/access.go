@@ -108,12 +108,12 @@ func (s *Service) fetchAccess(g *group) {
 	})
 }
 
-// SelectEntitled passes those of bursts to done that peer may fetch: they were granted
+// SelectEntitled passes those of bursts to done that peer may fetch: they began
 // during its membership, and did not end before its device enrolled.
 func (s *Service) SelectEntitled(
 	peer identity.Identity, access directory.Entitlement, bursts []*wire.BurstInfo, done func([]*wire.BurstInfo, error),
 ) {
-	isForbidden := func(info *wire.BurstInfo) bool { return !access.Contains(info.GroupVersion) }
+	isForbidden := func(info *wire.BurstInfo) bool { return !access.Contains(info.GetAudienceVersion()) }
 	bursts = slices.DeleteFunc(slices.Clone(bursts), isForbidden)
 	endsBefore := func(millis int64) func(*wire.BurstInfo) bool {
 		// A hold without a date has no frames.

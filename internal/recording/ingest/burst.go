@@ -114,6 +114,7 @@ func (b *Burst) mergeInfo(other *wire.BurstInfo) {
 	merged.FrameLimit, merged.HasEnded = max(own.FrameLimit, other.FrameLimit), own.HasEnded || other.HasEnded
 	if own.StartedAtMs == other.StartedAtMs {
 		merged.ExpiresAtMs = max(own.ExpiresAtMs, other.ExpiresAtMs)
+		merged.FirstFrameVersion = max(own.FirstFrameVersion, other.FirstFrameVersion)
 	}
 	merged.PresentFrameCount, merged.AgeMs, merged.IsAwaited = b.frames.presentCount, 0, false
 	b.info = merged

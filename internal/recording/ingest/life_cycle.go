@@ -147,6 +147,9 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 		s.payloads = append(s.payloads, frame.Payload)
 		if s.env.Scheduler.Since(frame.Capture) < timelyFrameAge {
 			b.awaitedUntil = s.getTime().Add(awaitedDuration)
+			if batch.FirstSequence == 0 && b.info.FrameCount == 0 {
+				b.recordFirstFrameVersion()
+			}
 		}
 	}
 	b.addFrames(batch.FirstSequence, s.payloads)
@@ -154,6 +157,13 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 		b.liveFrameCount = batch.EndSequence()
 	}
 	b.awaitUpload()
+}
+
+func (b *Burst) recordFirstFrameVersion() {
+	group := b.service.Directory.GetGroup(b.group.id)
+	if group != nil && group.HadVersion(b.info.GroupVersion) && group.Version > b.info.GroupVersion {
+		b.info.FirstFrameVersion = group.Version
+	}
 }
 
 func (b *Burst) isHeld() bool { return b.service.holds[b.group.id] == b }

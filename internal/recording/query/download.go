@@ -94,7 +94,7 @@ func (s *Service) selectMemberships(
 ) directory.Entitlement {
 	isUnseen := func(info *wire.BurstInfo) bool {
 		ageMillis := s.measureAge(info) // It is negative after a wrong wall clock.
-		return access[:1].Contains(info.GroupVersion) && max(ageMillis, -ageMillis) < int64(request.UnassignedAgeMs)
+		return access[:1].Contains(info.GetAudienceVersion()) && max(ageMillis, -ageMillis) < int64(request.UnassignedAgeMs)
 	}
 	for !request.IncludesEarlierMemberships && len(access) > 1 && !slices.ContainsFunc(bursts, isUnseen) {
 		access = access[1:]
@@ -104,7 +104,7 @@ func (s *Service) selectMemberships(
 
 // hasEarlierAccess reports whether access covers a version of the group at or before the oldest of bursts.
 func hasEarlierAccess(access directory.Entitlement, bursts []*wire.BurstInfo) bool {
-	return access.GetFirstVersion() <= bursts[len(bursts)-1].GroupVersion
+	return access.GetFirstVersion() <= bursts[len(bursts)-1].GetAudienceVersion()
 }
 
 // followListReply saves a listener round trips: it sends the audio of a complete burst at once, and
@@ -166,6 +166,7 @@ func fillListReply(reply *wire.ListReply, bursts []*wire.BurstInfo) {
 func describeForHandset(info *wire.BurstInfo) *wire.BurstInfo {
 	reduced := proto.CloneOf(info)
 	reduced.Group, reduced.GroupVersion, reduced.FrameLimit, reduced.IsAwaited = "", 0, 0, false
+	reduced.FirstFrameVersion = 0
 	return reduced
 }
 

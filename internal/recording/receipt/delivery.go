@@ -79,7 +79,7 @@ type evidence struct {
 	precedesDoubleLoss bool
 	// ambiguousDates surround the steps of the stores' clocks, and a present difference between two halves of them.
 	ambiguousDates []*wire.DateInterval
-	// members are those at the grant, sorted. It is empty if they are unknown.
+	// members are those at the start of the burst, sorted. It is empty if they are unknown.
 	members []string
 	// isUnenrolled has the handsets that had no credentials during the burst.
 	isUnenrolled map[string]bool
@@ -193,7 +193,7 @@ func (s *Service) collectReceipts(
 }
 
 func (s *Service) addMembers(e *evidence, done func()) {
-	s.Directory.FetchMembersAt(wire.GroupID(e.info.Group), e.info.GroupVersion, func(names []string, _ error) {
+	s.Directory.FetchMembersAt(wire.GroupID(e.info.Group), e.info.GetAudienceVersion(), func(names []string, _ error) {
 		e.members = names
 		done()
 	})

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -59,6 +58,6 @@ func TestMemberAddedBeforeADelayedGrantCommitsCanReplayItsBurst(t *testing.T) {
 
 func TestMemberAddedBeforeADelayedGrantArrivesCanReplayItsBurst(t *testing.T) {
 	isReported, err := missPartOfDelayedBurst(t, false)
-	knownissue.ExpectFailure(t, "seeds-17", func(t knownissue.T) { assert.True(t, isReported) })
-	knownissue.ExpectFailure(t, "seeds-17", func(t knownissue.T) { assert.NoError(t, err) })
+	assert.True(t, isReported)
+	assert.NoError(t, err)
 }
