@@ -1,0 +1,34 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/recording/receipt"
+	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// The listener's report of its join is only in the memory of servers when they crash, and the listener crashes too.
+func TestHeardIsNotOfflineForAListenerWhoseJoinNoStoreHas(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	talker, listener := f.members[0], f.members[1]
+	closure := f.InjectHandsetFault(workload.ActionDrain, listener)
+	f.RunFor(20 * time.Second)
+	press := f.startTalking(talker)
+	const reportInterval = 3 * time.Second
+	f.RunFor(reportInterval - time.Duration(f.WallClock().UnixNano())%reportInterval)
+	closure.End()
+	f.requireWithin(2*time.Second, func() bool { return listener.PlayedFrames > 10 })
+	f.InjectHandsetFault(workload.ActionKill, listener)
+	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+	press.ReleaseButton()
+	f.RunFor(time.Minute)
+	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
+	require.Contains(t, []receipt.Outcome{receipt.OutcomeOffline, receipt.OutcomeUnknown}, outcome)
+	knownissue.ExpectFailure(t, "heard-5", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeUnknown, outcome) })
+}
