@@ -114,3 +114,8 @@ The table is as of commit `4a14782`, and the figure below it as of `743382f`.
 On a side of a partition without hubs, the longest time from a server to a console is 0.6 s with 45, 300 and 1,000 simulated servers.
 An alarm that is raised while every server that its sender knows is down waits for their restart; the longest took 3.8 s. An idle server
 that is no hub sends two keepalives per 15 s.
+
+## Session 4: a server that was never dialed
+
+In seed 10007609 (at b532a367) an alarm took 2.6 s. The bootstrap search stopped once it had as many dials as addresses, but two dials had one address, because the list had
+grown as sessions fell silent. The only running server was never dialed. The search now skips an address that is being dialed, and the alarm takes 0.1 s.

@@ -7,7 +7,7 @@ Session 1.
 - Audio does not wait for the receipt store. A crash between a burst's first frame and the end of that write, or with a store that refuses writes,
   gives `offline` for a burst of which some was played and never reported. Only blocking playout, or a lease that is written ahead, would close that.
 - Dates still select the joins that overlap a burst. A step of the clocks gives `unknown`, unless it happened while every store was down (K16).
-- A join whose report no store has is invisible until its handset returns. See "Session 3" for why that is no `unknown`.
+- A join whose report no store has is invisible until its handset returns (heard-5). See "Session 3" for why that is no `unknown`.
 - Two runs that each played a part of one burst give `unknown`. Their counts cannot be added, because two instances of a handset can run at once.
 - A gateway ends the join of a silent page when it drops the socket. The bursts that it forwarded until then are `unknown` unless the page reports them, which a removed member cannot.
 - A gateway notices a frozen page after up to 6 s, and the bursts until then are `unknown` until the page runs again. The page then compares the burst's date with its own clock to say `suspended`.
@@ -108,3 +108,10 @@ run, which would make every dated answer `unknown` on two servers whose clocks d
 **Seed 9370387** (at 4f858a84): an order's status had none of three stored acknowledgements, and was not partial. A cut-off store had put the second copy on a
 server that joined beyond the partition, and both then failed. One failed store had counted as harmless, since its partner would answer. An order's status is
 now partial if a silent store had not failed before the order. `heard` keeps the old rule, or one lost server would make all earlier answers `unknown`.
+
+## Session 4
+
+**A join that no store has** is heard-5, with a test that is expected to fail: the listener and every server crash within 3 s of the join. Answering `unknown` for each absent
+handset whenever a server has crashed near the burst was rejected. It would remove the main answer during every failover, and still miss the lost datagrams.
+
+**Seed 9800775** passes at b532a367, and at de286283, which recorded it. So it could not be traced.

@@ -9,8 +9,8 @@
 - Nothing of the reconciliation could be deleted: stored logs need its apply rules, and two restores in a row still reach the rest.
 - While a server of protocol version 3 is a member, `recover` does not record the wait. Its fork is derived later, which fails if a second recovery
   comes first. A lost server that returns with dcdc0b6 deletes its state.
-- Searches cannot name the lost recordings, and do not warn after two erased disks that needed neither `recover` nor a removal. They also warn
-  after a recovery or a restore that lost nothing. Empty holds have no record, so one that precedes such an event is called lost.
+- Searches cannot name the lost recordings, and without `marker_directory` do not warn after two old disks (loss-1). They also warn
+  after a recovery, a restore or two erasures that lost nothing. Empty holds have no record, so one that precedes such an event is called lost.
 - A recording that is lost in the last sixteenth of its retention, or after its retention was raised and the original one has passed, still reads as expired.
 
 Session 2, restore-3: lists refuse while a range waits, and searches count it as unanswered. `restore` itself asks for the other ranges only.
@@ -102,3 +102,18 @@ copy's bursts if the open group is the same incarnation, and the member has not 
 
 **Seed 7105027** (5.3 s of lost audio): a second restore brought back an earlier grant of the same press. The handset took the answers, which had
 another token, for renewals, and talked on while the servers dropped its frames. It now ends with `restored`.
+
+## Session 4: two erased stores
+
+Each erased store awaited the other, got its confirmation, and forgot the loss. An erased store now announces the time in its membership record if
+a possible partner awaits it too, is removed while it is awaited, or had been removed before this store's earlier run repaired that. Every server copies the latest
+such time into its own record, so a further erasure does not lose it. Searches, exports and histories warn, a fetch says `recording_lost`, and `heard` says `unknown`
+where it would have inferred an absence. Five cases in `lost_recording_test.go` failed before.
+
+| Option | Verdict |
+|---|---|
+| Any two stores that await each other | Rejected: every power loss of two sites would leave a permanent warning |
+| A setting in range 0 | Rejected: a new command, and no warning while that range has no majority |
+| **Only an empty index without a lineage, or a new lineage under a durable marker** | Each store now writes its lineage once after its first start, so that an unused one is not taken for erased |
+
+An erased store whose partner has only rebooted may or may not warn, depending on which asks first. The warning begins with the stores' first exchange, before either is ready.

@@ -82,3 +82,9 @@ The API checked only the name, so a dispatcher that got a deleted handset's name
 | The enrollment, as for handsets | Rejected: a dispatcher's search would silently omit its own calls after each new sign-in |
 | A new version of the call when a member is deleted | Rejected: a deletion would have to find every call of the name, in every range |
 | **The deletion that the record already stores** | One read, and only for a call that precedes the caller's certificate. If that range has no majority, such a request gets 503 |
+
+## Session 4: the second call
+
+An independent tester (a model) saw 1 of 78 calls on real processes succeed and its first press get `no_such_group`. The callee's confirmation had counted as proof that the
+call is stored, but a callee can join the earlier, closed call. The reply now also waits for the call's range, though not for the members' records.
+`TestRepeatedCallIsConfirmedOnlyWhenItTakesPresses` failed before.

@@ -100,7 +100,7 @@ the first parent's token was outdated, no replica had a true age, and a wall clo
 covered. The check now asks for evidence instead: a count is exact only if the burst is dated within this run or follows its first live audio.
 Asking the leader for the first token would also do, at the cost of a read per join.
 
-## Session 3: a grant that arrives late (seeds-17, open)
+## Session 3: a grant that arrives late (seeds-17)
 
 Seed 9710762 (at 0e30c2d4) fails with `unrecovered_burst`. The grant of token 2 was proposed at 7.85 s, for a queued talker that was paused, and defined the burst with the
 group's version of that time. A removed member was added again at 8.27 s. The leader then paused, the range had no majority until 15.10 s, and the next leader offered the same grant
@@ -117,6 +117,15 @@ the checker stays as it is. Without a server's fault the window is one lease; ea
 | Entitle by the date of the first frame | It bases access on a talker's statement and on wall clocks, where it now needs neither |
 | Report each unlisted burst with lost frames as missed | The application could not fetch it, and every member that is added during a burst would get the event |
 | Excuse it in the checker | A history does not show the commit, so it would excuse every removal since the press |
+
+## Session 4: the version at the first frame (seeds-17, fixed)
+
+The "likely fix" above was a wrong guess. In the test, the leader has sent the grant before the member is added, and the paused talker takes it later,
+within its lease. No command can take that back. The missing fact was who could hear the first frame. The replica that accepts frame 0 in time now
+stores its group's version in the burst, if that differs from the grant's, and access and `heard` use it. This needs no clock, no command and no change
+to a lease, and it entitles only a member that could hear the whole burst live. `TestMemberAddedBeforeADelayedGrantArrivesCanReplayItsBurst` was expected to fail.
+
+If frame 0 reaches no replica in time, or that replica crashes before the burst is stored, the grant's version applies as before.
 
 ## Not done
 
