@@ -108,7 +108,7 @@ another token, for renewals, and talked on while the servers dropped its frames.
 Each erased store awaited the other, got its confirmation, and forgot the loss. An erased store now announces the time in its membership record if
 a possible partner awaits it too, is removed while it is awaited, or had been removed before this store's earlier run repaired that. Every server copies the latest
 such time into its own record, so a further erasure does not lose it. Searches, exports and histories warn, a fetch says `recording_lost`, and `heard` says `unknown`
-where it would have inferred an absence. Five cases in `lost_recording_test.go` failed before.
+where it would have inferred an absence. Five cases in `lost_recording_test.go` failed before. With three real servers, erasing two recording directories lost 2 of 6 bursts and gave the warning; one erasure and three crashes of all servers gave none.
 
 | Option | Verdict |
 |---|---|
