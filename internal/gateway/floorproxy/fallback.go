@@ -1,6 +1,8 @@
 package floorproxy
 
 import (
+	"slices"
+
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 )
@@ -38,6 +40,20 @@ func (p *Proxy) Redirect(group string, tone Tone) {
 	p.queueNotice(tone)
 	p.AnnounceFloor()
 	p.updatePress()
+}
+
+// MoveBursts puts the queued speech ahead of that of target. It does nothing during a request or a hold.
+func (p *Proxy) MoveBursts(target *Proxy) {
+	if len(p.queue) == 0 || p.request != nil || p.input.burst != nil || !p.CanRedirect() {
+		return
+	}
+	for index, queued := range p.queue {
+		target.queue = slices.Insert(target.queue, index,
+			&queuedBurst{Burst: queued.Burst, isBuffered: true, isWarned: queued.isWarned})
+	}
+	p.queue = nil
+	p.updatePress()
+	target.updatePress()
 }
 
 // GetHeardBurst returns the EventBurstStarted of another handset's burst in progress, or the zero event.

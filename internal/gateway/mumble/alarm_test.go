@@ -110,6 +110,26 @@ func TestMovesToTheFallbackGroupAndReturns(t *testing.T) {
 	app.waitForChannel("north")
 }
 
+// The first site has two servers. The second is paused during the cut, so the fallback group grants nothing more.
+func TestSpeechReturnsFromAFallbackGroupWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, localcluster.Config{ServerCount: 4})
+	f.password = f.addAccount("ann")
+	f.startGateway()
+	f.connectCrew()
+	app, servers, frames := f.connectApp(), f.cluster.Servers(), createFrames(1, 50)
+	for _, server := range servers[1:3] {
+		require.NoError(t, server.Pause())
+	}
+	app.waitForChannel(wire.FormatFallbackGroup(localcluster.FormatSiteName(0)))
+	require.NoError(t, servers[3].Pause())
+	app.transmit(frames)
+	for _, server := range servers[1:3] {
+		require.NoError(t, server.Resume())
+	}
+	f.waitForRecording("north", frames)
+}
+
 func TestParseCommand(t *testing.T) {
 	for message, expected := range map[string][]string{
 		"": nil, " Alarm! ": {"alarm"}, "&nbsp;/sos": {"sos"}, "<b>alarm</b><br/>now": {"alarm", "now"},

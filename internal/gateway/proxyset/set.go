@@ -3,6 +3,7 @@
 package proxyset
 
 import (
+	"cmp"
 	"iter"
 	"log/slog"
 	"maps"
@@ -13,8 +14,8 @@ import (
 	"ringtalk/internal/gateway/speechfile"
 )
 
-// Set keeps speech in the group for which it was spoken. It is not safe for concurrent use, except for the methods
-// that say so. Its queued speech outlasts a handset.
+// Set keeps speech in the group for which it was spoken, except after a fallback. It is not safe for concurrent use,
+// except for the methods that say so. Its queued speech outlasts a handset.
 type Set struct {
 	Logger *slog.Logger
 	// ConfigureProxy sets PlayTone and the endpoint of each new proxy.
@@ -27,6 +28,8 @@ type Set struct {
 	proxies    map[string]*floorproxy.Proxy
 	unsent     map[string][]floorproxy.Burst
 	speechFile speechfile.Writer
+	// latestFallbackGroup is empty until the handset has heard one.
+	latestFallbackGroup string
 }
 
 // Start makes the set use handset, and queues the speech that Close has kept.
@@ -107,6 +110,7 @@ func (s *Set) PrepareEnd() (isBusy bool) {
 // joined that has queued speech, until that is sent or refused. Call it every second, and for EventSelectionChanged.
 func (s *Set) UpdateScannedGroups(configured []string) {
 	selection, scanned := s.handset.Selection(), slices.Clone(configured)
+	s.returnFallbackSpeech(selection)
 	if selection.Assigned.IsLocked {
 		scanned = nil
 	}
@@ -122,6 +126,16 @@ func (s *Set) UpdateScannedGroups(configured []string) {
 		if err := s.handset.SetSelection(selection); err != nil {
 			s.Logger.Error("cannot scan the groups", "error", err)
 		}
+	}
+}
+
+// returnFallbackSpeech moves speech from a fallback group that the handsets have left, and that may never grant, to the
+// selected group.
+func (s *Set) returnFallbackSpeech(selection client.Selection) {
+	s.latestFallbackGroup = cmp.Or(selection.Fallback.Group, s.latestFallbackGroup)
+	source := s.proxies[s.latestFallbackGroup]
+	if source != nil && selection.Fallback.Group == "" && selection.Selected != "" && selection.Selected != source.Group {
+		source.MoveBursts(s.GetProxy(selection.Selected))
 	}
 }
 

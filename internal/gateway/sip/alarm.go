@@ -50,9 +50,9 @@ func hasEmergencyPriority(invite *sip.Request) bool {
 	})
 }
 
-// outlastsRefusal keeps an emergency call whose group refuses it, and a call whose incident has closed.
+// outlastsRefusal keeps an emergency call whose group refuses it, and a call whose incident or fallback group does.
 func (c *call) outlastsRefusal(listener *groupListener, event client.Event) bool {
-	return c.isEmergency && event.Type == client.EventJoinRefused || c.account.isIncidentRefusal(listener, event)
+	return c.isEmergency && event.Type == client.EventJoinRefused || c.account.isRedirectionRefusal(listener, event)
 }
 
 // raiseAlarm raises an alarm and starts to save it. It depends on no call, and also works during the shutdown.

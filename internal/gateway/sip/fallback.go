@@ -17,7 +17,7 @@ func (b *bridge) updateRedirection() {
 	} else if b.proxy.IsIdle() {
 		b.account.releaseFallbackPress(b.listener)
 	}
-	if b.hasEnded {
+	if b.hasEnded && !b.hasLostFallbackGroup() {
 		return
 	}
 	group := cmp.Or(b.selectIncident(), own)
@@ -36,13 +36,20 @@ func (b *bridge) updateRedirection() {
 	b.reportHearing()
 }
 
-// canMoveTo keeps queued speech in its group, unless that is cut off. A move ends no emergency that the caller hears,
-// and no burst of a fallback group.
+// hasLostFallbackGroup reports whether the call is in a fallback group that the handsets have left. It may never grant.
+func (b *bridge) hasLostFallbackGroup() bool {
+	return b.listener.isRedirected && wire.GroupID(b.proxy.Group).IsFallbackGroup() && b.fallback.Group != b.proxy.Group
+}
+
+// canMoveTo keeps queued speech in its group, unless that is cut off or abandoned. A move ends no emergency that the
+// caller hears, and no burst of a fallback group.
 func (b *bridge) canMoveTo(group string) bool {
 	previous, heard := b.proxy.Group, b.proxy.GetHeardBurst()
 	switch {
+	case b.hasLostFallbackGroup():
+		return b.proxy.CanRedirect()
 	case wire.GroupID(previous).IsFallbackGroup():
-		return b.proxy.IsIdle() && (heard.Token == 0 || b.fallback.Group != previous)
+		return b.proxy.IsIdle() && heard.Token == 0
 	case wire.GroupID(group).IsFallbackGroup():
 		return b.proxy.CanRedirect()
 	}

@@ -78,3 +78,23 @@ func TestCallsOfOneAccountShareTheFallbackGroupAndARedialReplacesOne(t *testing.
 		console.waitForFloorMessage(mcptt.FloorTaken)
 	}
 }
+
+// The first site has two servers. The second is paused during the cut, so the fallback group grants nothing more.
+func TestCallerReturnsWithItsSpeechFromAFallbackGroupWithoutAMajority(t *testing.T) {
+	network := startConfiguredNetwork(t, localcluster.Config{ServerCount: 4})
+	console, servers := connectCaller(t, network.gateway, testGroup), network.cluster.Servers()
+	for _, server := range servers[1:3] {
+		require.NoError(t, server.Pause())
+	}
+	require.Equal(t, countPackets(floorproxy.ToneFallback), console.countTonePackets())
+	console.acquireFloor()
+	require.NoError(t, servers[3].Pause())
+	frames := createFrames("emergency", 50)
+	console.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, mcptt.IndicatorEmergency))
+	console.sendFrames(frames)
+	console.sendFloorMessage(mcptt.FloorRelease)
+	for _, server := range servers[1:3] {
+		require.NoError(t, server.Resume())
+	}
+	requireStored(t, network, frames)
+}

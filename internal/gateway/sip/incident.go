@@ -45,12 +45,12 @@ func (b *bridge) hasIncident(group string) bool {
 	return slices.ContainsFunc(b.incidents, func(open client.Membership) bool { return open.Name == group })
 }
 
-// isIncidentRefusal reports whether event only says that an incident which the listener has followed is over.
-func (s *sharedHandset) isIncidentRefusal(listener *groupListener, event client.Event) bool {
+// isRedirectionRefusal reports whether event refuses only an incident or a fallback group, and not the listener's own.
+func (s *sharedHandset) isRedirectionRefusal(listener *groupListener, event client.Event) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return event.Type == client.EventJoinRefused && !wire.GroupID(event.Group).IsFallbackGroup() &&
-		s.settings.FollowsIncidents && listener.connection.listeners[event.Group] != listener
+	mayBeRedirection := s.settings.FollowsIncidents || wire.GroupID(event.Group).IsFallbackGroup()
+	return event.Type == client.EventJoinRefused && mayBeRedirection && listener.connection.listeners[event.Group] != listener
 }
 
 // isHeardByOtherCall reports whether another call has already joined the listener's group. A second Join has no event.
