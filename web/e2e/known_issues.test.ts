@@ -1,7 +1,7 @@
 // Each test asserts the right result of an open bug, and fails the suite once it passes.
 import fs from "node:fs";
 import path from "node:path";
-import { expect, test } from "vitest";
+import { describe, expect, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
 
@@ -109,4 +109,39 @@ test("a console on a slow link has a surge of alarms within 1 s", async () => {
     .toBeGreaterThan(0);
   const { connectedAt, completedAt } = await timing.jsonValue();
   expectFailure("fix-60", () => expect(completedAt - connectedAt).toBeLessThanOrEqual(1000));
+});
+
+describe("with fallback groups", () => {
+  const fixture = new Fixture(3);
+  const { cluster } = fixture;
+
+  test("a console hears the fallback group of a site in which it has no gateway", async () => {
+    const isolated = "north-1";
+    const isolatedHost = new URL(cluster.getUrl(isolated)).host;
+    await cluster.runCommand("group", "create", "Line", "Truck", "Dana");
+    const [truck, dana] = await Promise.all([
+      fixture.signIn("Truck", { server: isolated }),
+      fixture.signIn("Dana", { server: "south-1", role: "dispatcher" }),
+    ]);
+    // The isolated server must not become the console's standby by chance. Its alarms still reach the console.
+    await dana.page.routeWebSocket(
+      (url) => url.host === isolatedHost && url.searchParams.has("spare"),
+      (socket) => socket.close(),
+    );
+    await dana.page.reload();
+    await dana.waitUntilReady();
+    await truck.page.routeWebSocket(
+      (url) => url.host !== isolatedHost,
+      (socket) => socket.close(),
+    );
+    await truck.page.reload();
+    await cluster.setIsolation(isolated, true);
+    await truck.waitForText(".display h1", `Fallback ${isolated}`);
+    await truck.page.locator(".display").click(); // It lifts the autoplay restriction.
+    await truck.waitForText(".display", "Floor is free");
+    await truck.pressTalkKey();
+    await truck.keepTalking(100);
+    const groups = (await dana.readProbe()).frames.map(({ group }) => group);
+    expectFailure("fallback-2", () => expect(groups).toContain(`_fallback@${isolated}`));
+  });
 });

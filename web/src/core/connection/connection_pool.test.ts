@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import type { Connection, ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
 
@@ -38,4 +38,21 @@ test("a page leaves a stalling gateway once, between presses, for a standby that
   expect(selectPrimary()).toBe("far");
   [near.isStalling, far.isStalling] = [false, true];
   expect(selectPrimary()).toBe("far");
+});
+
+test.each([
+  ["south", true],
+  ["_fallback-west", false],
+])("a gateway lacks %s, which the other has joined: it is replaced: %s", (group, isReplaced) => {
+  vi.useFakeTimers({ toFake: ["Date", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  const [primary, standby] = [createConnection("near", 35), createConnection("far", 50)];
+  const pool = new ConnectionPool(primary.server, [], {} as ConnectionListener);
+  const close = (primary.close = vi.fn());
+  [pool.connections, pool.primary] = [[primary, standby], primary];
+  pool.maintainConnections(undefined);
+  standby.joinedGroups.add(group);
+  vi.advanceTimersByTime(6000);
+  pool.maintainConnections(undefined);
+  expect(close.mock.calls.length > 0).toBe(isReplaced);
 });

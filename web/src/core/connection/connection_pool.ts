@@ -1,4 +1,5 @@
 import { readClock } from "../base/clock";
+import { FALLBACK_PREFIX } from "../group/fallback";
 import type { Call, PageMessage, Server } from "../protocol/protocol";
 import { RejectionError } from "../protocol/rejection";
 import { CallError, Connection, type ConnectionListener } from "./connection";
@@ -285,8 +286,11 @@ export class ConnectionPool {
   }
 }
 
+/** Ignores a fallback group, which only a gateway that is cut off joins. */
 function hasAllGroups(connection: Connection, other: Connection): boolean {
-  return [...other.joinedGroups].every((group) => connection.joinedGroups.has(group));
+  return [...other.joinedGroups].every(
+    (group) => connection.joinedGroups.has(group) || FALLBACK_PREFIX.test(group),
+  );
 }
 
 function rankConnection(connection: Connection | undefined, group: string): number {
