@@ -1,6 +1,6 @@
 # Voice messages
 
-Session 3.
+Sessions 3 and 4.
 
 ## Open
 
@@ -16,7 +16,7 @@ Session 3.
 - A duplicate needs a handset that crashes before it has saved the ticket, and a controller that has forgotten the ID: after 1,024 later messages of the
   group, the recording's expiry, or a restore.
 - As for any burst, a slow or interrupted upload is first reported as incomplete, and again when it is whole.
-- An offline press waits 1.9 s for its refusal, during which nothing is captured and the button says "Keep holding".
+- A page that still takes itself for connected captures nothing until it notices the loss, or the press is refused: at most 1.9 s, during which the button says "Keep holding".
 - The workloads, the random scenarios of `ringtalk sim`, the checker and the emulated pages have no messages, so their cost after a storm is not measured.
 
 ## Problem
@@ -65,6 +65,19 @@ The program read the two events in that order, so the second column is an upper 
 With three real servers of dcdc0b6, upgraded one by one, a message stayed on the handset while presses got the tokens 1, 2 and 3. It was stored, with token 4,
 0.5 s after the last server was ready. `TestVoiceMessagesArriveOnceThroughRandomCrashes` passed with 150 seeds; 8 are committed.
 The scenarios failed for each of four deliberate faults: a new ID after a restart, no order, no version check, and a refresh that omits the messages' tokens.
+
+## Session 4: an offline press
+
+An offline page opened its microphone only when the press timed out, after 1.9 s. A shorter press left nothing at all.
+
+| Option | Verdict |
+|---|---|
+| Refuse an offline press at once | Rejected without building: a press in the last 1.9 s of an outage, also an emergency, would no longer go out live |
+| Capture from every press, and discard that at the grant | Rejected without building: the microphone would be open, unannounced, before each grant, and its queued frames would have to be kept out of the hold |
+| **Start the message as soon as a press finds the page not connected, and keep the request open** | The tone and the display come at once. A grant ends the message and the speech continues live. A queue position or a refusal ends it with their tones, and marks it as truncated |
+
+The unit test keeps 40 of 40 and 200 of 200 frames from the press on. Starting a hold now acquires the microphone again: the end of a message starts
+the device's idle timeout of 30 s, which would have closed it during a long hold.
 
 ## What failed
 

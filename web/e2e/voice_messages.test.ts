@@ -82,6 +82,19 @@ test("speech in a dead zone arrives once, in order and as a recording, through a
   await checkLayout(bob.page, "message-history");
 });
 
+test("an offline press is recorded without the wait for its refusal", async () => {
+  const [talker] = await fixture.signInPair("East", "Fay", "Gil");
+  await talker.enterDeadZone();
+  await talker.pressTalkKey(RECORDING_TEXT);
+  expect(await talker.page.locator(".display").textContent()).not.toContain("This is sent later");
+  await talker.keepTalking(25);
+  await talker.releaseTalkKey();
+  await talker.setCoverage(true);
+  await talker.waitForText(".notice", "Voice message stored");
+  const [message] = await listRecordings("East");
+  expect(message?.frame_count).toBeGreaterThanOrEqual(25);
+});
+
 test("a hold that outlasts its lease continues as a voice message, which needs the permission to talk", async () => {
   await cluster.runCommand("group", "create", "South", "Cal", "Eve");
   const [cal, eve] = await Promise.all([fixture.signIn("Cal"), fixture.signIn("Eve")]);

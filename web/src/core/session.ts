@@ -312,6 +312,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   private handlePressChange(press: Press): void {
     if (press.phase === "requesting") this.updatePrimary();
+    if (this.status !== "online") this.transmitter.handleOffline();
     if (press.phase === "holding") this.reception.handleOwnHold(press.group, press.token);
     if (press.reason && !this.transmitter.recorder.isRecording) this.headsetButton.release();
     this.heardOrders.handlePress(press);
@@ -373,6 +374,7 @@ export class Session implements ConnectionListener, MembershipListener {
     this.updatePrimary();
     this.transmitter.checkDeadlines();
     this.updateStatus();
+    if (this.status !== "online") this.transmitter.handleOffline();
     this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
     this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, this.hasLostAccess);
     const { messages } = this.transmitter.recorder;

@@ -10,10 +10,10 @@ const MESSAGE_REASONS = ["offline", "no_quorum", "overloaded", "lease_expired"];
 /** A user who releases within this many frames has only reacted to the tone. */
 const MIN_MESSAGE_FRAMES = 10;
 
-/** Continues a press that has lost or not got the floor as a voice message, until the user releases. */
+/** Records a press that has lost or not got the floor as a voice message, until the user releases. */
 export class MessageRecorder {
   readonly messages = new VoiceMessages();
-  /** The latest press that ended for one of MESSAGE_REASONS while its button was down. */
+  /** The latest press that was offline, or ended for one of MESSAGE_REASONS, while its button was down. */
   press: Press | undefined;
   /** The message of that press. It is undefined if too many messages were waiting. */
   message: VoiceMessage | undefined;
@@ -33,16 +33,26 @@ export class MessageRecorder {
 
   /** Starts the message of a press that has just ended, and returns whether it did. */
   continuePress(press: Press): boolean {
-    if (!MESSAGE_REASONS.includes(press.reason ?? "") || !this.mayTalkIn(press.group)) return false;
+    if (!MESSAGE_REASONS.includes(press.reason ?? "")) return false;
     // The microphone does not open by itself after a suspension, or after a turn that the user has missed.
     const silenceMs = readClock() - (press.frames.at(-1)?.capturedAt ?? -Infinity);
     if (press.reason === "lease_expired" && silenceMs > MAX_CAPTURE_INTERVAL_MS) return false;
+    return this.startMessage(press);
+  }
+
+  /** Starts the message of press unless that is being recorded, and returns whether it is now. */
+  startMessage(press: Press): boolean {
+    if (this.isRecording) return true;
+    if (!this.mayTalkIn(press.group)) return false;
     const message = this.messages.startMessage(press.group, press.priority);
     [this.press, this.message] = [press, message];
     if (!message) return false;
     this.lastCapturedAt = undefined;
     void this.microphone
-      .acquireDevice(() => message === this.message && this.interrupt())
+      .acquireDevice(() => {
+        press.end("no_microphone");
+        if (message === this.message) this.interrupt();
+      })
       .then(() => {
         if (message.state !== "open") return;
         this.playTone("voiceMessage");
@@ -73,6 +83,12 @@ export class MessageRecorder {
     }
     message.state = "refused";
     this.messages.dismissMessage(message);
+    this.press = this.message = undefined;
+  }
+
+  /** Ends the message of an offline press that a gateway has answered after all. */
+  detachPress(isTruncated: boolean): void {
+    this.finish(isTruncated);
     this.press = this.message = undefined;
   }
 

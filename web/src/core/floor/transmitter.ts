@@ -103,6 +103,12 @@ export class Transmitter {
     this.recorder.messages.uploads.handleEvent(connection, event);
   }
 
+  /** Records an unanswered press from now on. Its request continues, because coverage may return before the timeout. */
+  handleOffline(): void {
+    if (this.press?.phase === "requesting" && this.press.releasedAt === Infinity)
+      this.recorder.startMessage(this.press);
+  }
+
   checkDeadlines(): void {
     const { press } = this;
     const now = readUptime();
@@ -122,14 +128,27 @@ export class Transmitter {
   private startPress(group: string, priority: Priority, requestsOrder: boolean): void {
     this.press?.end();
     this.recorder.finish();
-    const deviceReady = this.microphone.acquireDevice(() => press.end("no_microphone"));
     const handleChange = () => {
-      if (press.phase === "holding") void deviceReady.then(() => this.startCapture(press));
+      if (press.phase === "holding") this.startHold(press);
       this.handlePhaseChange(press);
     };
     const press: Press = new Press(group, ++this.lastRequest, priority, handleChange, requestsOrder);
     this.press = press;
+    void this.acquireDevice(press);
     this.onChange(press);
+  }
+
+  private acquireDevice(press: Press): Promise<void> {
+    return this.microphone.acquireDevice(() => press.end("no_microphone"));
+  }
+
+  private startHold(press: Press): void {
+    // Frames from before the grant belong to an offline press's message, and must not go out live.
+    this.microphone.flushCapture(() => {
+      if (press.phase !== "holding") return;
+      this.recorder.detachPress(false);
+      void this.acquireDevice(press).then(() => this.startCapture(press));
+    });
   }
 
   private startCapture(press: Press): void {
@@ -164,6 +183,10 @@ export class Transmitter {
     }
     const isContinued =
       this.isButtonDown && press.releasedAt === Infinity && this.recorder.continuePress(press);
+    const mustStopTalking =
+      press.phase === "queued" || press.phase === "paused" || press.reason !== undefined;
+    if (mustStopTalking && !isContinued && this.recorder.isRecording)
+      this.recorder.detachPress(this.isButtonDown);
     if (!press.isOpen) {
       if (!this.recorder.isRecording) this.microphone.stopCapture();
       this.bursts.endCapture(press, press.reason !== undefined && !isContinued);

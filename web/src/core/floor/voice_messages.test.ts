@@ -1,6 +1,6 @@
 import { beforeEach, expect, test, vi } from "vitest";
 import * as clock from "../base/clock";
-import { Priority, type Call } from "../protocol/protocol";
+import { Priority, type Call, type HandsetEvent } from "../protocol/protocol";
 import { Transmitter } from "./transmitter";
 import { MAX_MESSAGE_COUNT, MAX_MESSAGE_FRAMES } from "./voice_messages";
 
@@ -57,6 +57,54 @@ test.each([
   );
   expect(tones).toEqual([count ? "voiceMessage" : "refused"]);
   expect(transmitter.isTalking).toBe(false);
+});
+
+async function pressOffline() {
+  transmitter.pressButton("talk", "north", Priority.normal);
+  transmitter.handleOffline();
+  await Promise.resolve();
+}
+
+async function answerPress(answer: Pick<HandsetEvent, "type"> & Partial<HandsetEvent>) {
+  const offset = new clock.ClockOffset();
+  offset.addSample(0, 0, 0);
+  const gateway = {
+    ...{ offset, isUsable: true, isCongested: false, roundTripTime: 0, unsentUpload: undefined },
+    ...{ send: vi.fn(), sendFrame: vi.fn() },
+  };
+  transmitter.press?.moveTo(gateway);
+  transmitter.handleEvent(gateway, { group: "north", request: 1, token: "1", ...answer });
+  await Promise.resolve();
+}
+
+test.each([40, 200])("an offline press of %d frames is recorded from its start", async (frameCount) => {
+  await pressOffline();
+  for (let index = 0; index < frameCount; index++) {
+    captureFrames(1);
+    transmitter.checkDeadlines();
+    transmitter.handleOffline();
+  }
+  transmitter.releaseButton("talk");
+  expect(transmitter.recorder.messages.all).toMatchObject([
+    { state: "waiting", isTruncated: false, capturedAt: 0, payloads: { length: frameCount } },
+  ]);
+  expect(tones).toEqual(["voiceMessage"]);
+});
+
+test.each([
+  [{ type: "granted", leaseExpiry: 4000 }, "granted", 5],
+  [{ type: "queued", position: 1 }, "queued", 0],
+  [{ type: "refused", reason: "queue_full" }, "refused", 0],
+] as const)("the answer %o ends the message of an offline press", async (answer, tone, liveFrameCount) => {
+  await pressOffline();
+  captureFrames(30);
+  await answerPress(answer);
+  captureFrames(5);
+  expect(transmitter.recorder.messages.all).toMatchObject([
+    { state: "waiting", isTruncated: liveFrameCount === 0, payloads: { length: 30 } },
+  ]);
+  expect(transmitter.press?.frames).toHaveLength(liveFrameCount);
+  expect(tones).toEqual(["voiceMessage", tone]);
 });
 
 test("a refusal after the release never opens the microphone", async () => {
