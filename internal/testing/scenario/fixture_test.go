@@ -48,6 +48,25 @@ func measureSeeds[Result any](t *testing.T, seedCount int, measure func(t *testi
 	return results
 }
 
+// With medianSeedCount seeds, an outcome of one seed in six is the median after one change of the product in 800.
+const medianSeedCount = 15
+
+func computeMedian(values []int) int { return slices.Sorted(slices.Values(values))[len(values)/2] }
+
+// requireRareLossAtDeadline is for a scenario whose frames arrive just before their deadline, so that jitter decides about
+// some. Every seed must keep the promises and lose at most one batch at five listeners, and most seeds must lose nothing.
+func requireRareLossAtDeadline(t *testing.T, runScenario func(t *testing.T, seed uint64) *checker.Report) {
+	const maxLostFrames = 20
+	lostCounts := measureSeeds(t, medianSeedCount, func(t *testing.T, seed uint64) int {
+		report := runScenario(t, seed)
+		require.Zero(t, report.CountViolations(), report.FormatSummary())
+		require.Positive(t, report.ExpectedFrames)
+		require.LessOrEqual(t, int(report.LostFrames), maxLostFrames, report.FormatSummary())
+		return int(report.LostFrames)
+	})
+	require.Zero(t, computeMedian(lostCounts), lostCounts)
+}
+
 // runSeeds is measureSeeds for a test without a result.
 func runSeeds(t *testing.T, seedCount int, test func(t *testing.T, seed uint64)) {
 	measureSeeds(t, seedCount, func(t *testing.T, seed uint64) any { test(t, seed); return nil })

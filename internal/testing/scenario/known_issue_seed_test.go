@@ -18,10 +18,7 @@ var seedDependentTests = []struct {
 	bugID, name string
 	seedCount   int
 }{
-	{"seeds-1", "TestOutageThatEndsBeforeTheDeadlineCostsNoFrame/uplink", 60},
-	{"seeds-1", "TestAsymmetricDelayPlaysNoLateFrame/listener_downlink_300ms_wall_clock_0s", 150},
-	{"seeds-1", "TestLastRepairRoundsReachEveryReplica", 150},
-	{"seeds-1", "TestOutageAtTheReleaseCostsNoFrame", 400},
+	{"seeds-1", "TestRevokedHandsetReportsOneDisconnection", 60},
 }
 
 // A failure of a *testing.T cannot be expected within its process, so each seed runs in another.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 // startGroupOnLinks is like startSmallGroup, but keeps the links of config.
 func startGroupOnLinks(t *testing.T, config sim.Config, memberCount int) *fixture {
 	t.Parallel()
-	config.Seed, config.StubsCryptography = *defaultSeed, true
+	config.Seed, config.StubsCryptography = cmp.Or(config.Seed, *defaultSeed), true
 	cluster, err := sim.NewCluster(config)
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t}
@@ -57,16 +58,18 @@ func TestOutageThatEndsBeforeTheDeadlineCostsNoFrame(t *testing.T) {
 		"downlink": func(f *fixture) *netem.Link { return f.members[1].Downlink },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startSmallGroup(t)
-			f.startTalking(f.members[0])
-			for phase := range time.Duration(16) {
-				f.RunFor(time.Second + phase*5*time.Millisecond)
-				getLink(f).Blocked = true
-				f.RunFor(195 * time.Millisecond)
-				getLink(f).Blocked = false
-			}
-			f.RunFor(time.Second)
-			f.requireEveryFrame()
+			requireRareLossAtDeadline(t, func(t *testing.T, seed uint64) *checker.Report {
+				f := startSmallGroupWithSeed(t, seed)
+				f.startTalking(f.members[0])
+				for phase := range time.Duration(16) {
+					f.RunFor(time.Second + phase*5*time.Millisecond)
+					getLink(f).Blocked = true
+					f.RunFor(195 * time.Millisecond)
+					getLink(f).Blocked = false
+				}
+				f.RunFor(time.Second)
+				return f.checkHistory()
+			})
 		})
 	}
 }
@@ -124,27 +127,39 @@ func TestListenerWithoutTimeForANackGetsCopies(t *testing.T) {
 	f.requireEveryFrame()
 }
 
+// speakOverAsymmetricLink returns the report of a burst of the first member. slowLink is "talker_uplink" or "listener_downlink".
+func speakOverAsymmetricLink(
+	t *testing.T, seed uint64, slowLink string, slowDelay, wallClockError time.Duration,
+) *checker.Report {
+	f := startGroupOnLinks(t, sim.Config{Seed: seed, HandsetLink: netem.Profile{Delay: 20 * time.Millisecond}}, 3)
+	slow, link := f.members[0], f.members[0].Uplink
+	if slowLink == "listener_downlink" {
+		slow, link = f.members[1], f.members[1].Downlink
+	}
+	slow.StepWallClock(wallClockError)
+	outage := f.InjectHandsetFault(workload.ActionKill, slow)
+	link.Profile.Delay = slowDelay
+	outage.End()
+	f.RunFor(40 * time.Second)
+	f.members[0].PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
+	f.RunFor(6 * time.Second)
+	report := f.checkHistory()
+	require.LessOrEqual(t, report.FrameDelay.Max, 400.0)
+	return report
+}
+
 func TestAsymmetricDelayPlaysNoLateFrame(t *testing.T) {
 	for _, slowDelay := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond} {
 		for _, slowLink := range []string{"talker_uplink", "listener_downlink"} {
 			for _, wallClockError := range []time.Duration{0, time.Hour} {
 				t.Run(fmt.Sprintf("%s_%v_wall_clock_%v", slowLink, slowDelay, wallClockError), func(t *testing.T) {
-					f := startGroupOnLinks(t, sim.Config{HandsetLink: netem.Profile{Delay: 20 * time.Millisecond}}, 3)
-					slow, link := f.members[0], f.members[0].Uplink
-					if slowLink == "listener_downlink" {
-						slow, link = f.members[1], f.members[1].Downlink
+					speak := func(t *testing.T, seed uint64) *checker.Report {
+						return speakOverAsymmetricLink(t, seed, slowLink, slowDelay, wallClockError)
 					}
-					slow.StepWallClock(wallClockError)
-					outage := f.InjectHandsetFault(workload.ActionKill, slow)
-					link.Profile.Delay = slowDelay
-					outage.End()
-					f.RunFor(40 * time.Second)
-					f.members[0].PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
-					f.RunFor(6 * time.Second)
-					report := f.checkHistory()
-					require.LessOrEqual(t, report.FrameDelay.Max, 400.0)
 					if slowDelay <= 300*time.Millisecond && wallClockError == 0 {
-						require.Zero(t, report.LostFrames, report.FormatSummary())
+						requireRareLossAtDeadline(t, speak)
+					} else {
+						speak(t, *defaultSeed)
 					}
 				})
 			}

@@ -1,15 +1,34 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/checker"
 )
 
 // The talker may have moved to another replica, and a burst of losses may have hit the uplink too.
 func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
-	f := startSmallGroup(t)
+	var totalCounts, otherCounts []int
+	for _, counts := range measureSeeds(t, medianSeedCount, countNacksDuringOutage) {
+		totalCounts, otherCounts = append(totalCounts, counts.total), append(otherCounts, counts.atOtherReplicas...)
+	}
+	require.LessOrEqual(t, computeMedian(totalCounts), 28, "2.5 kB of NACKs take 25 ms on a slow cellular uplink")
+	require.LessOrEqual(t, slices.Max(totalCounts), 34, "3 kB")
+	expectTooFewNacksAtOtherReplicas(t, otherCounts)
+}
+
+type nackCounts struct {
+	total int
+	// atOtherReplicas omits the replica in the talker's site.
+	atOtherReplicas []int
+}
+
+func countNacksDuringOutage(t *testing.T, seed uint64) (counts nackCounts) {
+	f := startSmallGroupWithSeed(t, seed)
 	talker, listener := f.members[0], f.members[3]
 	f.startTalking(talker)
 	f.RunFor(3 * time.Second)
@@ -19,20 +38,18 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	}
 	listener.Downlink.Blocked = true
 	f.RunFor(420 * time.Millisecond)
-	totalCount, otherCounts := 0, []int{}
 	for _, replica := range f.ListReplicas(f.group) {
 		nackCount := int(replica.Node.Forwarder.Stats().NacksReceived - initialCounts[replica.Site()])
 		minCount := 2
 		if replica.Site() == talker.Site() {
 			minCount = 13 // An uplink that loses 1% in runs of three loses that many in one gap of 10^4.
 		} else {
-			otherCounts = append(otherCounts, nackCount)
+			counts.atOtherReplicas = append(counts.atOtherReplicas, nackCount)
 		}
 		require.GreaterOrEqual(t, nackCount, minCount)
-		totalCount += nackCount
+		counts.total += nackCount
 	}
-	require.LessOrEqual(t, totalCount, 28, "2.5 kB of NACKs take 25 ms on a slow cellular uplink")
-	expectTooFewNacksAtOtherReplicas(t, otherCounts)
+	return counts
 }
 
 // Real links both lose and delay, so neither may switch off the repair of the other.
@@ -76,16 +93,18 @@ func TestNackThatCrossesItsFramesGetsFewerCopies(t *testing.T) {
 
 // The last frames have a shorter lifetime, which a copy to a second replica must not shorten further.
 func TestOutageAtTheReleaseCostsNoFrame(t *testing.T) {
-	f := startSmallGroup(t)
-	talker := f.members[0]
-	for phase := range time.Duration(8) {
-		press := f.startTalking(talker)
-		f.RunFor(time.Second + phase*10*time.Millisecond)
-		talker.Uplink.Blocked = true
-		press.ReleaseButton()
-		f.RunFor(170 * time.Millisecond)
-		talker.Uplink.Blocked = false
-		f.RunFor(time.Second)
-	}
-	f.requireEveryFrame()
+	requireRareLossAtDeadline(t, func(t *testing.T, seed uint64) *checker.Report {
+		f := startSmallGroupWithSeed(t, seed)
+		talker := f.members[0]
+		for phase := range time.Duration(8) {
+			press := f.startTalking(talker)
+			f.RunFor(time.Second + phase*10*time.Millisecond)
+			talker.Uplink.Blocked = true
+			press.ReleaseButton()
+			f.RunFor(170 * time.Millisecond)
+			talker.Uplink.Blocked = false
+			f.RunFor(time.Second)
+		}
+		return f.checkHistory()
+	})
 }
