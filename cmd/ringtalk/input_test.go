@@ -1,7 +1,10 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"ringtalk/internal/testing/clustertest"
 )
 
 func TestMemberThatIsNoHandsetIsReportedOrRefused(t *testing.T) {
@@ -48,6 +53,16 @@ func TestEmptyFlagNeitherExtendsAccessNorSelectsEverything(t *testing.T) {
 func TestForcedRemovalSaysThatNoServerHasTheName(t *testing.T) {
 	s := startOperatorShell(t)
 	assert.Contains(t, s.runCommand(0, "remove-server --force misspelled"), `no server is named "misspelled"`)
+}
+
+func TestUntrustedCertificateNamesTheRemedy(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t),
+		"enroll", "--url", server.URL, "00E9-D044-HJ7S-H03B-QR60", filepath.Join(t.TempDir(), "truck.credentials"))
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(output), "--tls-ca")
 }
 
 func TestInputFilesAreBoundedAndMayHaveAByteOrderMark(t *testing.T) {

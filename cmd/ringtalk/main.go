@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -35,6 +36,9 @@ func main() {
 		return
 	}
 	fmt.Fprintln(os.Stderr, "ringtalk:", err)
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		fmt.Fprintln(os.Stderr, "Pass the overlay's tls-ca.pem with --tls-ca or RINGTALK_TLS_CA.")
+	}
 	if errors.Is(err, errViolation) {
 		os.Exit(1)
 	}
