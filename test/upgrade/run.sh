@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Upgrades six servers on loopback, one at a time, while the audit runs handsets of both releases in every group.
+# Upgrades six servers on loopback, one at a time and with two crashes, while the audit runs handsets of both releases in
+# every group, and web/e2e/clients.upgrade.ts runs pages and a SIP gateway of the previous one. It needs the tools of .ci/run.
 # Usage, from the repository root: [BASE_PORT=9400] test/upgrade/run.sh OLD_CHECKOUT NEW_DIRECTORY
 # OLD_CHECKOUT has the previous release, dcdc0b6. The exit status is 0 if every promise held and no data was lost.
 set -euo pipefail
@@ -26,14 +27,29 @@ start_cluster() { # BINARY INIT_OPTION...
 	for index in {0..5}; do wait_until_ready "$index"; done
 }
 stop_cluster() { for index in {0..5}; do control_server "$new" "$index" kill || true; done; }
-restart_servers() { # FAULT_NAME PAUSE_SECONDS: restarts one server after another with the new release.
+restart_servers() { # FAULT_NAME PAUSE_SECONDS INDEX...: restarts one server after another with the new release.
 	local start=$EPOCHREALTIME
-	for index in {0..5}; do
+	for index in "${@:3}"; do
 		control_server "$new" "$index" stop start
 		wait_until_ready "$index"
 		sleep "$2"
 	done
 	echo "$start $EPOCHREALTIME planned $1" >>faults.txt
+}
+crash_server() { # INDEX: kills a server, and starts it with the new release.
+	local start=$EPOCHREALTIME
+	control_server "$new" "$1" kill
+	sleep 4
+	control_server "$new" "$1" start
+	wait_until_ready "$1"
+	echo "$start $EPOCHREALTIME failure crash_of_s$1" >>faults.txt
+	sleep 4
+}
+wait_for_job() { # PID COMMAND...: waits until COMMAND succeeds, and fails if the job PID has ended.
+	until "${@:2}"; do
+		kill -0 "$1"
+		sleep 0.2
+	done
 }
 list_column() { cut -d' ' -f"$1" servers.txt | paste -sd,; }
 get_code() { grep "^$1," roster-codes.csv | grep -oE '[A-Z0-9]{4}(-[A-Z0-9]{4}){4}' | head -1; }
@@ -59,32 +75,42 @@ for index in {0..5}; do
 	address=127.0.0.1:$((base_port + index))
 	echo "s$index site$((index % 3)) $address https://$address"
 done >servers.txt
-trap 'kill $(jobs -p) 2>/dev/null || true; stop_cluster' EXIT
+clients_pid=
+trap 'kill -- $(jobs -p) ${clients_pid:+-$clients_pid} 2>/dev/null || true; stop_cluster' EXIT
 start_cluster "$old"
 
 # The operator uses the old command throughout.
 ./audit-new drive --peer-driver ./audit-old --binary "$old" --sites=site{0..2} --groups 25 --incident-size 104 \
-	--servers "$(list_column 3)" --urls "$(list_column 4)" --duration 130s >record.jsonl 2>driver.log &
+	--servers "$(list_column 3)" --urls "$(list_column 4)" --duration 170s >record.jsonl 2>driver.log &
 driver_pid=$!
-until grep -qs 'the load has started' driver.log; do
-	kill -0 "$driver_pid"
-	sleep 0.2
-done
+wait_for_job "$driver_pid" grep -qs 'the load has started' driver.log
+# Its own process group lets the trap end the phone and the gateway too.
+UPGRADE_DIRECTORY=$output_directory UPGRADE_SERVERS=$(list_column 3) RINGTALK_BINARY=$new \
+	setsid npm --prefix "$repository/web" run test:browser -- --mode upgrade >clients.log 2>&1 &
+clients_pid=$!
 printf '%s\n' name,role {talker,listener,spare},crew >roster.csv
-"$old" roster import roster.csv
+"$old" roster import roster.csv >/dev/null
 for name in talker listener; do "$old" enroll "$(get_code "$name")" "$name.credentials"; done
-sleep 20
+wait_for_job "$clients_pid" test -e clients-are-ready
 "$old" backup old.backup
 "$old" audit --limit 0 | tr -s " " >audit-before.txt
 "$old" roster export >roster-before.csv
 
-restart_servers upgrade 6
-sleep 15
+restart_servers upgrade 6 0 1 2
+crash_server 0 # It is upgraded, and the pages came from it.
+crash_server 3 # The new release opens data that the old one has not closed.
+restart_servers upgrade 6 4 5
+sleep 10
 # The servers restart with new keys, on the data that the new release has written.
 "$new" authority renew-server s{0..5}
-restart_servers new_keys 1
+restart_servers new_keys 1 {0..5}
+touch upgrade-is-done
+exit_status=0
+wait "$clients_pid" || exit_status=1
+cat clients.log
 wait "$driver_pid"
-./audit-new check faults.txt <record.jsonl
+# The driver lists the members of every group, and has not added those of the pages' group.
+grep -v '"group":"clients"' record.jsonl | ./audit-new check faults.txt || exit_status=1
 
 # The driver changes the handsets "removed" and "revoked", and the audit checks those changes.
 compare_roster() { "$old" roster export | diff -I '^removed,' -I '^revoked,' roster-before.csv -; }
@@ -106,3 +132,4 @@ compare_roster
 echo "roster and memberships are restored"
 "$new" group create example talker listener
 check_example talker
+exit "$exit_status"

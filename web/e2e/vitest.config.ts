@@ -19,7 +19,7 @@ class LongFilesFirst extends BaseSequencer {
 export default defineConfig(({ mode }) => ({
   test: {
     dir: "e2e",
-    include: [mode === "timing" ? "*.timing.ts" : "*.test.ts"],
+    include: [`*.${mode}.ts`],
     globalSetup: "e2e/build_binary.ts",
     maxWorkers: Math.min(MAX_WORKERS, Math.ceil(os.availableParallelism() / CORES_PER_FILE)),
     sequence: { sequencer: LongFilesFirst },
