@@ -124,12 +124,15 @@ describe("with fallback groups", () => {
       fixture.signIn("Dana", { server: "south-1", role: "dispatcher" }),
     ]);
     // The isolated server must not become the console's standby by chance. Its alarms still reach the console.
+    let hasGateways = false;
     await dana.page.routeWebSocket(
-      (url) => url.host === isolatedHost && url.searchParams.has("spare"),
-      (socket) => socket.close(),
+      (url) => url.host === isolatedHost,
+      (socket) =>
+        hasGateways && !socket.url().includes("?spare") ? socket.connectToServer() : socket.close(),
     );
     await dana.page.reload();
     await dana.waitUntilReady();
+    hasGateways = true;
     await truck.page.routeWebSocket(
       (url) => url.host !== isolatedHost,
       (socket) => socket.close(),
