@@ -65,8 +65,8 @@ func (h *InlineHandset) DeclineGrant(group string, request RequestID, token uint
 	h.core.DeclineGrant(group, handset.RequestID(request), token)
 }
 
-// SealBurst says that the user has released the hold of token, and has sent its frames through no other gateway and no
-// second Resume. The next hold then starts as soon as the listeners have played them.
+// SealBurst says that the user has released the hold of token, and has sent all unexpired frames only through this
+// handset, after the grant of its latest Resume. The next hold then starts as soon as the listeners have played them.
 func (h *InlineHandset) SealBurst(group string, token uint64) { h.core.SealBurst(group, token) }
 
 // ConfirmEnd says that the user of a handset with Config.ImmediatePlayout will play no further frame of group up to

@@ -72,8 +72,8 @@ func (h *Handset) handleEndQuery(session *transport.Session, query *wire.EndQuer
 	}
 }
 
-// SealBurst promises that a gateway's user has released the hold of token, and has sent frames of it only through this
-// handset and its first Resume. The handset of an ordinary press needs no such promise.
+// SealBurst promises that a gateway's user has released the hold of token, and has sent all unexpired frames of it only
+// through this handset, after the grant of its latest Resume. The handset of an ordinary press needs no such promise.
 func (h *Handset) SealBurst(group string, token uint64) {
 	c := h.findCall(wire.GroupID(group))
 	if c != nil && c.sender != nil && c.sender.batch.Token == token && c.sender.buffer.HasEnded() {

@@ -19,6 +19,7 @@ const (
 	confirmationAllowance = 115 * time.Millisecond
 	minCopyAge            = 50 * time.Millisecond
 	stallTimeout          = time.Second
+	sealDelay             = 1100 * time.Millisecond
 )
 
 type pressPhase uint8
@@ -45,8 +46,8 @@ type press struct {
 	// answeredAt is when the target last answered, or became the target.
 	answeredAt                  client.Time
 	confirmedCount, copiedCount int
-	// routeCount counts the routes that were opened, and the frames that were copied to a standby.
-	routeCount int
+	// sealableAt is when every frame has expired that the target's own hold does not account for.
+	sealableAt client.Time
 	// routes has target and, until that answers, its predecessors.
 	routes                  map[*connection]*route
 	target, uploadedThrough *connection
@@ -71,6 +72,7 @@ func (p *press) moveTo(c *connection) {
 	if p.checkDeadlines(); p.phase == phaseEnded || c == nil || c == p.target {
 		return
 	}
+	p.postponeSeal()
 	if p.target, p.answeredAt = c, client.Now(); p.routes[c] == nil {
 		p.openRoute(c)
 	}
@@ -79,7 +81,7 @@ func (p *press) moveTo(c *connection) {
 
 func (p *press) openRoute(c *connection) {
 	nextSequence := p.countFramesOlderThan(resendWindow)
-	p.routeCount++
+	p.postponeSeal()
 	p.routes[c] = &route{firstSequence: nextSequence, nextSequence: nextSequence}
 	opening := message{
 		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority,
@@ -93,7 +95,7 @@ func (p *press) openRoute(c *connection) {
 
 func (p *press) closeRoute(c *connection, messageType string) {
 	closing := message{"type": messageType, "group": p.group.name}
-	if messageType == "release" && p.routeCount == 1 {
+	if messageType == "release" && c == p.target && client.Now() >= p.sealableAt {
 		closing["sealedToken"] = formatToken(p.token)
 	}
 	c.send(closing)
@@ -124,7 +126,16 @@ func (p *press) sendPendingData() {
 	}
 }
 
+func (p *press) postponeSeal() {
+	if len(p.payloads) > 0 {
+		p.sealableAt = client.Now().Add(sealDelay)
+	}
+}
+
 func (p *press) transmitFrame(c *connection, sequence int, capturedAt client.Time) {
+	if c != p.target || !p.routes[c].isGranted {
+		p.postponeSeal()
+	}
 	c.sendData(websocket.MessageBinary, browser.Frame{
 		Group: p.group.name, Token: p.token, Sequence: uint32(sequence),
 		TimeMillis: c.convertToGateway(capturedAt), Payload: p.payloads[sequence],
@@ -157,7 +168,6 @@ func (p *press) copyOverdueFrames(standby *connection) {
 		if p.phase == phaseReleasing {
 			capturedAt = min(capturedAt, p.phaseStart.Add(-minCopyAge))
 		}
-		p.routeCount++
 		p.transmitFrame(standby, p.copiedCount, capturedAt)
 	}
 }

@@ -1,6 +1,6 @@
 import { readClock, readUptime } from "../base/clock";
 import type { Connection } from "../connection/connection";
-import type { HandsetEvent, Priority } from "../protocol/protocol";
+import { MAX_FRAME_LIFETIME_MS, type HandsetEvent, type Priority } from "../protocol/protocol";
 import { Lease } from "./lease";
 
 /** A request or release that no gateway has answered ends after this long. Tick latency keeps it under 2 s. */
@@ -16,6 +16,8 @@ const CONFIRMATION_ALLOWANCE_MS = 115;
  * release, which takes another connection, and so expires before the next hold.
  */
 const MIN_COPY_AGE_MS = 50;
+/** Exceeds the lifetime of any frame, and a gateway's error in its capture time. */
+const SEAL_DELAY_MS = MAX_FRAME_LIFETIME_MS + 2 * MIN_COPY_AGE_MS;
 /** A gateway that reaches the controller renews a lease every 700 ms. */
 const STALL_TIMEOUT_MS = 1000;
 /** A frame's age at the gateway counts as the whole round trip, so beyond this no listener can play it in time. */
@@ -77,7 +79,8 @@ export class Press {
   private declinedToken = 0n;
   private confirmedCount = 0;
   private copiedCount = 0;
-  private openedRouteCount = 0;
+  /** The readUptime() at which every frame has expired that the target's own hold does not account for. */
+  private sealableAt = -Infinity;
   private target: PressConnection | undefined;
   /** The target and, until it answers, its predecessors: a planned move is make-before-break. */
   private readonly routes = new Map<PressConnection, Route>();
@@ -137,6 +140,7 @@ export class Press {
     this.checkDeadlines();
     if (connection === this.target) return;
     this.target = connection;
+    this.postponeSeal();
     if (this.phase === "ended") {
       if (readClock() < (this.repeatReleaseUntil ?? 0))
         connection.send({ type: "release", group: this.group, request: this.request });
@@ -183,11 +187,12 @@ export class Press {
     if (this.phase === "ended") return;
     if (this.isOpen) this.reason = reason;
     this.setPhase("ended");
-    // An ended press sends no frame. If one gateway has had them all, the next hold need not wait for their expiry.
-    const isSealed = this.openedRouteCount === 1 && this.copiedCount === 0;
-    const sealedToken = isSealed ? String(this.token) : undefined;
-    for (const connection of this.routes.keys())
+    // An ended press sends no frame. If only the target has unexpired ones, the next hold need not wait for their expiry.
+    for (const connection of this.routes.keys()) {
+      const isSealed = connection === this.target && readUptime() >= this.sealableAt;
+      const sealedToken = isSealed ? String(this.token) : undefined;
       connection.send({ type: "release", group: this.group, sealedToken });
+    }
     this.routes.clear();
   }
 
@@ -269,8 +274,14 @@ export class Press {
   }
 
   private transmitFrame(connection: PressConnection, { sequence, capturedAt, payload }: CapturedFrame): void {
+    if (connection !== this.target || !this.routes.get(connection)?.isGranted) this.postponeSeal();
     const time = connection.offset.convertToGateway(capturedAt);
     connection.sendFrame({ group: this.group, token: this.token, sequence, time, payload });
+  }
+
+  /** Runs when a frame takes another path than the target's hold, or when that hold is replaced. */
+  private postponeSeal(): void {
+    if (this.frames.length > 0) this.sealableAt = readUptime() + SEAL_DELAY_MS;
   }
 
   /** The release follows the last frame, which during a move waits for the target's grant. */
@@ -286,7 +297,7 @@ export class Press {
     const resendFrom = readClock() - RESEND_WINDOW_MS;
     const nextSequence =
       this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.frames.length;
-    this.openedRouteCount++;
+    this.postponeSeal();
     this.routes.set(connection, {
       isGranted: false,
       isLate: false,

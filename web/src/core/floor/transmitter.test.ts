@@ -102,7 +102,7 @@ test("an unanswered press is refused within 2 s, and cancelled", async () => {
 });
 
 test.each([false, true])(
-  "a hold is sealed only if no other gateway has had it (moved: %s)",
+  "a hold is sealed only if no other gateway has unexpired frames (moved: %s)",
   async (isMoved) => {
     await first.grantFloor();
     captureFrames(20);
@@ -111,6 +111,36 @@ test.each([false, true])(
     expect([first.sealedToken, second.sealedToken]).toEqual([isMoved ? undefined : String(TOKEN), undefined]);
   },
 );
+
+test.each([
+  [1300, false],
+  [1400, true],
+])(
+  "a hold whose frames were copied at 300 ms, and that ends at %d ms, is sealed: %s",
+  async (end, isSealed) => {
+    await first.grantFloor();
+    captureFrames(100, 300);
+    press.copyOverdueFrames(second);
+    expect(second.log).toEqual([0]);
+    captureFrames(end);
+    press.end();
+    expect(first.sealedToken).toBe(isSealed ? String(TOKEN) : undefined);
+  },
+);
+
+test.each([
+  [1500, false],
+  [1600, true],
+])("a moved hold that is granted at 500 ms, and that ends at %d ms, is sealed: %s", async (end, isSealed) => {
+  await first.grantFloor();
+  captureFrames(20);
+  press.moveTo(second);
+  captureFrames(500);
+  await second.grantFloor();
+  captureFrames(end);
+  press.end();
+  expect([first.sealedToken, second.sealedToken]).toEqual([undefined, isSealed ? String(TOKEN) : undefined]);
+});
 
 test("lease expiry on the local clock is final", async () => {
   await first.grantFloor();

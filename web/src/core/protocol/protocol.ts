@@ -5,6 +5,8 @@ import { decodeBase64 } from "../base/bytes";
 
 export const PROTOCOL_VERSION = 3;
 export const FRAME_DURATION_MS = 20;
+/** Equals floor.MaxFrameLifetime. */
+export const MAX_FRAME_LIFETIME_MS = 1000;
 
 export const Priority = { normal: 1, high: 2, emergency: 3 } as const;
 export type Priority = (typeof Priority)[keyof typeof Priority];
