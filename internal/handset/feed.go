@@ -94,7 +94,13 @@ func (f *Feed) Deliver(now clock.Time, delivery *feed.Delivery) {
 
 func (c *call) receiveDelivery(delivery *feed.Delivery, isStandby bool) {
 	batch, cursor := &delivery.Batch, &c.cursor
-	if batch.Token < cursor.token || batch.Token <= c.output.confirmedToken {
+	if batch.Token < cursor.token {
+		return
+	}
+	if batch.Token <= c.output.confirmedToken { // The user has had the end from another gateway.
+		if delivery.Kind == feed.KindLastFrames {
+			c.endFeedBurst(0)
+		}
 		return
 	}
 	if len(batch.Frames) > 0 || batch.Flags&wire.BatchEndsBurst != 0 {

@@ -126,6 +126,9 @@ func (a *audioOutput) WriteEvent(now client.Time, event client.Event) {
 	case isStart, event.Type == client.EventBurstEnded && previous != nil && previous.isReported:
 		a.queueMessage(eventMessage{"event", &fields})
 		a.page.gateway.floors.signalChange(event.Group, isStart)
+		if fields.RequestsConfirmation && !a.page.gateway.load.isCongested.Load() {
+			a.page.socket.RequestCopies() // The next talker waits for the slowest listener.
+		}
 	}
 	a.bursts = slices.DeleteFunc(a.bursts, func(burst activeBurst) bool { return burst.group == event.Group })
 	if isStart {

@@ -131,6 +131,13 @@ func (l *Link) Flush() {
 	l.flushLocked()
 }
 
+// RequestCopies is that of Stream.
+func (l *Link) RequestCopies() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stream.RequestCopies()
+}
+
 // FlushAudio is Flush after Stream.AnnounceNext.
 func (l *Link) FlushAudio(nextAt clock.Time) {
 	l.mutex.Lock()

@@ -168,6 +168,9 @@ func (s *Stream) Queue(message Message) {
 // Expedite protects the latest queued message like audio, because audio waits for it.
 func (s *Stream) Expedite() { s.entries[len(s.entries)-1].isUrgent = true }
 
+// RequestCopies sends the next urgent messages coldCopyCount times, because their repair would delay others.
+func (s *Stream) RequestCopies() { s.coldAt = 0 }
+
 // AnnounceNext says that further messages are expected at nextAt. Zero says that none is.
 func (s *Stream) AnnounceNext(nextAt Millis) {
 	if s.nextAt = nextAt; nextAt != 0 {

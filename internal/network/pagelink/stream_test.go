@@ -321,6 +321,22 @@ func FuzzReceiveDatagram(f *testing.F) {
 	})
 }
 
+func TestRequestedCopiesApplyToOneFlush(t *testing.T) {
+	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: cellularProfile.Delay})
+	deliveredCount := 0
+	page.onDeliver = func(Message) { deliveredCount++ }
+	countDatagrams := func() int {
+		initialCount := gateway.datagramCount
+		gateway.send(Message{true, make([]byte, 90)})
+		return gateway.datagramCount - initialCount
+	}
+	require.Equal(t, []int{coldCopyCount, 1}, []int{countDatagrams(), countDatagrams()})
+	gateway.stream.RequestCopies()
+	require.Equal(t, []int{coldCopyCount, 1}, []int{countDatagrams(), countDatagrams()})
+	runFor(gateway.scheduler, time.Second)
+	require.Equal(t, 4, deliveredCount)
+}
+
 func TestMessagesBehindAGapAreBounded(t *testing.T) {
 	gateway, _ := startTestLink(t, clock.NewScheduler(0), netem.Profile{})
 	for index := range int64(1000) {

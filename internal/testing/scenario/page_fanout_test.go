@@ -205,3 +205,21 @@ func TestServerWithOnlyStandbysTakesNoStream(t *testing.T) {
 	require.Greater(t, measureBytes(), standbyBytes+streamBytes*3/4)
 	require.Greater(t, page.PlayedFrames, 105, "the frames that could still play precede those of these 2 s")
 }
+
+func TestBurstEndsAtAStandbyThatHasHadItsConfirmationAlready(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	page, endCount := f.addPages(f.Servers[0])[0], 0
+	page.OnEvent = func(event handset.Event) {
+		if event.Type == handset.EventBurstEnded {
+			endCount++
+		}
+	}
+	hold := f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	hold.ReleaseButton()
+	page.Call(func() { page.Core.ConfirmEnd(f.group.Name, 1, 0) })
+	playedCount := page.PlayedFrames
+	f.RunFor(500 * time.Millisecond)
+	require.Equal(t, 1, endCount)
+	require.Equal(t, playedCount, page.PlayedFrames)
+}

@@ -269,10 +269,8 @@ export class Session implements ConnectionListener, MembershipListener {
         if (event.type === "joined" && this.reception.getReceiver(event.group).refusalReason)
           this.requestMissedBursts(event.group);
         if (event.group) this.reception.handleEvent(event);
-        if (event.requestsConfirmation) {
-          const isSource = (other: Connection) => other !== connection && other.activeGroups.has(event.group);
-          this.reception.handleEndRequest(connection, event, this.pool.connections.some(isSource));
-        }
+        if (event.requestsConfirmation)
+          this.reception.handleEndRequest(connection, event, this.pool.connections);
         break;
       }
       case "floor":

@@ -3,6 +3,7 @@ package page
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/coder/websocket"
@@ -25,6 +26,8 @@ const (
 	// driftDivisor is the inverse of the bound on the relative rate error of two clocks.
 	driftDivisor = 2500
 )
+
+var urgentMessageTypes = []any{"mode", "press", "release", "confirm_end"}
 
 // gatewayMessage has the fields of a gateway's control messages that the page uses.
 type gatewayMessage struct {
@@ -56,8 +59,10 @@ type connection struct {
 
 	isAttached, isResponsive, isDraining, isBusy, isCongested, isStalling bool
 	joinedGroups, activeGroups                                            map[string]bool
-	// activityAt is when the gateway last sent anything of each group's bursts, and receivedAt anything at all.
+	// activityAt is when the gateway last sent anything of each group's bursts, frameAt a frame, and receivedAt
+	// anything at all.
 	activityAt                                    map[string]client.Time
+	frameAt                                       client.Time
 	receivedAt, pingedAt, healthyAt, stalledUntil client.Time
 	isAwaitingPong                                bool
 	unansweredTime, roundTripTime, reportedDelay  time.Duration
@@ -99,7 +104,7 @@ func (c *connection) sendData(messageType websocket.MessageType, content []byte)
 func (c *connection) send(fields message) {
 	content, _ := json.Marshal(fields) // The values always encode.
 	c.sendData(websocket.MessageText, content)
-	isUrgent := fields["type"] == "mode" || fields["type"] == "press" || fields["type"] == "release"
+	isUrgent := slices.Contains(urgentMessageTypes, fields["type"])
 	if isUrgent && c.hasSentHello && !c.isClosed() {
 		c.link.stream.Expedite()
 	}
@@ -151,7 +156,7 @@ func (c *connection) receiveMessages(messages []pagelink.Message) {
 func (c *connection) receiveFrame(content []byte) {
 	frame, err := browser.ParseFrame(content)
 	if g := c.page.findGroup(frame.Group); g != nil && err == nil {
-		c.activityAt[g.name] = c.receivedAt
+		c.activityAt[g.name], c.frameAt = c.receivedAt, c.receivedAt
 		g.acceptFrame(frame, c.convertToLocal(frame.TimeMillis))
 	}
 }

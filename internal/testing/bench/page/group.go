@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/gateway/browser"
 )
 
@@ -86,14 +87,14 @@ func (g *group) updateJoinState() {
 	}
 }
 
-func (g *group) handleFloor(c *connection, floor browser.FloorState) {
-	if floor.Holder != nil {
-		g.page.requestDisplayName(floor.Holder.Handset)
+func (g *group) handleFloor(c *connection, state browser.FloorState) {
+	if state.Holder != nil {
+		g.page.requestDisplayName(state.Holder.Handset)
 	}
-	if g.floorAvailability[c] = floor.IsAvailable; g.hasLastToken || !floor.IsAvailable {
+	if g.floorAvailability[c] = state.IsAvailable; g.hasLastToken || !state.IsAvailable {
 		return
 	}
-	if g.hasLastToken, g.lastToken = true, floor.Token; floor.Holder != nil {
+	if g.hasLastToken, g.lastToken = true, state.Token; state.Holder != nil {
 		g.lastToken--
 	}
 }
@@ -102,7 +103,13 @@ func (g *group) handleEvent(c *connection, event browser.EventFields) {
 	isDelivering := func(other *connection) bool { return other != c && other.activeGroups[g.name] }
 	mayGetFrames := int(g.nextSequence) < event.FrameCount && slices.ContainsFunc(g.page.connections, isDelivering)
 	if event.RequestsConfirmation && event.Token == g.highestToken && !mayGetFrames {
-		g.nextSequence, g.endRequesters = math.MaxUint32, append(g.endRequesters, c)
+		g.nextSequence = math.MaxUint32
+		for _, source := range g.page.connections {
+			isRecent := client.Now().Sub(source.frameAt) < floor.MaxFrameLifetime
+			if (source == c || isRecent && source.link.stream.UsesDatagrams()) && !slices.Contains(g.endRequesters, source) {
+				g.endRequesters = append(g.endRequesters, source)
+			}
+		}
 		g.buffer.end(client.Now())
 		g.playDueFrames()
 	}

@@ -44,8 +44,8 @@ const UPLOAD_PAUSE_MS = 100;
 const CLOSED_REPLY = {
   error: "The connection closed before the server answered, so the outcome is unknown.",
 };
-/** Audio waits for these, so the link sends copies instead of waiting for a timeout. */
-const URGENT_MESSAGE_TYPES = ["mode", "press", "release"];
+/** Audio or the next talker waits for these, so the link sends copies instead of waiting for a timeout. */
+const URGENT_MESSAGE_TYPES = ["mode", "press", "release", "confirm_end"];
 const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 
 export interface ConnectionListener {
@@ -92,6 +92,8 @@ export class Connection {
   readonly latestFrameAt = new Map<string, number>();
   /** When the gateway last sent anything of each group's bursts. */
   readonly activityAt = new Map<string, number>();
+  /** When it last sent a frame of any group. */
+  frameAt = -Infinity;
   receivedAt = readClock();
   mode: Mode = "standby";
   isAlarmWatchCurrent = false;
@@ -310,6 +312,7 @@ export class Connection {
     this.receivedAt = readClock();
     if (typeof data !== "string") {
       const frame = decodeFrame(data);
+      this.frameAt = this.receivedAt;
       this.activityAt.set(frame.group, this.receivedAt);
       if (this.activeGroups.has(frame.group)) this.latestFrameAt.set(frame.group, this.receivedAt);
       this.listener.handleFrame(frame, this.offset.convertToLocal(frame.time));

@@ -7,6 +7,7 @@ import { isCallGroup } from "../group/call_groups";
 import type { Membership } from "../group/membership";
 import {
   FRAME_DURATION_MS,
+  MAX_FRAME_LIFETIME_MS,
   Priority,
   type Frame,
   type HandsetEvent,
@@ -20,6 +21,10 @@ import { PlayoutReports } from "./playout_reports";
 /** The volume of a console's unselected groups, relative to the selected one. */
 const UNSELECTED_GAIN = 0.4;
 
+type FrameSource = Pick<Connection, "send" | "activeGroups" | "frameAt"> & {
+  link: Pick<Connection["link"], "usesDatagrams">;
+};
+
 /** Decides which received frames reach the speaker, and accounts for those that do not. */
 export class Reception {
   readonly catchUp: CatchUp;
@@ -30,7 +35,7 @@ export class Reception {
   readonly suspensions = new SuspensionLog();
   private readonly receivers = new Map<string, GroupReceiver>();
   /** For each group, the gateways that wait until the speaker has played the burst of token. */
-  private readonly endRequests = new Map<string, { token: bigint; connection: Pick<Connection, "send"> }[]>();
+  private readonly endRequests = new Map<string, { token: bigint; recipients: Set<FrameSource> }>();
 
   constructor(
     private readonly account: Account,
@@ -122,14 +127,21 @@ export class Reception {
   }
 
   /**
-   * Tells connection when the burst that event ends has played, so that the next talker need not wait for its expiry.
-   * hasOtherSource says that another gateway may still deliver frames that are missing.
+   * Tells sender when the burst that event ends has played, so that the next talker need not wait for its expiry. Those
+   * of connections that have sent frames recently are told too, since one that is a standby again requests nothing.
    */
-  handleEndRequest(connection: Pick<Connection, "send">, event: HandsetEvent, hasOtherSource: boolean): void {
+  handleEndRequest(sender: FrameSource, event: HandsetEvent, connections: FrameSource[]): void {
     const [group, token] = [event.group, BigInt(event.token)];
-    if (!this.getReceiver(group).tryCloseBurst(token, hasOtherSource ? (event.frameCount ?? 0) : 0)) return;
-    const earlier = this.endRequests.get(group)?.filter((request) => request.token === token) ?? [];
-    this.endRequests.set(group, [...earlier, { token, connection }]);
+    const others = connections.filter((other) => other !== sender);
+    const mayGetFrames = others.some(({ activeGroups }) => activeGroups.has(group));
+    if (!this.getReceiver(group).tryCloseBurst(token, mayGetFrames ? (event.frameCount ?? 0) : 0)) return;
+    // A gateway of protocol version 3 has no datagrams, and disconnects a page for a confirmation.
+    const recentSources = others.filter(
+      ({ frameAt, link }) => readClock() - frameAt < MAX_FRAME_LIFETIME_MS && link.usesDatagrams,
+    );
+    const earlier = this.endRequests.get(group);
+    const recipients = [...(earlier?.token === token ? earlier.recipients : []), sender, ...recentSources];
+    this.endRequests.set(group, { token, recipients: new Set(recipients) });
     this.speaker.endBurst({ group, token });
   }
 
@@ -139,10 +151,10 @@ export class Reception {
   }
 
   private confirmEnd(group: string, token: bigint): void {
-    const requests = this.endRequests.get(group);
-    if (requests?.[0]?.token !== token) return;
+    const request = this.endRequests.get(group);
+    if (request?.token !== token) return;
     this.endRequests.delete(group);
-    for (const { connection } of requests)
+    for (const connection of request.recipients)
       connection.send({ type: "confirm_end", group, token: String(token) });
   }
 
