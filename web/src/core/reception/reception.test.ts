@@ -12,7 +12,7 @@ function createGateway(frameAge: number, usesDatagrams = true) {
 test("the end of a burst is confirmed after its last sample, to each gateway that may wait for that", () => {
   const speaker = { endBurst: vi.fn() } as unknown as Speaker;
   const account = { id: "1", name: "truck", role: "crew" as const, servers: [] };
-  const reception = new Reception(account, {} as Membership, speaker);
+  const reception = new Reception(account, {} as unknown as Membership, speaker);
   const primary = createGateway(0, false);
   const gateways = [primary, createGateway(300), createGateway(2000), createGateway(300, false)];
   const countMessages = () => gateways.map(({ send }) => send.mock.calls.length);
