@@ -77,9 +77,6 @@ func (r *Repairer) SchedulePass() {
 
 func (r *Repairer) startPass() {
 	now := r.Env.Scheduler.Now()
-	if r.passCount >= maxConcurrentPasses {
-		return
-	}
 	maps.DeleteFunc(
 		r.progress,
 		func(local *shard.Shard, _ *repairProgress) bool { return r.Shards[local.Replica.ID()] != local },
@@ -95,7 +92,7 @@ func (r *Repairer) startPass() {
 			r.progress[local] = &repairProgress{generation: rollback.Generation, conflictCount: rollback.ConflictCount}
 		}
 		switch progress := r.progress[local]; {
-		case progress.isRunning:
+		case progress.isRunning || r.passCount >= maxConcurrentPasses: // CorrectGroup needs the progress meanwhile.
 		case now < progress.nextPassAt:
 			r.timer.ResetIfEarlier(progress.nextPassAt)
 		case !r.isRestoreInProgress(local):

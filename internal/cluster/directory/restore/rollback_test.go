@@ -1,7 +1,6 @@
 package restore_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -247,14 +246,31 @@ func TestIncidentFollowsARecordThatWasRestoredBehindItsSource(t *testing.T) {
 	assert.Empty(t, s.FetchStormRestrictions())
 }
 
-func TestRecordingsOfARecoveredGroupDoNotWaitForTheAuditEntriesOfAnImport(t *testing.T) {
-	s := directorytest.StartSimulation(t, 1, 0)
-	s.PutGroup("north", directory.NewMembers("ann", "bob")...)
+// importHandsets fills the audit log, so that a pass reads it for seconds.
+func importHandsets(s *directorytest.Simulation) {
 	var imported []directory.HandsetChange
 	for index := range 15_000 {
 		imported = append(imported, directory.HandsetChange{Name: fmt.Sprint("truck-", index)})
 	}
-	require.NoError(t, s.ChangeHandsets(imported...))
+	require.NoError(s.T, s.ChangeHandsets(imported...))
+}
+
+// waitForRecordingAccess returns the access of ann and bob to the recordings of north.
+func waitForRecordingAccess(s *directorytest.Simulation) directory.RecordingAccess {
+	for ; ; s.RunFor(10 * time.Millisecond) {
+		access, err := directorytest.CallNode(s, func(n *node.Node, done func(directory.RecordingAccess, error)) {
+			n.Directory.FetchAccessHistory(wire.GroupID("north"), []wire.ID{wire.HandsetID("ann"), wire.HandsetID("bob")}, done)
+		})
+		if err == nil {
+			return access
+		}
+	}
+}
+
+func TestRecordingsOfARecoveredGroupDoNotWaitForTheAuditEntriesOfAnImport(t *testing.T) {
+	s := directorytest.StartSimulation(t, 1, 0)
+	s.PutGroup("north", directory.NewMembers("ann", "bob")...)
+	importHandsets(s)
 	rangeID := directorytest.GetGroupRange("north")
 	replicas, _ := s.ListVoters(rangeID)
 	outage := s.InjectServerFault(sim.ActionDisconnect, replicas[0])
@@ -270,13 +286,24 @@ func TestRecordingsOfARecoveredGroupDoNotWaitForTheAuditEntriesOfAnImport(t *tes
 	})
 	require.NoError(t, err)
 
-	var access directory.RecordingAccess
-	for err = errors.ErrUnsupported; err != nil; s.RunFor(10 * time.Millisecond) {
-		access, err = directorytest.CallNode(s, func(n *node.Node, done func(directory.RecordingAccess, error)) {
-			n.Directory.FetchAccessHistory(wire.GroupID("north"), []wire.ID{wire.HandsetID("ann"), wire.HandsetID("bob")}, done)
-		})
-	}
+	access := waitForRecordingAccess(s)
 	assert.True(t, access.Entitlements[0].Contains(version))
 	assert.False(t, access.Entitlements[1].Contains(version))
 	assert.Zero(t, replicas[0].Node.Directory.Shards[rangeID].CorrectedGeneration, "the whole pass is still reading")
+}
+
+func TestRecordingsDoNotWaitWhileTheLeaderRunsItsMaximumOfPasses(t *testing.T) {
+	const maxConcurrentPasses = 4
+	s := directorytest.StartSimulation(t, 1, 0)
+	s.PutGroup("north", directory.NewMembers("ann", "bob")...)
+	rangeID, version := directorytest.GetGroupRange("north"), s.FetchVersion("north")
+	snapshot := s.ExportRange(rangeID)
+	importHandsets(s)
+	for range maxConcurrentPasses + 1 {
+		s.ImportRange(rangeID, snapshot)
+		s.RunFor(150 * time.Millisecond)
+	}
+	startTime := s.Now()
+	assert.True(t, waitForRecordingAccess(s).Entitlements[0].Contains(version))
+	assert.Less(t, s.Now()-startTime, time.Second)
 }
