@@ -135,7 +135,7 @@ const StateDateTolerance = 250 * time.Millisecond
 // MaxGrantedTokenDelay is the time after the start of a join within which a parent's reply gives its granted_token.
 const MaxGrantedTokenDelay = 5 * time.Second
 
-// GetEndMillis returns the Unix time of the end of the burst's frames.
+// GetEndMillis returns the Unix time of the end of the burst's frames, which can begin long after its grant.
 func (b *BurstInfo) GetEndMillis() int64 {
-	return b.StartedAtMs + int64(b.FrameCount)*FrameDuration.Milliseconds()
+	return max(b.StartedAtMs+int64(b.FrameCount)*FrameDuration.Milliseconds(), b.LiveUntilMs)
 }

@@ -217,8 +217,10 @@ type BurstInfo struct {
 	// The group's version when a replica accepted the first frame live, if that is later than group_version. A grant can
 	// commit long before its talker takes it. From protocol version 4.
 	FirstFrameVersion uint64 `protobuf:"varint,22,opt,name=first_frame_version,json=firstFrameVersion,proto3" json:"first_frame_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When a replica last accepted a frame in time, or zero if that is unknown. From protocol version 4.
+	LiveUntilMs   int64 `protobuf:"varint,23,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BurstInfo) Reset() {
@@ -366,6 +368,13 @@ func (x *BurstInfo) GetCapturedAtMs() int64 {
 func (x *BurstInfo) GetFirstFrameVersion() uint64 {
 	if x != nil {
 		return x.FirstFrameVersion
+	}
+	return 0
+}
+
+func (x *BurstInfo) GetLiveUntilMs() int64 {
+	if x != nil {
+		return x.LiveUntilMs
 	}
 	return 0
 }
@@ -3531,7 +3540,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\xa9\x04\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xcd\x04\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3553,7 +3562,8 @@ const file_recording_proto_rawDesc = "" +
 	"is_awaited\x18\x0e \x01(\bR\tisAwaited\x12\x19\n" +
 	"\bis_order\x18\x14 \x01(\bR\aisOrder\x12$\n" +
 	"\x0ecaptured_at_ms\x18\x15 \x01(\x03R\fcapturedAtMs\x12.\n" +
-	"\x13first_frame_version\x18\x16 \x01(\x04R\x11firstFrameVersion\"y\n" +
+	"\x13first_frame_version\x18\x16 \x01(\x04R\x11firstFrameVersion\x12\"\n" +
+	"\rlive_until_ms\x18\x17 \x01(\x03R\vliveUntilMs\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +

@@ -115,6 +115,7 @@ func (b *Burst) mergeInfo(other *wire.BurstInfo) {
 	if own.StartedAtMs == other.StartedAtMs {
 		merged.ExpiresAtMs = max(own.ExpiresAtMs, other.ExpiresAtMs)
 		merged.FirstFrameVersion = max(own.FirstFrameVersion, other.FirstFrameVersion)
+		merged.LiveUntilMs = max(own.LiveUntilMs, other.LiveUntilMs)
 	}
 	merged.PresentFrameCount, merged.AgeMs, merged.IsAwaited = b.frames.presentCount, 0, false
 	b.info = merged

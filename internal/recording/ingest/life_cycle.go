@@ -143,13 +143,15 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 		return
 	}
 	s.payloads = s.payloads[:0]
+	isTimely := false
 	for _, frame := range batch.Frames {
 		s.payloads = append(s.payloads, frame.Payload)
-		if s.env.Scheduler.Since(frame.Capture) < timelyFrameAge {
-			b.awaitedUntil = s.getTime().Add(awaitedDuration)
-			if batch.FirstSequence == 0 && b.info.FrameCount == 0 {
-				b.recordFirstFrameVersion()
-			}
+		isTimely = isTimely || s.env.Scheduler.Since(frame.Capture) < timelyFrameAge
+	}
+	if isTimely {
+		b.awaitedUntil, b.info.LiveUntilMs = s.getTime().Add(awaitedDuration), s.getWallMillis()
+		if batch.FirstSequence == 0 && b.info.FrameCount == 0 {
+			b.recordFirstFrameVersion()
 		}
 	}
 	b.addFrames(batch.FirstSequence, s.payloads)

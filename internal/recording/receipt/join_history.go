@@ -3,9 +3,13 @@ package receipt
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/wire"
 )
+
+// assumedGrantDelay allows for a late first frame if no replica has dated a burst's live audio.
+const assumedGrantDelay = time.Minute
 
 // joinHistory is what one handset's states say about one burst. Dates select the joins that overlap the burst, and the
 // tokens of each decide whether it may have played any of it.
@@ -23,6 +27,9 @@ type joinHistory struct {
 
 // getPlayoutEndMillis returns the Unix time after which a new join can play nothing of a burst.
 func getPlayoutEndMillis(info *wire.BurstInfo) int64 {
+	if info.LiveUntilMs == 0 {
+		return info.GetEndMillis() + assumedGrantDelay.Milliseconds()
+	}
 	return info.GetEndMillis() + wire.PlayoutAllowance.Milliseconds()
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -60,4 +61,33 @@ func TestMemberAddedBeforeADelayedGrantArrivesCanReplayItsBurst(t *testing.T) {
 	isReported, err := missPartOfDelayedBurst(t, false)
 	assert.True(t, isReported)
 	assert.NoError(t, err)
+}
+
+// The burst is dated at its grant, when the listener was closed. Its whole length lies before the listener's join.
+func TestHeardIsNotOfflineForAListenerThatJoinsBeforeADelayedGrantArrives(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	talker, listener := f.members[1], f.members[2]
+	closure := f.InjectHandsetFault(workload.ActionDrain, listener)
+	f.RunFor(20 * time.Second)
+	previous := f.startTalking(f.members[0])
+	press := talker.PressButton(f.group, sim.PressConfig{})
+	f.requireWithin(time.Second, press.IsQueued)
+	pause := f.InjectHandsetFault(workload.ActionPause, talker)
+	previous.ReleaseButton()
+	f.RunFor(time.Second)
+	// The next leader offers the same grant again.
+	outage := f.InjectServerFault(workload.ActionPause, f.Servers...)
+	f.RunFor(time.Second)
+	f.InjectServerFault(workload.ActionKill, f.FindController(f.group)).End()
+	outage.End()
+	f.RunFor(2 * time.Second)
+	closure.End()
+	f.RunFor(500 * time.Millisecond)
+	pause.End()
+	f.requireWithin(2*time.Second, func() bool { return listener.PlayedFrames > 5 })
+	require.Equal(t, previous.Token+1, press.Token)
+	press.ReleaseButton()
+	f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	f.RunFor(30 * time.Second)
+	assert.Equal(t, receipt.OutcomeUnknown, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 }
