@@ -115,3 +115,8 @@ now partial if a silent store had not failed before the order. `heard` keeps the
 handset whenever a server has crashed near the burst was rejected. It would remove the main answer during every failover, and still miss the lost datagrams.
 
 **Seed 9800775** passes at b532a367, and at de286283, which recorded it. So it could not be traced.
+
+**Seeds 11300635 and 11301447** (2 of 2,500, near ac8d6abc) said `offline` of a listener that had played the whole burst. A burst is dated at its grant, and its end was that date plus its
+frames. Elections had delayed the first frames by 6 s and more, so the listener's join lay after the supposed end, and its count was not yet stored although the burst seemed old.
+The replica now stores when it last accepted a frame in time. Without that date, `heard` reads the joins of a further minute. Using the end of the hold at the other replicas was rejected:
+a lagging replica would date it late, and the same end decides whether a new device may fetch the burst.

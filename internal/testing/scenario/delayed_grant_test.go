@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -90,4 +91,18 @@ func TestHeardIsNotOfflineForAListenerThatJoinsBeforeADelayedGrantArrives(t *tes
 	f.InjectHandsetFault(sim.ActionDisconnect, listener)
 	f.RunFor(30 * time.Second)
 	assert.Equal(t, receipt.OutcomeUnknown, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+}
+
+func TestMemberAddedAfterTheFirstFrameCannotReplayTheBurst(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	talker, listener := f.members[0], f.members[2]
+	f.removeFromGroup(listener)
+	press := f.startTalking(talker)
+	f.RunFor(100 * time.Millisecond)
+	f.addToGroup(listener)
+	f.RunFor(time.Second)
+	press.ReleaseButton()
+	f.requireEvent(talker, handset.EventBurstStored, press.Token, 5*time.Second)
+	_, err := f.download(listener, press.Token)
+	assert.ErrorIs(t, err, recordingclient.ErrNotEntitled)
 }
