@@ -10,8 +10,9 @@ func (r *Receiver) SendEndReport(report *wire.EndReport) {
 	for _, parent := range r.parents {
 		// The only parent of a gateway's handset delivers past this receiver.
 		hasDelivered := len(r.parents) == 1 || r.env.Scheduler.Since(parent.deliveredAt) < PlayoutDeadline
-		session := parent.Session()
-		if hasDelivered && session != nil && session.ProtocolVersion() >= wire.ProtocolVersion4 && !parent.IsLoaded() {
+		// A gateway's user has sent its confirmation already, so omitting the report would save a loaded parent little.
+		isAffordable, session := r.config.Link.IsReliable || !parent.IsLoaded(), parent.Session()
+		if hasDelivered && isAffordable && session != nil && session.ProtocolVersion() >= wire.ProtocolVersion4 {
 			session.SendProto(wire.KindEndReport, report)
 		}
 	}
