@@ -106,6 +106,9 @@ func (s *Session) combineBiases(wallClockBias time.Duration) time.Duration {
 	if roundTrip := s.MinRoundTripTime(); roundTrip > MaxLiveRoundTrip && !s.asymmetry.isMeasured && !s.endpoint.isServer {
 		wallClockBias = roundTrip / 2 // Until the wall clocks are compared, either direction may be the slow one.
 	}
+	if s.mayHaveOnlyQueuedSamples() {
+		return s.MinRoundTripTime() / 2
+	}
 	suspectedBias := s.EstimateClockBias()
 	if suspectedBias > 0 && s.asymmetry.isMeasured {
 		suspectedBias = min(suspectedBias, max(wallClockBias, maxSuspectedDelay-s.MinRoundTripTime()/2))

@@ -61,6 +61,14 @@ func (s *Session) EstimateClockBias() time.Duration {
 	return max(min(excess-roundTripTolerance, (excess+roundTripTolerance)/2), 0)
 }
 
+// mayHaveOnlyQueuedSamples reports whether a handset's session began during an overload that the servers still report.
+// Its other sessions did too, so EstimateClockBias has no round trip to compare with, and only the bounds are reliable.
+func (s *Session) mayHaveOnlyQueuedSamples() bool {
+	e := s.endpoint
+	return !e.isServer && e.GetRetryDelay() > 0 && s.IsDialed() && e.now() < s.dialer.clockHistory.settledAt &&
+		s.peerClock.maxRoundTripTime-s.MinRoundTripTime() > maxDistanceRoundTrip
+}
+
 // replacePeerClock starts a dialed session's estimate anew, after a handshake.
 func (s *Session) replacePeerClock(replacement peerClock) {
 	history, now := &s.dialer.clockHistory, s.endpoint.now()
