@@ -17,7 +17,7 @@ import (
 
 const (
 	// SilenceLimit exceeds the interval of every refresh that a server answers.
-	SilenceLimit = 22 * time.Second
+	SilenceLimit = transport.SilenceLimit
 
 	// A server heard within recentContact is a better entry than a nearer one, which may have failed.
 	recentContact = 100 * time.Millisecond
@@ -189,12 +189,18 @@ func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
 // PickEntry returns a session to the server that is the most likely to answer soon, or nil if none
 // has answered recently. After attempt 0, or without such a server, it also dials bootstrap and former addresses.
 func (p *Pool) PickEntry(attempt int) *transport.Session {
+	return p.PickFurtherEntry(attempt, func(wire.ID) bool { return false })
+}
+
+// PickFurtherEntry is PickEntry among the servers for which isInUse is false.
+func (p *Pool) PickFurtherEntry(attempt int, isInUse func(server wire.ID) bool) *transport.Session {
 	now := p.env.Scheduler.Now()
 	candidates := p.listLiveEntries()
 	if len(candidates) == 0 || attempt > 0 && !p.isAwaitingBusyServers() {
 		p.startBootstrapSeries()
 		p.startFormerSearch()
 	}
+	candidates = slices.DeleteFunc(candidates, func(entry *pooledSession) bool { return isInUse(entry.server) })
 	if len(candidates) == 0 {
 		return nil
 	}

@@ -30,14 +30,16 @@ type acceptor struct {
 	endpoint *Endpoint
 	// sessions finds the inbound session that a repeated handshake continues.
 	sessions map[dialID]*Session
+	// newestSessions has the open inbound session that each handset has established last.
+	newestSessions map[wire.ID]*Session
 
 	// handshakesByRemote holds the elements of the queues and of answered.
 	handshakesByRemote map[remoteIndex]*inboundHandshake
 	// unconfirmed holds, by local index, the elements of answered that await their confirmation.
 	unconfirmed map[uint32]*inboundHandshake
 	// The queues, in order of precedence.
-	urgent, inProcess, queued []*inboundHandshake
-	answered                  []*inboundHandshake
+	urgent, inProcess, searching, queued []*inboundHandshake
+	answered                             []*inboundHandshake
 
 	admissionTimer     *clock.Timer
 	expiryTimer        *clock.Timer
@@ -81,6 +83,7 @@ func newAcceptor(e *Endpoint) *acceptor {
 	a := &acceptor{
 		endpoint:           e,
 		sessions:           map[dialID]*Session{},
+		newestSessions:     map[wire.ID]*Session{},
 		handshakesByRemote: map[remoteIndex]*inboundHandshake{},
 		unconfirmed:        map[uint32]*inboundHandshake{},
 	}
@@ -207,6 +210,9 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 		s.dialSecret, s.acceptorInstanceID, s.peerKnownSince = id.secret, e.instanceID, e.now()
 		s.peerClock = newPeerClock(parseTime(fields[dialSecretSize+counterSize:]), h.firstSentAt, h.lastSentAt, e.now())
 		a.sessions[id] = s
+		if !peer.IsServer() {
+			a.supersedeSession(peer.ID, s)
+		}
 	} else if handshakeNumber <= s.handshakeNumber {
 		// The dialer has abandoned this handshake and completed a later one.
 		e.CountDrop(DropReplayed)
@@ -219,6 +225,24 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 	s.peerCertificate = fields[confirmationFieldsSize:]
 	s.beginDatagram()
 	s.completeHandshake()
+}
+
+// supersedeSession shortens the idle timeout of the handset's previous session. After a restart of the handset, that
+// session would get a second copy of every frame and notice.
+func (a *acceptor) supersedeSession(handset wire.ID, newest *Session) {
+	if previous := a.newestSessions[handset]; previous != nil {
+		previous.idleTimeout = SilenceLimit
+		previous.expiryTimer.ResetIfEarlier(previous.lastReceived.Add(SilenceLimit))
+	}
+	a.newestSessions[handset] = newest
+}
+
+// removeSession runs when an inbound session ends.
+func (a *acceptor) removeSession(s *Session) {
+	delete(a.sessions, dialID{s.peer.ID, s.dialSecret})
+	if a.newestSessions[s.peer.ID] == s {
+		delete(a.newestSessions, s.peer.ID)
+	}
 }
 
 // rejectPeer sends the reason under keys, which authenticates it, and keeps no state.

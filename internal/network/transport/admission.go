@@ -71,6 +71,8 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 		queue, isLong = &a.urgent, len(a.urgent) >= cookieThreshold
 	} else if machine.IsInProcess(remote.address) {
 		queue, isLong = &a.inProcess, len(a.inProcess) >= cookieThreshold
+	} else if datagram[machine.SenderOffset] == senderSearching {
+		queue = &a.searching
 	}
 	if isLong && !a.requireCookie(remote, datagram) || len(*queue) >= maxQueuedInitiations {
 		e.CountDrop(DropOverloaded)
@@ -102,8 +104,11 @@ func (e *Endpoint) HasWaitingPeers() bool {
 // hasHandshakeBacklog reports whether the ordinary queue has reached that share of its cookie threshold.
 func (e *Endpoint) hasHandshakeBacklog(share float64) bool {
 	return e.acceptor != nil &&
-		float64(len(e.acceptor.queued))*float64(e.ordinaryInterval) >= share*float64(cookieThreshold*admissionInterval)
+		float64(e.acceptor.countOrdinary())*float64(e.ordinaryInterval) >= share*float64(cookieThreshold*admissionInterval)
 }
+
+// countOrdinary returns the number of queued initiations that share the rate of SetHandshakeRate.
+func (a *acceptor) countOrdinary() int { return len(a.searching) + len(a.queued) }
 
 // requireCookie reports whether initiation carries the cookie of its source, and sends it if not.
 func (a *acceptor) requireCookie(remote remoteIndex, initiation []byte) bool {
@@ -147,7 +152,7 @@ func (a *acceptor) getAdmissionTime() clock.Time {
 		return a.nextAdmissionAt
 	}
 	dueAt := clock.Never
-	if len(a.queued) > 0 {
+	if a.countOrdinary() > 0 {
 		dueAt = a.nextOrdinaryAt
 	}
 	if len(a.inProcess) > 0 {
@@ -168,6 +173,8 @@ func (a *acceptor) admitInitiations() {
 			queue = &a.urgent
 		} else if len(a.inProcess) > 0 && a.nextInProcessAt <= now {
 			queue, nextAt, interval = &a.inProcess, &a.nextInProcessAt, inProcessInterval
+		} else if len(a.searching) > 0 {
+			queue = &a.searching
 		}
 		switch h := popFirst(queue); {
 		case !h.isQueued: // It became urgent, and was in both queues.

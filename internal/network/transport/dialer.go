@@ -28,6 +28,8 @@ const (
 	maxQueuedRetryInterval = 5 * time.Second
 	// The first initiation with a cookie is repeated sooner, because it is not queued if it was lost.
 	cookieRetryInterval = 400 * time.Millisecond
+	// For searchRetryDuration, the intervals of a search grow from that one, so that a further loss does not cost seconds.
+	searchRetryDuration = 1500 * time.Millisecond
 	// urgencyDuration outlasts the interval between the attempts of an urgent request.
 	urgencyDuration = 2 * time.Second
 	// rejectedRetryInterval is the delay before a rejected session dials again.
@@ -97,9 +99,15 @@ func (d *dialer) restart() {
 	copy(initiation[ephemeralOffset:], mustSucceed(ephemeralKey, err))
 	if d.firstSentAt = e.now(); e.isServer {
 		initiation[machine.SenderOffset] = machine.SenderServer
+	} else if d.isSearching() {
+		initiation[machine.SenderOffset] = senderSearching
 	}
 	d.enterPhase(phaseInitiating, appendQueueTime(appendVersionField(initiation, e.ProtocolVersion()), e.ProtocolVersion(), 0))
 }
+
+// isSearching reports whether the dial accepts any server and has reached none. Its user gets no service until it
+// succeeds, whereas a handshake with a named server only adds or restores one of several paths.
+func (d *dialer) isSearching() bool { return d.expectedID.IsZero() && d.session.lastReceived == 0 }
 
 // requestHandshake schedules a handshake unless one is in progress or scheduled. Handshakes start
 // at least initialRetryInterval apart, which bounds the cost of forged hints.
@@ -156,7 +164,11 @@ func (d *dialer) transmit() {
 	}
 	limit := maxRetryInterval
 	if d.isWaiting() {
-		d.retryInterval, limit = max(d.retryInterval, 2*maxRetryInterval), maxQueuedRetryInterval
+		least := 2 * maxRetryInterval
+		if d.isSearching() && e.now().Sub(d.queuedAt) < searchRetryDuration {
+			least = cookieRetryInterval
+		}
+		d.retryInterval, limit = max(d.retryInterval, least), maxQueuedRetryInterval
 	}
 	e.sendDatagram(d.session.address, d.packet)
 	d.lastSentAt = e.now()

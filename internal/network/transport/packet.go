@@ -24,6 +24,9 @@ const (
 	packetOpening
 )
 
+// senderSearching is at machine.SenderOffset of a handset's initiation while dialer.isSearching.
+const senderSearching = machine.SenderServer + 1
+
 // Field sizes and offsets, in bytes. All integers are big-endian.
 const (
 	indexSize      = 4

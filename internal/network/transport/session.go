@@ -15,6 +15,10 @@ import (
 // sends no keepalives: the first datagram after a longer silence is lost and causes a handshake.
 const IdleTimeout = 60 * time.Second
 
+// SilenceLimit exceeds the interval of every refresh that a handset sends and a server answers. It replaces IdleTimeout
+// once the handset has a newer session; both may be in use, since several processes can share a certificate.
+const SilenceLimit = 22 * time.Second
+
 // Session is an association with one peer. The same Session represents it, on both sides, across
 // address changes and repeated handshakes; a dialed Session also survives a restart of the peer.
 type Session struct {
@@ -43,6 +47,7 @@ type Session struct {
 	dialer *dialer
 	// expiryTimer checks for idleness and for expiry of the peer's certificate.
 	expiryTimer *clock.Timer
+	idleTimeout time.Duration
 	isClosed    bool
 	// isStampAhead says that this server lacks the revision in the Stamp of the datagram being dispatched.
 	isStampAhead bool
@@ -66,7 +71,7 @@ type Session struct {
 }
 
 func (e *Endpoint) newSession(address netip.AddrPort) *Session {
-	s := &Session{endpoint: e, address: address}
+	s := &Session{endpoint: e, address: address, idleTimeout: IdleTimeout}
 	s.expiryTimer = e.env.Scheduler.NewTimer(s.checkExpiry)
 	e.createdCount++
 	e.sessions[s] = e.createdCount
@@ -99,9 +104,10 @@ func (s *Session) IsDialed() bool { return s.dialer != nil }
 // IsClosed reports whether the session has ended.
 func (s *Session) IsClosed() bool { return s.isClosed }
 
-// IsAccepted reports whether the session is established and the peer has accepted the certificate.
+// IsAccepted reports whether the session is established and the peer has accepted the certificate. An
+// unknown-session hint also ends phaseConfirming, and can overtake a rejection.
 func (s *Session) IsAccepted() bool {
-	return s.IsEstablished() && (!s.IsDialed() || s.dialer.phase != phaseConfirming)
+	return s.IsEstablished() && (!s.IsDialed() || s.dialer.phase != phaseConfirming && !s.dialer.areKeysSuspect)
 }
 
 // LastReceived returns when the latest authentic datagram arrived, or zero if none has.
@@ -148,7 +154,7 @@ func (s *Session) terminate() {
 	if s.IsDialed() {
 		s.dialer.stop()
 	} else {
-		delete(e.acceptor.sessions, dialID{s.peer.ID, s.dialSecret})
+		e.acceptor.removeSession(s)
 	}
 	for _, observer := range e.closedObservers {
 		observer(s)
@@ -191,7 +197,7 @@ func (s *Session) checkExpiry() {
 	if s.sendKeys == s.newestKeys {
 		s.discardPreviousKeys()
 	}
-	idleDeadline := s.lastReceived.Add(IdleTimeout)
+	idleDeadline := s.lastReceived.Add(s.idleTimeout)
 	switch {
 	case s.IsDialed():
 		s.dialer.checkPeerCertificate(isCertificateExpired)

@@ -231,3 +231,25 @@ func TestExecutionIsDeterministic(t *testing.T) {
 	expected := runRandomFaults(t, 1)
 	require.Equal(t, expected, runRandomFaults(t, 1))
 }
+
+func TestSilentSessionEndsSoonerOnceItsHandsetHasANewerOne(t *testing.T) {
+	f := newFixture(t, 1)
+	f.connectHandset()
+	abandoned := f.server.session
+	f.handset.restart()
+	f.RunFor(SilenceLimit)
+	require.False(t, abandoned.IsClosed())
+
+	inUse := f.connectHandset()
+	f.RunFor(time.Millisecond)
+	require.True(t, abandoned.IsClosed())
+
+	f.connectHandset()
+	for range 4 {
+		f.RunFor(SilenceLimit / 2)
+		inUse.Send(kindText, nil)
+	}
+	f.RunFor(time.Second)
+	require.Len(t, f.server.texts, 4, "an older session stays while it is in use")
+	require.Equal(t, 1, f.server.closedCount)
+}
