@@ -51,6 +51,19 @@ func (l layout) isExtensionOf(previous layout) bool {
 		})
 }
 
+// hasOnlyReturnsSince reports whether the replicas are on the same servers as in previous, and each that was live still is.
+func (l layout) hasOnlyReturnsSince(previous layout) bool {
+	isAmong := func(replicas []overlay.Member, server wire.ID) bool {
+		return slices.ContainsFunc(replicas, func(replica overlay.Member) bool { return replica.ID == server })
+	}
+	for index, replica := range previous.replicas {
+		if !isAmong(l.replicas, replica.ID) || index < previous.liveCount && !isAmong(l.replicas[:l.liveCount], replica.ID) {
+			return false
+		}
+	}
+	return len(l.replicas) == len(previous.replicas)
+}
+
 // reachesMinority reports whether fewer voters are live than down. A handoff adds a second replica
 // to one site, first as a learner and then as a fourth voter, so a tie is decided by the sites.
 func (l layout) reachesMinority() bool {

@@ -49,6 +49,8 @@ type stream struct {
 	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
 	upstream         *subscription.Receiver
 	upstreamNeededAt clock.Time
+	// changedParents are the servers that the next update sends a Subscribe.
+	changedParents []wire.ID
 	// reportedListenerCount and reportedSubscriberCount are those at the latest Subscribe to a parent.
 	reportedListenerCount, reportedSubscriberCount int
 	// requiresReplicas keeps upstream from using fan-out servers.
@@ -105,8 +107,12 @@ func (t *stream) refreshRole() {
 		current.replicas = slices.Clone(current.replicas)
 		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
 		isBurstAtRisk, isPlannedStop := t.isActive() && !current.isExtensionOf(t.layout), t.isPlannedStop(current)
+		isReturn := current.hasOnlyReturnsSince(t.layout)
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
+			if child.isServer && isReturn {
+				continue // It watches the replicas itself.
+			}
 			needsNotice := isUrgent || child.useHomeServer || child.hasSilentParent || hasLostReplica && child.isServer ||
 				current.mayBeCutOff && child.id == t.burst.talker && !t.buffer.HasEnded()
 			if needsNotice && child.routeFingerprint != 0 &&
@@ -158,6 +164,7 @@ func (t *stream) update() {
 		}
 	}
 	t.updateUpstream()
+	t.refreshChangedParents()
 	t.admitSubscribers()
 	t.offerRelays()
 	t.assessRelays()

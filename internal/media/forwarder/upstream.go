@@ -43,16 +43,6 @@ func (s *Service) registerUpstreamHandlers() {
 			subscription.SendTalkAck(t.talker, ack)
 		}
 	})
-	s.endpoint.OnEstablished(func(session *transport.Session) { s.refreshUpstreamUsers(session.Peer().ID) })
-	s.ring.OnMemberChange(s.refreshUpstreamUsers)
-}
-
-// refreshUpstreamUsers ends the backoff toward a server that may have become reachable.
-func (s *Service) refreshUpstreamUsers(server wire.ID) {
-	for _, t := range s.upstreamUsers[server] {
-		t.upstream.RefreshParent(server)
-		t.endAuthorizationBackoff()
-	}
 }
 
 // findUpstreamUser returns the group's stream if it has an upstream subscription, or else nil.

@@ -221,12 +221,12 @@ const (
 	BridgeUnconfirmed          // Until the other has answered, because a listener is already without audio.
 )
 
-// selectMode returns the mode that the route requires of an assigned parent.
-func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
+// selectMode returns the mode that the route requires of an assigned parent. primary is the result of getPrimary.
+func (s *Subscription) selectMode(assigned, primary *parent) wire.SubscribeMode {
 	if s.isPassive {
 		return ModeStandby
 	}
-	isPrimary := assigned == s.getPrimary()
+	isPrimary := assigned == primary
 	if s.route.Delegated {
 		if isPrimary {
 			return ModeAll
@@ -252,17 +252,17 @@ func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
 }
 
 // isSettled reports whether the assigned parents alone deliver every frame.
-func (s *Subscription) isSettled() bool {
-	return s.getPrimary() != nil && !slices.ContainsFunc(s.parents, func(parent *parent) bool {
-		return parent.isAssigned && parent.isResponsive() && parent.confirmedMode < s.selectMode(parent)
+func (s *Subscription) isSettled(primary *parent) bool {
+	return primary != nil && !slices.ContainsFunc(s.parents, func(parent *parent) bool {
+		return parent.isAssigned && parent.isResponsive() && parent.confirmedMode < s.selectMode(parent, primary)
 	})
 }
 
 // assignModes raises modes at once. It lowers them, and removes old parents, only after the
 // assigned parents have been settled for retirementDelay.
 func (s *Subscription) assignModes(now clock.Time) {
-	mayRetire := false
-	if s.isSettled() {
+	mayRetire, primary := false, s.getPrimary()
+	if s.isSettled(primary) {
 		if s.settledSince == 0 {
 			s.settledSince = now
 		}
@@ -274,16 +274,15 @@ func (s *Subscription) assignModes(now clock.Time) {
 		s.settledSince = 0
 	}
 	if mayRetire {
-		isPrimaryCutOff := s.getPrimary().report.mayBeCutOff
 		s.removeParents(func(parent *parent) bool {
-			return !parent.isAssigned && (!isPrimaryCutOff || !parent.mayReachReplicas())
+			return !parent.isAssigned && (!primary.report.mayBeCutOff || !parent.mayReachReplicas())
 		})
 	}
 	for _, parent := range s.parents {
 		if !parent.isAssigned {
 			continue
 		}
-		if mode := s.selectMode(parent); mode > parent.requestedMode || mayRetire && mode < parent.requestedMode {
+		if mode := s.selectMode(parent, primary); mode > parent.requestedMode || mayRetire && mode < parent.requestedMode {
 			parent.requestedMode, parent.confirmedMode = mode, min(mode, parent.confirmedMode)
 			parent.scheduleRefresh(now)
 		}
