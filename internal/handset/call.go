@@ -110,7 +110,7 @@ func (h *Handset) addCall(name string) *call {
 		Discover: func(attempt int) {
 			if h.feed.Feed != nil {
 				c.subscription.OfferRoute(h.feed.buildRoute())
-			} else if session := h.pickEntry(name, attempt); session != nil {
+			} else if session := h.pickEntry(c, attempt); session != nil {
 				c.subscription.AddEntry(session.Peer().ID, session.RemoteAddress())
 			}
 		},

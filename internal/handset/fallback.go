@@ -176,12 +176,12 @@ func (m *fallbackMonitor) listAvailableGroups() (groups []string) {
 }
 
 // pickEntry prefers the servers that offer group, since those beyond the cut do not reach it.
-func (h *Handset) pickEntry(group string, attempt int) *transport.Session {
+func (h *Handset) pickEntry(c *call, attempt int) *transport.Session {
 	if h.fallback.queryCount == 0 {
-		return h.pool.PickEntry(attempt)
+		return h.pool.PickFurtherEntry(attempt, c.subscription.HasParent)
 	}
 	offering := slices.DeleteFunc(h.pool.ListLiveSessions(), func(session *transport.Session) bool {
-		return h.fallback.answers[session.Peer().ID].GetFallbackGroup() != group
+		return h.fallback.answers[session.Peer().ID].GetFallbackGroup() != c.name
 	})
 	if len(offering) == 0 {
 		return h.pool.PickEntry(attempt)

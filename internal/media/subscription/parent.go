@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"net/netip"
+	"slices"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
@@ -133,6 +134,9 @@ func (s *Subscription) GetPrimarySession() *transport.Session {
 func (s *Subscription) ProbeSilence(silenceStart clock.Time) {
 	if s.probedAt <= silenceStart && !s.config.Link.IsReliable {
 		s.nextProbe = 0
+	}
+	if slices.ContainsFunc(s.parents, (*parent).IsHandshakeQueued) {
+		s.config.Link.ExpediteHandshakes() // The only parents that have a session may have failed.
 	}
 	s.ProbeParents()
 }

@@ -272,6 +272,9 @@ func (s *Subscription) computeRefreshTime(now clock.Time, refreshed *parent) clo
 	return refreshAt
 }
 
+// HasParent reports whether the node subscribes to server, or tries to.
+func (s *Subscription) HasParent(server wire.ID) bool { return s.findParent(server) != nil }
+
 func (s *Subscription) findParent(server wire.ID) *parent {
 	for _, parent := range s.parents {
 		if parent.Peer() == server {
