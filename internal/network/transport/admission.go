@@ -67,11 +67,12 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 		return
 	}
 	queue, isLong := &a.queued, e.hasHandshakeBacklog(1)
-	if isUrgent {
+	switch {
+	case isUrgent:
 		queue, isLong = &a.urgent, len(a.urgent) >= cookieThreshold
-	} else if machine.IsInProcess(remote.address) {
+	case machine.IsInProcess(remote.address):
 		queue, isLong = &a.inProcess, len(a.inProcess) >= cookieThreshold
-	} else if datagram[machine.SenderOffset] == senderSearching {
+	case datagram[machine.SenderOffset] == senderSearching:
 		queue = &a.searching
 	}
 	if isLong && !a.requireCookie(remote, datagram) || len(*queue) >= maxQueuedInitiations {
@@ -169,11 +170,12 @@ func (a *acceptor) admitInitiations() {
 	a.nextInProcessAt = max(a.nextInProcessAt, now.Add(-(admissionBurst-1)*inProcessInterval))
 	for a.getAdmissionTime() <= now {
 		queue, nextAt, interval := &a.queued, &a.nextOrdinaryAt, ordinaryInterval
-		if len(a.urgent) > 0 {
+		switch {
+		case len(a.urgent) > 0:
 			queue = &a.urgent
-		} else if len(a.inProcess) > 0 && a.nextInProcessAt <= now {
+		case len(a.inProcess) > 0 && a.nextInProcessAt <= now:
 			queue, nextAt, interval = &a.inProcess, &a.nextInProcessAt, inProcessInterval
-		} else if len(a.searching) > 0 {
+		case len(a.searching) > 0:
 			queue = &a.searching
 		}
 		switch h := popFirst(queue); {
