@@ -8,10 +8,7 @@ The newest session is first. That of session 1 starts at "Problem".
 - **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated) the 99th percentile of `reconnect_ms` is 23.2 to 24.0 s. It was 14 s at dcdc0b6, and 24 s before
   session 3, both without the cost of abandoned handshakes.
 - **`collapse.py` with handsets that stay needed 45 s in one of three runs**, on a host that withheld its cores.
-- **`target_small.json` without pages has violations**, and only one valid run of the present code. In it, and in the simulated seed 4412, one listener lost
-  3 to 7 s around the site's return. That was not traced.
-- **Overload seeds:** 1 of the first 11 fails. In 2000000009 two frames play 413 ms after their capture, probably through a clock estimate from a handshake
-  that waited (handshake-1). It was not traced.
+- Session 4's work on `target_small.json`, on a site's return and on the overload seeds is in [mass-return](mass-return.md).
 - **Seed 9101463 has a planned gap of 380 ms** in the first burst of an incident, during a drain. It also has it without the rule for common NACKs, and was not traced.
 - **K14, K24, K55 and audio during a mass connection (surge-2)** are unchanged; nothing was tried.
 - Handsets of dcdc0b6 are never redirected and ignore the reported lateness, so only the servers' changes protect against their surge. That was not measured.
