@@ -44,8 +44,8 @@ Each scenario puts frames just before their deadline. The new tests permit a sma
 
 | Test | Failing seeds | Failure |
 |---|---|---|
-| `TestRevokedHandsetReportsOneDisconnection` | 9 of 40 | The handset connects once more before it is disconnected again. It is the expected failure now |
-| `TestListenersLeaveALimitedLink…`, `TestCapacityReturns…` | 18 of 40; seed 3 | The server does not react to its new limit in time, probably capacity-1 |
+| `TestRevokedHandsetReportsOneDisconnection` | 9 of 40 | The handset connects once more before it is disconnected again. [Since fixed](../mass-return.md#two-bugs-that-the-changed-executions-exposed) |
+| `TestListenersLeaveALimitedLink…`, `TestCapacityReturns…` | 18 of 40; seed 3 | The server does not react to its new limit in time, probably capacity-1. The first is the expected failure now |
 | `TestBurstIsNotConfirmedWhileOnlyOneSiteHasIt` | 1 of 40 | Not confirmed within 20 s; the upload's backoff is 15 s with jitter. With 40 s, 99 seeds pass |
 | `TestSenderThatClosesAfterStored…` | 2 of 40 | The setup fails: no sender reaches the only open server within 5 s |
 | `TestStallsCauseFewCopiesAndNoFailover` | Seed 3 | 624 against a limit of 135. Not traced |

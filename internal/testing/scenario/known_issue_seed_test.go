@@ -18,7 +18,7 @@ var seedDependentTests = []struct {
 	bugID, name string
 	seedCount   int
 }{
-	{"seeds-1", "TestRevokedHandsetReportsOneDisconnection", 60},
+	{"seeds-1", "TestListenersLeaveALimitedLinkAndStayAway", 30},
 }
 
 // A failure of a *testing.T cannot be expected within its process, so each seed runs in another.
