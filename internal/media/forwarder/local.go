@@ -28,7 +28,7 @@ type localOutput struct {
 // AddLocalOutput makes the handsets that subscribe with key as their wire.Subscribe.FeedKey local subscribers.
 // key must be random, secret and not zero.
 func (s *Service) AddLocalOutput(key uint64, deliver feed.Output) {
-	s.localOutputs[key] = &localOutput{deliver: deliver}
+	s.localOutputs[key], s.codec.TrustsServerClocks = &localOutput{deliver: deliver}, true
 }
 
 // RemoveLocalOutput ends the effect of AddLocalOutput on further subscriptions.

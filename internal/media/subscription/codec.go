@@ -13,9 +13,18 @@ import (
 // datagram even inside a relay bundle.
 const maxBatchBodySize = transport.MaxUnfragmentedSize - wire.MaxRelayBundleOverhead - wire.BatchHeaderSize
 
+// maxTrustedRoundTrip covers two sites. The midpoint of such a session's clock bounds is wrong by at most half of it.
+const maxTrustedRoundTrip = 50 * time.Millisecond
+
 // Codec converts between media messages and batches without allocating. A node needs only one;
 // each result is valid until the next call of the same method. The zero value is ready for use.
 type Codec struct {
+	// TrustsServerClocks omits the suspected bias of a server within maxTrustedRoundTrip. For 30 s after a handshake,
+	// one late wake-up makes the distance between two sites count as a queue, which ages frames by 18 ms per hop.
+	// A server with pages sets it, because they need that time for repairs, and keep a margin of their own. Other
+	// servers gained nothing in the simulator (journal/browser-gateway.md).
+	TrustsServerClocks bool
+
 	batch   wire.FrameBatch
 	message []byte
 }
@@ -33,6 +42,9 @@ func (c *Codec) Decode(now clock.Time, sender *transport.Session, message []byte
 	peerTime := c.batch.Frames[0].Capture
 	localTime, uncertainty := sender.ConvertPeerTime(peerTime)
 	offset, bias := localTime.Sub(peerTime), sender.EstimateReceiveBias()
+	if bias > 0 && c.TrustsServerClocks && sender.Peer().IsServer() && 2*uncertainty <= maxTrustedRoundTrip {
+		bias = 0
+	}
 	for index := range c.batch.Frames {
 		frame := &c.batch.Frames[index]
 		frame.Capture = min(frame.Capture.Add(offset-bias), now)

@@ -179,6 +179,30 @@ func TestFramesOfAPageOnAMobileLinkLeaveTimeForSuchListeners(t *testing.T) {
 	require.Less(t, maxDelay, 2*wire.FrameDuration+35*time.Millisecond, "batches of three, and a hop between sites")
 }
 
+func TestLateWakeUpsOfServersDoNotAgeTheFramesOfPages(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	pages := f.addPages(f.Servers...)
+	for range 8 {
+		for _, server := range f.Servers {
+			f.InjectServerFault(workload.ActionPause, server).EndAfter(50 * time.Millisecond)
+			f.RunFor(60 * time.Millisecond)
+		}
+	}
+	f.RunFor(2 * time.Second)
+	var maxDelay time.Duration
+	for _, listener := range pages[1:] {
+		listener.OnFrame = func(frame handset.Frame) {
+			if frame.Sequence == 0 {
+				maxDelay = max(maxDelay, frame.Delay)
+			}
+		}
+	}
+	f.startTalking(pages[0])
+	f.RunFor(time.Second)
+	require.Positive(t, maxDelay)
+	require.Less(t, maxDelay, 25*time.Millisecond, "one hop between sites")
+}
+
 func TestServerWithOnlyStandbysTakesNoStream(t *testing.T) {
 	f := startGroupOfPages(t, *defaultSeed)
 	gateway := f.listOtherServers(f.ListReplicas(f.group)...)[0]
