@@ -76,8 +76,11 @@ export class SipPhone {
     const name = fs.readdirSync(this.directory).find((file) => file.endsWith("-dec.wav"));
     const content = name ? fs.readFileSync(path.join(this.directory, name)) : Buffer.alloc(0);
     let count = 0;
-    for (let offset = WAV_HEADER_SIZE; offset < content.length; offset += FRAME_BYTES)
-      if (content.subarray(offset, offset + FRAME_BYTES).some(Boolean)) count++;
+    for (let offset = WAV_HEADER_SIZE; offset < content.length; offset += FRAME_BYTES) {
+      // G.711 decodes silence to a constant that need not be zero.
+      const frame = content.subarray(offset, offset + FRAME_BYTES);
+      if (frame.some((byte, index) => byte !== frame[index % 2])) count++;
+    }
     return count;
   }
 }
