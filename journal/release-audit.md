@@ -74,3 +74,60 @@ On two cores that other processes also used, up to 12 browser tests failed in a 
 
 Three servers on one core of a busy host, 900 groups, 2,800 handsets that connect at once, at 17533e7. In the first 20 s: 25 `no_quorum`,
 49 listeners with lost audio, one alarm after 4.5 s, and three listeners with a frame after 400 ms. In the other 1,703 presses: no violation.
+
+## Session 4: reproductions, the upgrade and a new installation
+
+A model that had written none of the product ran these on a shared host with a load average of 70 to 230.
+
+### Reproductions of earlier bugs
+
+Of the 95 scripted reproductions of earlier sessions, 90 passed at b532a367.
+
+| Case | Result | Verdict |
+|---|---|---|
+| K53, 2,700 handsets connect to one core | 5 listeners lost over 200 ms, and 2 at 8f6646e3 | The known issue surge-2 |
+| K55, all servers restart | 10 violations of P3 and 28 `no_quorum`; 6 and 27 at 8f6646e3 | The known issue K55 |
+| K95, 800 presses per second during additions and drains | Two invalid runs, in which the generator fell behind. A valid run at e217962a had 20 gaps above 200 ms, of up to 308 ms; dcdc0b6, just before it, had 3 of up to 221 ms. Neither refused a press for load or missed a burst | Undecided. The simulation of that workload has no violation, which points to the host. One run each cannot show whether the difference is real |
+| clients-4, an alarm that cannot be saved | The script failed, because the state directory now exists from the start | Outdated. It passes once it removes that directory |
+| upgrade-2, a rollback of two of three servers | The script mixes in e83e423, which is now refused | Outdated. With dcdc0b6 it passes, also without moving the recordings away |
+
+### The upgrade
+
+`test/upgrade/run.sh` had Go handsets of both releases, but no page, SIP call or crash. It now kills an upgraded server, and then an old one
+that returns with the new release. Meanwhile two pages of dcdc0b6 in Chromium, and baresip on a gateway of dcdc0b6, talk in turn. After the upgrade a third page
+starts from its cache, still as dcdc0b6, and talks. It then stores an alarm and speech in a dead zone, and the new page sends both. At last the new gateway takes over the old one's files.
+
+| Commit | Frames of Go handsets | Lost | Longest gap in the upgrade; after a server's crash | Bursts of pages and the phone | Their lost frames |
+|---|---|---|---|---|---|
+| 8f6646e3 | 1,105,599 | 0 | 87; 131 ms | 66 | 0 at the pages; the phone was not checked |
+| e217962a | 1,103,201 | 0 | 66; 140 ms | 66 | 0 |
+
+Neither run had a violation, and `test/releases` opened the data, backups and handset files of all four releases at both commits.
+Two earlier runs failed through the test's own faults, and lost no frame of a Go handset:
+
+- baresip stopped after 40 s, when nobody read its standard error.
+- The audit reported the pages' group as one that it had never created.
+- The audit's dispatchers acknowledged the page's alarm, so that the list of open alarms lacked it.
+
+The first passing run could not have failed for the phone: G.711 decodes silence to 2, not 0, so every frame counted as audible. Its perfect result prompted that check.
+
+### A new installation
+
+From a new clone, `go run ./cmd/ringtalk dev`, `go install` and `examples/talk` worked as documented. The example also built in another module, offline, with the
+repository's `go.sum`. The Debian package was installed on four overlay roots with a network namespace each: three servers and a workstation. They followed
+`docs/operations.md` through `init`, `status`, a reinstallation with a restart, `backup`, `renew-server`, `enroll-server` and a purge. A radio on ALSA's null device played a burst of another.
+
+| Finding | Outcome |
+|---|---|
+| The radio's documented `enroll` failed with an untrusted certificate, and the error named no remedy | The page passes `--tls-ca`, and the command names that flag |
+| The example writes a private key into the checkout, and Git offered to add it | Git ignores `*.credentials` and `overlay/` |
+| For about 2 s after the first `/readyz` of a new overlay, `status` lists each server's own fallback group as without a majority | Unchanged; it clears by itself |
+
+systemd was not started. The units passed `systemd-analyze verify` and were enabled, and their commands ran as their users, without their sandboxes.
+
+### Left open
+
+- **K65.** See [its file](bugs/bug-K65-index-of-deleted-groups.md).
+- **seeds-1.** Four scenarios now check 15 seeds, and [others still depend on their seed](bugs/bug-seeds-1-scenarios-that-pass-by-seed.md).
+- **K25** needed no work: [heard-receipts.md](heard-receipts.md) shows that no exact count exists, and a metric bounds the excess.
+- **Voice messages of SIP callers, Mumble apps and radios** are a missing feature. Their tests show that waiting speech is sent later, or that its loss has a tone or a text.

@@ -75,4 +75,4 @@ which lost 680 frames before and none after. The effect on the cellular workload
   three combinations before the change and in one after.
 - In two runs with loss, one burst from the middle of the upgrade ended with `EventBurstNotStored` and `upload_refused`,
   about 35 s after its end, instead of `unsupported` like the others that old servers handled. The cause was not traced.
-- Browsers, SIP, the acknowledgement of alarms, and crashes during the upgrade were not part of these runs.
+- Browsers, SIP, the acknowledgement of alarms, and crashes during the upgrade were not part of these runs. [Later runs](release-audit.md#the-upgrade) have them.
