@@ -1,0 +1,46 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
+)
+
+// countRefusalsBesideALimitedLink runs a surge for which all servers but one have ample room, after each of those has
+// stalled stallCount times.
+func countRefusalsBesideALimitedLink(t *testing.T, stallCount int) (refusalCount int) {
+	f := startLimitedCluster(t, sim.Config{ServerCount: 6, RangeCount: 32, ServerPacketsPerSecond: 100_000})
+	f.Servers[0].PacketLimit.PacketsPerSecond = 2500
+	f.InjectServerFault(sim.ActionRestart, f.Servers[0]).EndAfter(time.Second)
+	f.RunFor(20 * time.Second)
+	for range stallCount {
+		for _, server := range f.Servers[1:] {
+			server.Pause()
+			f.RunFor(100 * time.Millisecond)
+			server.Resume()
+		}
+	}
+	f.runSurge(2 * time.Second)
+	for _, press := range f.presses {
+		if press.Reason == handset.ReasonOverloaded {
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
+func TestSingleLimitedLinkRefusesNoPress(t *testing.T) {
+	require.Zero(t, countRefusalsBesideALimitedLink(t, 0))
+}
+
+// A talker offers only the replicas that have not stalled, and the controller considers no other.
+func TestSingleLimitedLinkRefusesNoPressAfterStallsOfTheOtherServers(t *testing.T) {
+	refusalCount := countRefusalsBesideALimitedLink(t, 10)
+	knownissue.ExpectFailure(t, "capacity-2", func(t knownissue.T) { assert.Zero(t, refusalCount) })
+}
