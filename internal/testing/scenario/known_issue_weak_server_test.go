@@ -18,7 +18,7 @@ func countRefusalsBesideALimitedLink(t *testing.T, stallCount int) (refusalCount
 	f := startLimitedCluster(t, sim.Config{ServerCount: 6, RangeCount: 32, ServerPacketsPerSecond: 100_000})
 	f.Servers[0].PacketLimit.PacketsPerSecond = 2500
 	f.InjectServerFault(sim.ActionRestart, f.Servers[0]).EndAfter(time.Second)
-	f.RunFor(20 * time.Second)
+	f.RunFor(30 * time.Second)
 	for range stallCount {
 		for _, server := range f.Servers[1:] {
 			server.Pause()
@@ -26,7 +26,7 @@ func countRefusalsBesideALimitedLink(t *testing.T, stallCount int) (refusalCount
 			server.Resume()
 		}
 	}
-	f.runSurge(2 * time.Second)
+	f.runSurge(3 * time.Second)
 	for _, press := range f.presses {
 		if press.Reason == handset.ReasonOverloaded {
 			refusalCount++
@@ -41,6 +41,6 @@ func TestSingleLimitedLinkRefusesNoPress(t *testing.T) {
 
 // A talker offers only the replicas that have not stalled, and the controller considers no other.
 func TestSingleLimitedLinkRefusesNoPressAfterStallsOfTheOtherServers(t *testing.T) {
-	refusalCount := countRefusalsBesideALimitedLink(t, 10)
+	refusalCount := countRefusalsBesideALimitedLink(t, 20)
 	knownissue.ExpectFailure(t, "capacity-2", func(t knownissue.T) { assert.Zero(t, refusalCount) })
 }
