@@ -151,3 +151,34 @@ They show no regression. They do not measure the gains well: all are invalid, an
 | The second run's | 1.5 | 24% | 10% | 5.5% | 53 |
 
 The runs of this entry cost 475 core-hours.
+
+## Session 4: the datagrams of a site's isolation
+
+The question: why did the isolation in [the storm](#the-storm) triple the datagrams, and is that new? A temporary patch counted the simulator's datagrams by their first message. Each row is one seed
+with an isolation of 10 s.
+
+**One cause is new: the suspension of failed voters.** After 7.5 s every range makes the isolated voter a learner, and it promotes it again after the healing. That is four configurations per range,
+and each server pushed each one's descriptor to four neighbors. The cost per server grows with the ring, so the earlier comparison on 30 servers missed it.
+
+| 300 servers, 300 handsets; between servers, from 7 s after the cut | Datagrams | Of which gossip | Busiest second |
+|---|---|---|---|
+| dcdc0b6 | 805,000 | 202,000 | 136,000 |
+| Before | 1,603,000 | 865,000 | 345,000 |
+| **Changes of roles wait 200 ms per server, and go to two neighbors** | 1,231,000 | 485,000 | 230,000 |
+
+The idle ring sends 22,000 per second, and the second of the cut 192,000 in all three, half of them probes. The remaining excess is 1,400 datagrams per server, about a quarter of one second of the storm.
+The first 32 changes of roles per second are pushed as before, so a small ring and a single handoff are unchanged. Not publishing joint configurations was rejected without a run, since recoveries read
+the published index. The return of the leaders is still pushed at once, because the overlay cannot tell it from an election.
+
+With handsets, the busiest second against the mean of the three before the cut, while the load still rose:
+
+| Workload | dcdc0b6 | This round | Missed pairs |
+|---|---|---|---|
+| 75 servers, 2,500 handsets; before the change | 2.1 times | 2.7 times | 0; 2 |
+| 36 servers, 1,800 handsets, links of 5,000 packets/s that drop the rest | 1.8 | 2.3 | 31%; 21%, mostly refusals |
+| The same without the limit, with stalls of 15 ms for 15% of the time | 1.9 | 2.2 | 3; 13, which led to [another fix](lateness-and-loss.md#session-4-short-lateness) |
+
+The datagrams to and from handsets rise by at most two thirds in either version, for about two seconds: repairs while talkers move, the hints of registrars, and subscriptions. In no simulated run did the
+rate stay high for over 5 s after the healing, so the full-size run's 10 s were probably the repairs of its tunnels' drops. That is not proved.
+
+Open: an isolation still adds load. The cut's probes (five pings per watched peer) and the hints (about eight per handset) are as at dcdc0b6, and the suspension's Raft messages are new.

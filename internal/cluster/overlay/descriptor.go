@@ -63,6 +63,12 @@ func (d RangeDescriptor) Supersedes(other RangeDescriptor) bool {
 	) > 0
 }
 
+// changesOnlyRoles reports whether d differs from previous at most in its ConfigIndex and in which replicas vote.
+func (d RangeDescriptor) changesOnlyRoles(previous RangeDescriptor) bool {
+	return d.Generation == previous.Generation && d.Term == previous.Term && d.Leader == previous.Leader &&
+		slices.EqualFunc(d.Replicas, previous.Replicas, func(a, b Replica) bool { return a.Server == b.Server })
+}
+
 func (d RangeDescriptor) findReplica(server wire.ID) int {
 	return slices.IndexFunc(d.Replicas, func(replica Replica) bool { return replica.Server == server })
 }
@@ -121,9 +127,10 @@ func (o *Overlay) LocateRange(rangeID wire.RangeID) RangeDescriptor {
 // PublishRange stores and gossips a copy of descriptor if it supersedes the known one. Any replica
 // may call it at any time: a call without news sends nothing.
 func (o *Overlay) PublishRange(descriptor RangeDescriptor) {
+	previous := o.getDescriptor(descriptor.ID)
 	// The round trip yields the copy that other servers will hold, and so the same hash.
 	if normalized, isValid := DecodeDescriptor(descriptor.Encode()); isValid && o.mergeDescriptor(normalized) {
-		o.queueRange(descriptor.ID)
+		o.queueRange(previous, descriptor.ID)
 	}
 }
 

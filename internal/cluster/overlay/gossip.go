@@ -12,7 +12,7 @@ import (
 )
 
 // A server pushes each new record once to each neighbor. Whatever the ring size and the churn, it
-// sends at most neighborCount*maxPushDatagrams datagrams per pushInterval.
+// sends at most neighborCount*maxPushDatagrams datagrams per pushInterval, apart from role changes.
 const (
 	neighborCount    = 4
 	pushInterval     = 25 * time.Millisecond
@@ -25,23 +25,47 @@ const (
 	recordOverhead = 3
 )
 
+// The loss of a site suspends a voter of every range, and its return promotes them all: four descriptors per range, of
+// which none changes a route. Beyond maxPromptRoleChangeRate per second, such changes wait for rolePushInterval at each
+// server, so that later ones replace them, and go to fewer neighbors. journal/time-breakdown.md has the measurements.
+const (
+	maxPromptRoleChangeRate = 32
+	rolePushInterval        = 200 * time.Millisecond
+	maxRolePushDatagrams    = 16
+	// roleNeighborCount includes the successor, which connects the graph.
+	roleNeighborCount = 2
+)
+
+type rangeQueue struct {
+	ids      []wire.RangeID
+	isQueued map[wire.RangeID]bool
+}
+
+func (q *rangeQueue) add(rangeID wire.RangeID) {
+	if !q.isQueued[rangeID] {
+		q.isQueued[rangeID], q.ids = true, append(q.ids, rangeID)
+	}
+}
+
 type gossipState struct {
 	neighbors []wire.ID
 	// neighborCandidates holds the neighbors and the down servers that precede them. All are watched.
 	neighborCandidates []wire.ID
 	areNeighborsStale  bool
 	// The queues hold each member and each range at most once.
-	memberQueue       []*memberEntry
-	rangeQueue        []wire.RangeID
-	isRangeQueued     map[wire.RangeID]bool
-	pushTimer         *clock.Timer
-	nextPushAt        clock.Time
-	nextAntiEntropyAt clock.Time
-	antiEntropyRound  int
+	memberQueue           []*memberEntry
+	rangeQueue, roleQueue rangeQueue
+	promptRoleChanges     clock.WindowLimit
+	rolePushTimer         *clock.Timer
+	pushTimer             *clock.Timer
+	nextPushAt            clock.Time
+	nextAntiEntropyAt     clock.Time
+	antiEntropyRound      int
 }
 
 func (o *Overlay) initializeGossip() {
-	o.isRangeQueued = map[wire.RangeID]bool{}
+	o.rangeQueue.isQueued, o.roleQueue.isQueued = map[wire.RangeID]bool{}, map[wire.RangeID]bool{}
+	o.rolePushTimer = o.env.Scheduler.NewTimer(o.pushRoleChanges)
 	o.pushTimer = o.env.Scheduler.NewTimer(o.pushRecords)
 }
 
@@ -98,12 +122,16 @@ func (o *Overlay) queueMember(entry *memberEntry) {
 	}
 }
 
-func (o *Overlay) queueRange(rangeID wire.RangeID) {
-	if !o.isRangeQueued[rangeID] {
-		o.isRangeQueued[rangeID] = true
-		o.rangeQueue = append(o.rangeQueue, rangeID)
-		o.schedulePush()
+// queueRange pushes the descriptor of a range that has replaced previous.
+func (o *Overlay) queueRange(previous RangeDescriptor, rangeID wire.RangeID) {
+	now := o.env.Scheduler.Now()
+	if o.getDescriptor(rangeID).changesOnlyRoles(previous) && !o.promptRoleChanges.TryAdd(now, 1, maxPromptRoleChangeRate) {
+		o.roleQueue.add(rangeID)
+		o.rolePushTimer.ResetIfEarlier(now.Add(rolePushInterval))
+		return
 	}
+	o.rangeQueue.add(rangeID)
+	o.schedulePush()
 }
 
 func (o *Overlay) schedulePush() {
@@ -111,43 +139,57 @@ func (o *Overlay) schedulePush() {
 }
 
 func (o *Overlay) pushRecords() {
-	o.selectNeighbors()
 	o.nextPushAt = o.env.Scheduler.Now().Add(pushInterval)
-	for range maxPushDatagrams {
-		update := o.dequeueUpdate()
-		for _, id := range o.neighbors {
+	if !o.pushQueues(&o.memberQueue, &o.rangeQueue, neighborCount, maxPushDatagrams) {
+		o.schedulePush()
+	}
+}
+
+func (o *Overlay) pushRoleChanges() {
+	if !o.pushQueues(new([]*memberEntry), &o.roleQueue, roleNeighborCount, maxRolePushDatagrams) {
+		o.rolePushTimer.ResetAfter(rolePushInterval)
+	}
+}
+
+// pushQueues sends up to datagramCount datagrams to each of the first receiverCount neighbors, and reports whether
+// the queues are empty.
+func (o *Overlay) pushQueues(members *[]*memberEntry, ranges *rangeQueue, receiverCount, datagramCount int) bool {
+	o.selectNeighbors()
+	for range datagramCount {
+		update := o.dequeueUpdate(members, ranges)
+		for _, id := range o.neighbors[:min(receiverCount, len(o.neighbors))] {
 			o.stats.RecordsSent += uint64(len(update.Members) + len(update.Ranges))
 			o.SendProto(id, wire.KindOverlayUpdate, update)
 		}
-		if len(o.memberQueue)+len(o.rangeQueue) == 0 {
-			return
+		if len(*members)+len(ranges.ids) == 0 {
+			return true
 		}
 	}
-	o.schedulePush()
+	return false
 }
 
 // dequeueUpdate removes as many queued records as fit into one datagram, members first.
-func (o *Overlay) dequeueUpdate() *wire.OverlayUpdate {
+func (o *Overlay) dequeueUpdate(members *[]*memberEntry, ranges *rangeQueue) *wire.OverlayUpdate {
 	update, size := o.newUpdate(), updateOverhead
 	reserveSpace := func(record proto.Message) bool {
 		isFirst := size == updateOverhead
 		size += proto.Size(record) + recordOverhead
 		return isFirst || size <= transport.MaxUnfragmentedSize
 	}
-	for ; len(o.memberQueue) > 0; o.memberQueue = o.memberQueue[1:] {
-		record := encodeMember(o.memberQueue[0])
+	for ; len(*members) > 0; *members = (*members)[1:] {
+		record := encodeMember((*members)[0])
 		if !reserveSpace(record) {
 			return update
 		}
-		o.memberQueue[0].isQueued = false
+		(*members)[0].isQueued = false
 		update.Members = append(update.Members, record)
 	}
-	for ; len(o.rangeQueue) > 0; o.rangeQueue = o.rangeQueue[1:] {
-		record := o.getDescriptor(o.rangeQueue[0]).Encode()
+	for ; len(ranges.ids) > 0; ranges.ids = ranges.ids[1:] {
+		record := o.getDescriptor(ranges.ids[0]).Encode()
 		if !reserveSpace(record) {
 			return update
 		}
-		delete(o.isRangeQueued, o.rangeQueue[0])
+		delete(ranges.isQueued, ranges.ids[0])
 		update.Ranges = append(update.Ranges, record)
 	}
 	return update
@@ -190,8 +232,8 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 	for _, record := range update.Ranges {
 		if descriptor, isValid := DecodeDescriptor(record); !isValid {
 			o.endpoint.CountDrop(transport.DropMalformed)
-		} else if o.mergeDescriptor(descriptor) && !update.IsJoinReply {
-			o.queueRange(descriptor.ID)
+		} else if previous := o.getDescriptor(descriptor.ID); o.mergeDescriptor(descriptor) && !update.IsJoinReply {
+			o.queueRange(previous, descriptor.ID)
 		}
 	}
 	if update.IsJoinReply {

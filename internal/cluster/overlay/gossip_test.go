@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -185,4 +186,27 @@ func FuzzOverlayMessages(f *testing.F) {
 		ring.network.RunFor(time.Second)
 		assert.Equal(t, StateActive, ring.servers[1].Self().State)
 	})
+}
+
+// These are the four configurations with which every range suspends a voter and promotes it again.
+func TestRoleChangesOfAllRangesCostLessThanTwoChangesOfLeaders(t *testing.T) {
+	ring := startRing(t, newTestNetwork(), 30, 1024)
+	leaderByteCount := ring.measureMaxBytesSent(func() {
+		ring.publishRanges(1)
+		ring.waitForAgreement(5 * time.Second)
+	})
+	roleByteCount := ring.measureMaxBytesSent(func() {
+		for _, isLearner := range []bool{false, true, false, false} {
+			for index := range ring.rangeCount {
+				publisher := ring.servers[index%len(ring.servers)]
+				descriptor := publisher.LocateRange(wire.RangeID(index))
+				descriptor.Replicas = slices.Clone(descriptor.Replicas)
+				descriptor.ConfigIndex, descriptor.Replicas[2].IsLearner = descriptor.ConfigIndex+1, isLearner
+				publisher.PublishRange(descriptor)
+			}
+			ring.network.RunFor(100 * time.Millisecond)
+		}
+		t.Logf("the last change spreads in %v", ring.waitForAgreement(3*time.Second))
+	})
+	assert.Less(t, roleByteCount, 2*leaderByteCount)
 }
