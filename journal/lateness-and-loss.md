@@ -115,3 +115,31 @@ machine was taken, and no run had handsets of the previous release. Their format
 
 Seed 7700333 of the random scenarios no longer shows its loss, because the execution has changed. By its event log, all servers crashed twice within 2.4 s, and one listener then heard nothing until
 7.5 s after their return, while each server was isolated for part of that time. That fits K98: the servers could not ask it to return. No datagrams were traced.
+
+## Session 4: short lateness
+
+On hosts that stall briefly, this round missed about twice as many pairs as dcdc0b6. We suspected the shorter playout delay, wrongly. Nearly all misses were those of stalling listeners:
+their late score had selected the least intensity, whose one request and one copy fail with one further loss. But lateness of 30 to 60 ms ends before the final phase, so it never caused a train.
+
+`short` has 9 servers and 500 handsets on the storm's links, with an addition and a drain. All servers and 30% of the handsets stall for 20 ms, 10% of the time. `heavy` is the case of 80 ms above, with 300 handsets;
+without stalls it needs 0.774 datagrams per listener-frame.
+
+| Lateness that counts | `short`, seeds 1 to 8: missed; lost frames; P4 | `heavy`, 4 seeds: datagrams |
+|---|---|---|
+| dcdc0b6 has no such score | 24; 193; 9 | 2.10 |
+| From 30 ms, as before | 70 (27 of them in one burst); 427; 16 | 1.07 |
+| The same, unless the listener's own stall explains it | 31; 248; 9 | |
+| **From 60 ms** | 23; 209; 8 | 1.15 |
+| From 80 ms | 17; 181; 7 | 1.28, above the limit of 1.5 times |
+| None | 17; 184; 7 | |
+| From 50 ms, with a weight that grows by 1 per 40 ms | 29; 228; 12 | 1.10 |
+
+| New seeds | dcdc0b6 | Before | After |
+|---|---|---|---|
+| `short`, 8: missed; lost frames; violations | 26; 216; 5 | 38; 328; 11 | 29; 222; 7 |
+| delay_spikes, 3: missed | 0 | 3 | 3 |
+| lte_trace, 3: missed; violations; datagrams | 1,135; 11; 0.75 | 1,009; 6; 0.83 | 1,008; 5; 0.86 |
+| storm_cellular, 3: missed | 20 | 22 | 22 |
+| busy_stalls, 1: missed; of which refused | 655; 576 | 146; 27 | 120; 9 |
+
+The three link models were reduced to 400 handsets. "After" includes this session's other changes up to then. Most remaining P4 gaps of `short` are 200 to 220 ms in both versions: a pause of 190 ms that ends in a stall of the listener.

@@ -386,3 +386,21 @@ It now uses the latter's report, with 8.74 cores and 0.583 datagrams. The number
 |---|---|---|---|
 | 7 | 7 | 0.74 to 0.83 s | 21 to 41 ms |
 | 2,000 | 1,865 in one run, 2,000 in two | 1.11 to 1.16 s | 179 to 363 ms |
+
+## Session 4: did storm_small regress?
+
+Not without stalls. Real processes on 32 vCPUs, two runs at a time on 16 each, alternating between the commits. The wait is that of the vCPUs for the host, during both runs.
+
+| Seeds | dcdc0b6: missed pairs; wait | b532a367: missed pairs; wait |
+|---|---|---|
+| 5101, 5102 | **93 and 95%, invalid**; 381 s | 0, 2; 2 s |
+| 5103, 5104 | 24, 24; 1 s | 39, 0; 37 s |
+| 5105, 5106 | 9, 14; 3 s | 0, 7; 1 s |
+
+Each run has 82,000 to 92,000 pairs. No valid run had a violation or missed a pair through a refusal. The first pair of dcdc0b6 collapsed on a contended host, which b532a367 did not meet.
+Of the 48 and 71 misses, 45 and 55 are the last frames of a burst, mostly of all its listeners. That is the signature of a talker that the relay churn kills, and two such bursts recur with the seed in both
+versions and in the simulator. One of them decides a run's rate, which explains last session's 0.066%. Simulated, seeds 5101 to 5104 miss 8, 2, 39 and 1 pairs at dcdc0b6 and 2, 2, 22 and 2 at b532a367.
+
+Two costs are real: 0.64 datagrams per listener-frame against 0.61, and a largest RSS of 120 to 140 MB against 107 to 121. The memory was not traced.
+
+**With short stalls it did regress**, which probably explains last session's six gaps: see [lateness-and-loss.md](lateness-and-loss.md#session-4-short-lateness).

@@ -28,9 +28,9 @@ const (
 	// From maxLateScore, the decay ends both states within 30 s.
 	maxLateScore          = 20
 	lateScoreTimeConstant = 10 * time.Second
-	// Less than minLateness causes no needless attempt. The batches that one stall releases within lateEventDuration
-	// count once.
-	minLateness       = 30 * time.Millisecond
+	// Less than minLateness costs one needless request and no train, so it is no reason to repair less. The batches that
+	// one stall releases within lateEventDuration count once.
+	minLateness       = 60 * time.Millisecond
 	lateEventDuration = 200 * time.Millisecond
 	// OwnStallMemory is how long a stall of this process shows a contended host, on which lateness will recur.
 	OwnStallMemory = 2 * time.Second

@@ -80,3 +80,13 @@ func TestOnlyLastingGapsInThePacketNumbersAreLosses(t *testing.T) {
 		}
 	}
 }
+
+// A contended host delays many batches briefly, and its listeners still lose datagrams.
+func TestFrequentShortLatenessKeepsTheFullIntensity(t *testing.T) {
+	f := newFixture(t)
+	for range 100 {
+		f.RunFor(lateEventDuration)
+		f.host.Call(func() { f.link.ObserveOriginal(50 * time.Millisecond) })
+	}
+	assert.Equal(t, repair.Full, f.east.GetIntensity())
+}
