@@ -85,6 +85,17 @@ On the reduced workloads the slower attempts changed iso from 17 to 25 missed pa
 server that has a live session. Not kept: one path for a congested talker, which would delay a failover by up to a second; no NACKs without proof of a loss;
 a longer memory of congestion. `no_quorum` still occurs at saturation.
 
+## Session 4: three planned gaps of the random scenarios
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 9101463 | Every replica of a handset's record was draining, so it had no registrar. It had no group either, closed its unused sessions, and its join searched drained bootstrap addresses for 1.5 s | The last live session stays open |
+| 9503389 | Three Subscribes to a restarted replica were lost. During a burst they were 700 ms apart, as for a stalled link, and the talker moved there first | The first request to a new replica is repeated promptly, unless batches are late |
+| 9411528 | A run of losses on the uplink had put all requests into their backoff, and a hint of the burst did not end it | A hint repeats the unconfirmed requests |
+
+9507149 no longer reproduced. Keeping the latest session even while others are in use changed the execution of seeds 1502785 and 2000000000, which then failed. The first lost audio while three servers were cut from each other
+and the fourth drained; it was not traced to its end. The second played a frame at 406 ms. That happens in 2 of 12 overload seeds at b532a367 too: every clock sample of a new session has waited on the downlink (handshake-1).
+
 ## Open
 
 - lte_trace keeps about 210 P3 violations per run, and storm_cellular 6 violations in nine runs. docs/performance.md has

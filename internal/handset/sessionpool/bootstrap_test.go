@@ -43,7 +43,7 @@ func TestSearchDialsEveryAddressAfterItsSessionsHaveClosed(t *testing.T) {
 		}
 		network.RunFor(time.Second)
 		host.Call(func() { pool.PickEntry(1) })
-		network.RunFor(2 * retention)
+		network.RunFor(SilenceLimit + retention) // The last live session stays open until then.
 		require.Empty(t, pool.ListLiveSessions())
 
 		servers[1-runningIndex].Crash()

@@ -140,16 +140,17 @@ func (p *Pool) markUnused(entry *pooledSession) {
 }
 
 // SetLatestRetained says whether the session that was heard last stays open while it is unused. During an outage its
-// server may be the only one that runs.
+// server may be the only one that runs. It also stays open while it is live and no other live session is in use.
 func (p *Pool) SetLatestRetained(isRetained bool) { p.retainsLatest = isRetained }
 
 func (p *Pool) closeUnused() {
 	lastReceived := p.LastReceived()
+	hasLiveUser := slices.ContainsFunc(p.entries, func(entry *pooledSession) bool { return entry.userCount > 0 && p.isLive(entry) })
 	p.entries = slices.DeleteFunc(p.entries, func(entry *pooledSession) bool {
 		if entry.userCount > 0 {
 			return false
 		}
-		if p.retainsLatest && entry.session.LastReceived() == lastReceived {
+		if entry.session.LastReceived() == lastReceived && (p.retainsLatest || !hasLiveUser && p.isLive(entry)) {
 			p.markUnused(entry)
 		}
 		if closeAt := entry.unusedSince.Add(retention); p.env.Scheduler.Now() < closeAt {

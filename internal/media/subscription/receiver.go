@@ -233,6 +233,7 @@ func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
 	if !replica.isResponsive() {
 		if hint.Token > r.buffer.burst.Token {
 			r.ProbeParents() // The replica that should forward the burst may have failed.
+			r.repeatUnconfirmedRequests(now)
 		}
 		return
 	}
@@ -242,5 +243,14 @@ func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
 		r.expedite(now)
 		replica.unansweredCount = maxUnansweredCount + 1
 		r.RefreshParent(replica.Peer())
+	}
+}
+
+// repeatUnconfirmedRequests ends the backoff of each request for more frames, unless its parent's link is full.
+func (s *Subscription) repeatUnconfirmedRequests(now clock.Time) {
+	for _, parent := range s.parents {
+		if parent.confirmedMode < parent.requestedMode && now.Sub(parent.sentAt) > parent.RoundTrip() && !parent.HasFullLink() {
+			s.RefreshParent(parent.Peer())
+		}
 	}
 }

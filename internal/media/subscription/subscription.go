@@ -330,7 +330,9 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	mayBeStalled := s.config.Link.IsDelayed() || s.config.Link.IsProneToStalls() || now < s.silentBurstUntil
 	mayBeQueued := isRetry && mayBeStalled && !parent.IsOvertaken()
 	// The loss of a request for more frames prolongs a gap, so only a link that is known to queue postpones its repetition.
-	isUpgrade := parent.confirmedMode != ModeNone && parent.confirmedMode < parent.requestedMode
+	// The talker may move to a new replica, so that includes the first request to one, unless batches are late.
+	isNewReplica := s.state == Joined && parent.isAssigned && parent.isResponsive() && !s.config.Link.IsDelayed()
+	isUpgrade := parent.confirmedMode < parent.requestedMode && (parent.confirmedMode != ModeNone || isNewReplica)
 	if mayBeQueued && (!isUpgrade || s.config.Link.IsQueueing()) && now.Sub(parent.sentAt) < stalledRetryInterval {
 		parent.nextSend = now.Add(replyAllowance)
 		return
