@@ -401,6 +401,6 @@ Each run has 82,000 to 92,000 pairs. No valid run had a violation or missed a pa
 Of the 48 and 71 misses, 45 and 55 are the last frames of a burst, mostly of all its listeners. That is the signature of a talker that the relay churn kills, and two such bursts recur with the seed in both
 versions and in the simulator. One of them decides a run's rate, which explains last session's 0.066%. Simulated, seeds 5101 to 5104 miss 8, 2, 39 and 1 pairs at dcdc0b6 and 2, 2, 22 and 2 at b532a367.
 
-Two costs are real: 0.64 datagrams per listener-frame against 0.61, and a largest RSS of 120 to 140 MB against 107 to 121. The memory was not traced.
+Two costs are real: 0.64 datagrams per listener-frame against 0.61, and a largest RSS of 120 to 140 MB against 107 to 121. `smoke.json` already differs by 12 MB (64 against 76), so most of that is fixed; 42 MB of such a server are pages of the binary, which grew by 6.5 MB.
 
 **With short stalls it did regress**, which probably explains last session's six gaps: see [lateness-and-loss.md](lateness-and-loss.md#session-4-short-lateness).
