@@ -9,7 +9,6 @@ The newest session is first. That of session 1 starts at "Problem".
   session 3, both without the cost of abandoned handshakes.
 - **`collapse.py` with handsets that stay needed 45 s in one of three runs**, on a host that withheld its cores.
 - Session 4's work on `target_small.json`, on a site's return and on the overload seeds is in [mass-return](mass-return.md).
-- **Seed 9101463 has a planned gap of 380 ms** in the first burst of an incident, during a drain. It also has it without the rule for common NACKs, and was not traced.
 - **K14, K24, K55 and audio during a mass connection (surge-2)** are unchanged; nothing was tried.
 - Handsets of dcdc0b6 are never redirected and ignore the reported lateness, so only the servers' changes protect against their surge. That was not measured.
 - Run-queue load does not lower the capacity; see the wrong turns. The checker does not test the second half of P9.
