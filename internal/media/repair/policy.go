@@ -82,6 +82,8 @@ type Situation struct {
 	Intensity Intensity
 	// LossRunLength is the most datagrams that the link has recently lost in a row.
 	LossRunLength int
+	// IsQueueUncertain means that only one late batch suggests a queue.
+	IsQueueUncertain bool
 	// IsRequest means that the peer sends the datagrams, and omits those that its own evidence or load rules out.
 	IsRequest bool
 	// IsPrecaution means that the attempt is needed only if another one, which is under way, fails.
@@ -172,12 +174,13 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 	return attempt
 }
 
-// limitToMinimal reduces attempt, and returns the time until the next. Only a link that has lost datagrams gets
-// probes at once. The second attempt has them anyway, because a queue rarely explains so long a silence, and single
-// copies would not end a run of losses before the gap exceeds 200 ms.
+// limitToMinimal reduces attempt, and returns the time until the next. Only a link that has lost datagrams, or whose
+// queue is uncertain, gets probes at once. The second attempt has them anyway, because a queue rarely explains so long a
+// silence, and single copies would not end a run of losses before the gap exceeds 200 ms.
 func (e *Episode) limitToMinimal(attempt *Attempt, situation *Situation) time.Duration {
 	e.minimalAttemptCount++
-	isProbed := e.minimalAttemptCount == 2 || e.minimalAttemptCount == 1 && situation.IsRequest && situation.LossRunLength > 0
+	mayBeLoss := situation.LossRunLength > 0 || situation.IsQueueUncertain
+	isProbed := e.minimalAttemptCount == 2 || e.minimalAttemptCount == 1 && situation.IsRequest && mayBeLoss
 	if attempt.ProbeCount = 0; isProbed && !situation.IsPrecaution {
 		attempt.ProbeCount = minimalProbeCount
 	}

@@ -191,6 +191,7 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	// Without any loss on this link, the queue that has delayed the latest batch explains a silence.
 	isQueued := (r.isLatestBatchLate || link.IsMostlyLate()) && situation.LossRunLength == 0 && !missing.hasSuccessor
 	if isQueued {
+		situation.IsQueueUncertain = situation.Intensity == repair.Full
 		situation.Intensity = repair.Minimal
 	}
 	budget, dueAt := link.GetBudget(path.Downlink), now.Add(situation.GetTimeUntilFinalPhase())

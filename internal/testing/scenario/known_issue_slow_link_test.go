@@ -61,14 +61,14 @@ func (f *fixture) dropDatagrams(destination *sim.Handset, count int) {
 	}
 }
 
-// A link that loses runs of six datagrams on average has such a run once in 300,000.
+// The attempts have a byte budget, since the silence may be a stall. Runs of 40 to 70 datagrams exhaust it.
 func TestLongRunOfLossesOnASlowLinkCostsAtMostTenFrames(t *testing.T) {
 	t.Parallel()
 	link := netem.Profile{Delay: 52 * time.Millisecond, Jitter: 20 * time.Millisecond}
 	f := startGroupOfThree(t, sim.Config{Seed: *defaultSeed, ServerCount: 3, HandsetLink: link, SiteDelay: 16 * time.Millisecond})
 	f.startTalking(f.members[0])
 	f.RunFor(2 * time.Second)
-	f.dropDatagrams(f.members[1], 70)
+	f.dropDatagrams(f.members[1], 90)
 	f.RunFor(3 * time.Second)
 	lostCount := f.checkHistory().LostFrames
 	knownissue.ExpectFailure(t, "repair-1", func(t knownissue.T) { assert.LessOrEqual(t, int(lostCount), 10) })
