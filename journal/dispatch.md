@@ -104,8 +104,8 @@ asked neither store, and was not partial. The answer was not lost, but the statu
 | Treat the index as rebuilding for some time after an election | Rejected without building: a store can be cut off for longer than any such time |
 | **Confirm an answer only if one of its stores is a replica or is in the index** (`RunIfIndexed`) | The handset repeats it until then. It costs nothing while a replica takes a copy, and otherwise three calls per batch and group |
 
-Seed 9409959 (`late_alarm`, 1.2 s) is open. A console that had just connected got no reply to its first three `AlarmWatch` messages, which back off from 200 ms to 1 s.
-A server answers every watch and the link loses packets in runs, so one such run is the probable cause. The packets were not traced.
+Seed 9409959 (`late_alarm`, 1.2 s) was traced in session 4. The uplink of a console that had just connected lost a run of six datagrams, and then two more. Four of them were
+`AlarmWatch` messages, which the backoff spread over 1.2 s. The first five are now 200 ms apart (`TestNewConsoleIsCurrentWithinOneSecondDespiteFourLostWatches`).
 
 With the fix, 929 of 930 seeds from 9,800,000 pass. Seed 9800775 also fails without it, and was not traced: `heard` says `offline` for a handset that played 45 frames.
 

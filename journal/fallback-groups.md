@@ -4,9 +4,13 @@ Session 2.
 
 ## Still open
 
-- A handset learns of a cut only from a server of its own site. It may have no session there until the first refresh of its registration.
-- A console that reaches both sides moves to a connected gateway, and so does not hear the group (fallback-2). A Go dispatcher does.
-  The page takes audio, presses and receipts through one primary gateway, and would need a second for that group.
+- A handset learns of a cut only from a server of its own site. One that starts during the cut must be configured with such an address.
+- A console that reaches both sides moves to a connected gateway. It then has no card for the group, and hears it only through a standby in that site (fallback-2).
+  The page takes floors, presses and receipts through one primary gateway, and would need a second for that group. A Go dispatcher has the group.
+- The range of a site that has lost all of its servers is never rebuilt, so nobody can prove access to its recordings, or say who heard them (fallback-3).
+  Any server could rebuild it after the removals, as one that grants nothing. That was not built.
+- If one of a site's two servers loses its disk and the other restarts, the group needs `fallback recover`, and a drain of either waits for that. Readiness does not show it.
+- When a rebooted second site returns, some handsets can leave the fallback, enter it again and leave it within 1 s (43 of 300 in one run).
 - Calls of one SIP account share its only press in the group. One is refused as `queue_full` while another talks, also for an emergency, whose alarm does not wait.
 - A single group without a majority starts no fallback, nor do servers that cannot vote while every site answers.
 - Every enrolled handset is a member, and the settings are fixed. `heard` knows only the handsets that reported. A group cannot be deleted.
@@ -95,3 +99,29 @@ without a group and those of five sites now enter within 2.8 s; the test before 
 On real processes, two sites lost power and one returned, without `marker_directory`. The crews had talked in the fallback group, and left it 0.4 s after that
 return, although no range had a leader: 157 of 158 presses were then refused. A server now also counts as cut off while a site is unreachable and over three
 quarters of its replicas have no live leader. The loss of one site takes a third of the leaders, for one election.
+
+## Session 4: a session in the own site from the first answer (fallback-1)
+
+The first answer to a registration now names the server too. Handsets that connected 1 s before the cut enter within 2.8 s; before, not within the test's 4 s.
+The fear for mass connections was mostly wrong, because the handshake is only earlier. In the simulated `connection_surge` (five sites), with fallback groups
+switched on for the comparison, the median reconnection rose from 11.8 to 12.2 s, and the longest from 26.7 to 27.1 s (one seed). With up to three sites, a handset with a group is not affected.
+
+## Session 4: an erased disk in a site of two servers
+
+An independent tester (a model) erased one of two servers. The group had no majority from then on, although the server was ready. Handsets were moved to it in the
+next cut, and a drain never ended.
+
+| Option | Verdict |
+|---|---|
+| Document `fallback recover` | Nothing tells the operator before the cut |
+| Run that command's survey automatically | An old disk and an empty one, cut off from the present voters, would pass it |
+| **The other voter begins a new generation, once it has recovered** | Chosen. It is in every quorum, so it has every committed entry, and the old generation can commit no more. The peer's absence is only the trigger |
+
+`recovery.pml` has that step, and fails if a replica takes it before its recovery (`WITHOUT_RECOVERED_SURVIVOR`). A voter that lacks its replica, or cannot recover it, no longer
+offers the group. On real processes the group was ready 12 s after the erasure, which was the first look; it served a cut, and the drain took 9 s. Seeds 7,011,000,000 to 7,011,000,199 pass.
+
+## Session 4: a page that reaches both sides (fallback-2)
+
+The first expected failure passed: the console heard the group through its standby. Observing it for 30 s showed a worse symptom. Only the cut-off gateway had joined the fallback group, so the page
+closed the connected one as degraded every few seconds, and Talk moved to the fallback group and back (in 2 of 10 samples). The comparison now ignores fallback groups, and the
+same observation shows no change. The expected failure is now the console without a gateway in that site.

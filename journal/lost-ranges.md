@@ -117,3 +117,10 @@ where it would have inferred an absence. Five cases in `lost_recording_test.go` 
 | **Only an empty index without a lineage, or a new lineage under a durable marker** | Each store now writes its lineage once after its first start, so that an unused one is not taken for erased |
 
 An erased store whose partner has only rebooted may or may not warn, depending on which asks first. The warning begins with the stores' first exchange, before either is ready.
+
+## Session 4: replay after a large recovery
+
+After `recover` with 400,000 handsets on two cores, every fetch in 12 of 46 groups still timed out 50 to 100 s later. The on-demand correction of a group needs its
+range's `repairProgress`, which a leader created only when it could start another pass. The ranges that it came to lead during four long passes had none.
+It now creates them regardless. Fetches that timed out fell from 289 of 1,141 to 3 of 1,568, and those three are fallback-3.
+`TestRecordingsDoNotWaitWhileTheLeaderRunsItsMaximumOfPasses` failed before.

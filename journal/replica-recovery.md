@@ -3,11 +3,8 @@
 ## Still open
 
 - Without `marker_directory`, K47 to K49 remain in a narrower form: a reboot within 10 s of another failure, and a second failure
-  while the first voter is suspended. The second is new for outages between 8 s and the hold-down period, and is the price of the first.
+  while the first voter is suspended. The second is new for outages between 8 s and the hold-down period, and is the price of the first (pause-1).
   The two exclude each other: see "Session 3".
-- **joint-2** (seeds 9504142, and 9506509 at ba99770e). After a suspension, one step can promote two learners and demote the leader. That leader keeps the joint configuration for the 2 s
-  of its successors' warm-up, and the outgoing half has only two voters, so the failure of either stops the range although the incoming three work. Promoting one learner at a time while
-  a range has two voters would avoid it, and was not tried.
 - Nothing verifies that `marker_directory` is on another volume. A device number would not prove it: a snapshot of a virtual machine covers all its disks.
 - A run of dcdc0b6, or one on the directory beneath a volume that failed to mount, leaves the former marker valid. Only the peers' lineage records cover that.
 - A mass failure is judged from the peers that one server watches, so before the hold-down period a server may undercount it and suspend a voter.
@@ -182,3 +179,53 @@ Power losses discard unsynced writes, except with 400,000 handsets. No run had t
 | 8215525 (`planned_gap`) | The listener had been cut off from one replica for 1 s, without noticing it. When the frames came only from that one, it needed four unanswered requests, 360 ms, to ask another. An addition was in progress. Open |
 | 7105027, 8213427, 7106073, 9370387 | Fixed: see [lost-ranges](lost-ranges.md) and [heard-receipts](heard-receipts.md) |
 | 5200479 | Passes at 4f858a84, c8ad1f69, a208fb41 and 02c61b46, so it was not traced |
+
+## Session 4: joint-2
+
+After a suspension, one step promoted two learners and demoted the leader. That leader kept the joint configuration for the 2 s of its successors' warm-up, and
+its outgoing half had only two voters. Seeds 9504142 and 10000274 both pass with the fix.
+
+| Option | Result |
+|---|---|
+| Let the outgoing leader leave the joint configuration at once | It steps down without a transfer, so every such handoff costs an election. Not built |
+| Skip the successor's warm-up | Handsets would not have subscribed to the new leader. Not built |
+| **A range with fewer than three voters only adds** | Chosen. Its leader stays a voter, and leaves the joint configuration after one commit. The replacement follows as an ordinary handoff |
+
+`spec/promotion.pml` fails without the rule. The addition itself is the reinstatement of `recovery.pml`. `TestHandoffFromTwoVotersToleratesOneFailure` now
+requires a commit in all 16 ranges, and fails on the old code. Seeds 11,400,000 to 11,400,999 pass.
+
+## Session 4: a long pause, again
+
+The proof of session 3 stands, so the cost is now the known issue pause-1. Two more ideas, neither built:
+
+| Option | Result |
+|---|---|
+| Name one of the two voters, A, and accept the quorums {A, B} and {A, C} | B may then reboot or crash, and A may do neither. It saves two of the four cases, like the suspension |
+| Suspend nobody whose kernel still accepts a TCP connection | It recognizes SIGSTOP, which the test uses, but no paused virtual machine. A hung process and a reboot would stop the range again |
+
+core-51, K96, fix-100 and fix-123 were read again and stay, each with its expected failure. Their files in [bugs](bugs) say why.
+
+## Session 4: the conditions of issue 40 on real processes
+
+300 Go handsets, 8 presses/s, 15 ms between sites, one run per row and commit. All processes shared two cores, and the host's load was 70 to 140.
+A power loss discards unsynced writes only in the rows marked "loop devices". No run had two holders or a repeated token. During a fallback, the handsets
+made one press in ten, because the site shares one floor. db105c30 and 05484bb1 are 725ccceb and 77a35373 before their rebase on other changes.
+
+| Condition | Result | Commit | Holds |
+|---|---|---|---|
+| A site of two servers is alone for 25 s: talk within 5 s, and a notice | Go handsets entered after 2.1 to 2.4 s, and their first press was granted in 10 ms. A SIP phone heard its tone after 2.1 s, and pressed at 2.3 s. A Chromium page showed its notice after 2.6 s, queued behind the phone, and talked after 3.8 s (4.6 s at db105c30; 8.8 s in a first run, in which the phone held the floor for 6 s) | 61471b40 | Yes |
+| They reach the site's dispatcher | The console showed its notice after 2.5 s, and then the talker. A Go dispatcher played the bursts | 61471b40 | Yes, if the console is in the site (fallback-2) |
+| They return, and the bursts are stored in two sites | Go handsets returned from 0.4 s after the healing on, the page after 3.6 s and the phone after 3.8 s. With the site's power cut, the other sites listed all 8 bursts as complete | 61471b40 | Yes, but see fallback-3 |
+| `init` creates the groups, and an existing overlay adds them | All runs used those of `init`, except one that ran `fallback add` (0.3 s) under load, and then talked in a cut. `dev` was not run | 05484bb1 | Yes |
+| Revocation | The handset revoked before the cut played no frame. The one revoked during it was disconnected 1.3 s after the healing | 61471b40 | Yes |
+| One of three servers is down for 10 s, and another reboots (loop devices) | First grant 1.0 s after its start, and no later press refused (0.6 s at db105c30) | 61471b40 | Yes |
+| A pause, and a crash of another at its end | After 5 s, no refusal and no lost frame. After 11 s, no group had a majority until the crashed server returned; the crews were in fallback after 2.9 s. With `marker_directory` (db105c30), neither case cost a press or a frame | 61471b40 | **No** beyond 7.5 s without `marker_directory` (pause-1) |
+| Two sites lose power, and one returns (loop devices) | With `marker_directory`, first grant after 0.8 s (1.0 s at db105c30) | 61471b40 | Yes |
+| `status` says why, and names the command (loop devices) | It named the restarted and the silent servers, and `ringtalk recover --lost west-1,west-2` | db105c30 | Yes |
+| `recover`: first grant within 8 s | One command for six of nine servers: 5.8 s. With 400,000 handsets and their audit log: 6.7 s (05484bb1), after which 12 of 281 presses were refused and 1.6% of the frames were lost | 61471b40 | Yes |
+| Lost, not expired | Of 289 bursts, 29 were reported as lost and none as expired. For two, a survivor returned only their first 3 frames | 61471b40 | Yes |
+| Backup of 400,000 handsets within 60 s | 28 s | 05484bb1 | Yes |
+| An erased disk at that size | Ready after 103 s; none of 1,093,945 frames lost | 05484bb1 | Yes |
+| A reboot of all at that size | First grant after 12 s; all ready after 17 s | 05484bb1 | Yes |
+| No alternation of connection events | None in any run, except for the revoked handsets, and one pair each for 119 handsets in the reboot of all | all three | Yes |
+| The outages' row of the bugs | K47 to K49, fix-100 and fix-123 remain without `marker_directory`; core-51 remains | 61471b40 | **No** |
