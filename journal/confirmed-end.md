@@ -6,7 +6,7 @@ Session 2.
 
 - **A silent subscriber keeps the timer for its group** until its subscription expires after 48 s. So does one listener of
   `dcdc0b6`, one without `PlaysAtOnce` (a radio with a transmitter is such), and one that has lost the burst's last frame. These turnovers are the 95th percentile.
-- **The next talker is selected at the seal,** about 110 ms after the release. A later request of high priority waits for that talker, and an emergency pre-empts the withheld grant.
+- **The next talker is selected at the seal,** about 110 ms after the release. A later request of high priority waits for that talker. Only an emergency overtakes it.
 - **Groups with a fan-out server rarely gain on a bad link:** one unconfirmed listener of 130 keeps the timer (median 475 ms at 4% loss, simulated).
 - **A server that has reported serves no listener**, also not one whose own fan-out server crashes within the burst's last 200 ms.
   That listener loses the last batch. It needs a waiting request, and was not seen in the seeds.
@@ -170,3 +170,36 @@ Without the bursts whose talker the workload killed, each run of `storm_small` m
 28,000 new seeds, from 9,400,000 and 9,500,000, had no violation of P1 on that code. Twelve failed otherwise: the two of [the first frame](playout.md#the-first-frame); three on other gaps
 during planned changes (9411528, 9503389, 9507149); three on `lost_acknowledgement` (9404414, 9502967, 9504969); two on `no_resumption` (9504142, 9506509); one on `late_alarm` (9409959) and one on a
 receipt (9413961). The receipt is explained in [heard-receipts.md](heard-receipts.md#session-3-facts-in-place-of-dates), and the acknowledgements in [dispatch.md](dispatch.md). `no_resumption` is the known issue joint-2. The gaps and the alarm were not traced. 6,000 seeds from 9,700,000 all pass on the final code.
+
+## Session 4: an emergency and the withheld grant
+
+Committing every grant at the seal (`dc37a111`) had a cost that I had not measured. An emergency pre-empted the withheld grant, and then waited until its grantee had
+declined it, or for a whole lease if that handset had crashed.
+
+| Option | Why not, or why |
+|---|---|
+| Commit at the seal only for an emergency, as before | It returns the 12 ms of every turnover |
+| A command that replaces the grantee | It saves one commit, which mostly overlaps the wait anyway, and needs a new command type |
+| **The controller requeues a grantee to which it has sent nothing** | The command exists since `dcdc0b6`. Only the controller that committed the grant knows that it is unsent, so a new one waits as before |
+
+The third part of `spec/turnover.pml` came first, and fails without each of its four rules. The inquiry about the previous burst now lasts until a later grant is
+*sent*, instead of for one further token. A grant also stays withheld while an emergency's own commit is under way.
+
+Emergency to grant in ms, by the time from the release to the emergency's press. Simulated, six handsets on the links of `conversation.json`, medians of nine seeds.
+
+| Next talker | Version | 0 | 50 | 100 | 150 | 200 | 250 | 300 | 350 | 400 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Alive | `dcdc0b6` | 460 | 410 | 360 | 310 | 260 | 210 | 150 | 580 | 590 |
+| | Before | 280 | 220 | 250 | 300 | 320 | 320 | 330 | 330 | 350 |
+| | Requeue | 280 | 220 | 170 | 300 | 320 | 320 | 330 | 330 | 350 |
+| | **Also withheld during the emergency's commit** | 280 | 220 | 170 | 170 | 320 | 320 | 330 | 330 | 350 |
+| Crashed | `dcdc0b6` | 460 | 410 | 360 | 310 | 260 | 210 | 150 | 3,550 | 3,500 |
+| | Before | 460 | 400 | 3,570 | 3,520 | 3,470 | 3,420 | 3,360 | 3,310 | 3,270 |
+| | Requeue | 460 | 400 | 350 | 300 | 250 | 200 | 160 | 3,310 | 3,270 |
+| | **Also withheld during the emergency's commit** | 460 | 400 | 350 | 300 | 250 | 200 | 160 | 170 | 3,270 |
+
+From 200 to 300 ms, `dcdc0b6` is still faster with a live next talker. That talker now has its grant by then, so the emergency is an ordinary pre-emption.
+A grant that has been sent to a crashed handset costs its lease in every version.
+
+Simulated `conversation.json`, seeds 5101 to 5103, has the same medians before and after (`a6cbe303`): playout 188, press to ear 196, release to grant 254 and emergency 368 to 385 ms
+(352 to 385 before). It did not run on real processes. 4,600 new seeds, from 11,390,000 and 11,391,000, all pass.

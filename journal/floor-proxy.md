@@ -53,3 +53,12 @@ They failed for each of six deliberate faults in `press.go` and `queue.go`.
 
 A wrong guess: a call may end at once when at most four frames are queued. After catching up, the handset's rate limit refused the last of them,
 which then became a burst of one frame. The tests on real servers found it, and the model has no rate limit.
+
+## Session 4: speech in a fallback group that never grants
+
+The audit found a voice-keyed SIP call that stayed in a fallback group without a majority for 31 s after the cut, and was then ended with 8 queued bursts. It could return only while
+idle, and each utterance queued behind the others. Once the handset drops the fallback group, 10 s after the cut, the call now returns with its speech. A radio and a Mumble account move theirs
+to the selected group. The refusal of a fallback group ends no call. Both new tests fail without the change.
+
+Returning at the end of the cut was rejected: a healthy fallback group is still heard for those 10 s, and its speech belongs there. Speech that a restarted gateway restores from its file
+after the cut still waits for the fallback group.

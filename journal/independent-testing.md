@@ -137,6 +137,6 @@ A model that wrote none of them used three real servers, Chromium and SIGKILL, o
 
 - **Private calls** passed six of six runs. One lost 3 of 270 frames, and said so.
 - **Voice messages** arrived once, with their capture time, in seven of seven runs. Offline recording starts only 1.9 s after the press. One message of 3 s had 104 frames, for an unknown reason.
-- **Open: Mumble.** In `mumble.test.ts`, kill the gateway's configured server after 50 frames, and reply 3 s later. In 13 of 13 runs all frames arrived, but they started
+- **Mumble, [explained since](mumble-gateway.md#session-4-a-late-start-after-a-crash).** In `mumble.test.ts`, kill the gateway's configured server after 50 frames, and reply 3 s later. In 13 of 13 runs all frames arrived, but they started
   after 520 ms instead of 170 and played 8% shorter, with a similarity of 0.53 to 0.77. It is normal 8 s later. The unchanged test failed one of three runs under that load.
 - SIP's voice keying, incidents and TLS, and the headset button, have no test through a crash, and were not tried.

@@ -75,4 +75,4 @@ The simulator has no pages, so this does not cover the gateway or the page. It d
 | `storm_cellular` | 0.18, 0.25, 0.25 | 0.18, 0.17, 0.36 | 0, 1, 0 | None |
 | `lte_trace` | 14.5, 12.3, 12.1 | 14.1, 12.4, 12.0 | 8, 10, 4 | 8, 6, 6 |
 
-All violations are `loss_without_failure`. The one of `delay_spikes` with seed 9900003 is new, and was not traced. Datagrams per listener-frame fell by up to 4%.
+All violations are `loss_without_failure`. The one of `delay_spikes` with seed 9900003 is new; [session 4](repair-policy.md#session-4-the-violations-of-delay_spikes-and-loss_runs) fixed its cause. Datagrams per listener-frame fell by up to 4%.

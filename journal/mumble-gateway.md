@@ -64,3 +64,18 @@ With `-pause 5s`, which is 50% of the time, three runs at a load of 110 to 144 u
 
 The final code, at 90% and a load of 30 to 56, used 1.46, 1.56 and 1.61 cores. It lost 8, 0 and 98 frames, and 23,674, 23,130 and 84,136 were late (p50 205 to
 255 ms, p99 420 to 493 ms). All clients logged in within 2.3 s. The cause of the late frames is not isolated, and no run had a quiet host.
+
+## Session 4: a late start after a crash
+
+A tester reported that speech starts 350 ms late and plays faster for seconds after a server's crash. The cause is neither the gateway nor the time since the crash.
+The test's app replied at the instant at which the page's burst ended, and the crash had been during that burst. A hold that loses a server has no
+[confirmed end](confirmed-end.md), so the reply waited 470 ms for its grant, and the proxy then caught up with what it had buffered.
+
+| Crash during the burst | Reply | First output, ms | Similarity |
+|---|---|---|---|
+| None | At once | 193 | 0.95 |
+| The gateway's configured server | At once | 509 | 0.58 |
+| The same | 600 ms later | 152, 129, 136 | 0.96, 0.94, 0.96 |
+| The controller | 600 ms later | 158 | 0.95 |
+
+No frame is lost, and the wait is the documented one, so nothing was changed.

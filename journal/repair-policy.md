@@ -115,3 +115,39 @@ Most rules ran on `runs` and `outage`, and the doubtful ones and the rest on the
 
 I expected to delete about five. The two rules of the talker are doubtful, but `loss_runs` misses 0.28% against a limit of 0.3%. Without the second copy and two other small rules it missed 0.34%.
 The rules for failover, such as the activation of a standby, have scenario tests and were not switched off.
+
+## Session 4: the violations of `delay_spikes` and `loss_runs`
+
+Simulated with stub cryptography, on the session's first commit and one change at a time. Messages were logged for single handsets.
+
+**`delay_spikes`.** All three traced violations were the same: a batch came late on a link that had lost nothing so far, and a run of about ten losses followed. The late batch
+suggested a queue, so the first request asked for one copy, and the probes came 110 ms later. The first request now has them, unless lateness is frequent or the server is loaded.
+
+| Model, seeds | Violations, before → after | Missed pairs | Datagrams |
+|---|---|---|---|
+| `delay_spikes`, 9900003 to 9900010 | 2 → 0 | 17 → 16 | No change |
+| The scripted case, 16 seeds | More than ten frames lost in 7 → 0 | | |
+| `busy_stalls`, 12 seeds | 1 → 1 | Identical | Identical |
+| `lte_trace`, 4 seeds | 27 → 27 | 7,938 → 7,937 | No change |
+| `loss_runs`, 20 seeds | 12 → 12 | Identical | Identical |
+| `storm_cellular`, 3 seeds, against [session 3](link-models.md#session-3-all-changes-together) | 0 → 0 | 0.18, 0.17, 0.36% → 0.18, 0.16, 0.36% | Not compared |
+
+The violation of `busy_stalls` (9900008, 13 frames) was not traced. Probes that name the server's latest frame, so that they also prove the loss of later batches, had one
+violation in those eight seeds; they were not kept.
+
+**`loss_runs` keeps its violations (repair-1).** It misses 0.225% over 40 seeds, against a limit of 0.3%, but has 17 violations. The first 12 all fell into the first 7 s of load.
+The traced one was a handset's first run of losses, of about 40 datagrams, for which it had the ordinary train.
+
+| While a link has lost nothing | Violations in 20 seeds (12 before) | Missed | Datagrams |
+|---|---|---|---|
+| Five probes instead of one after the deadline | 11 | 0.238% | +0.3% |
+| A double train if it is the first attempt | 16 | 0.230% | +0.7% |
+| The same on every link | 17 | 0.203% | +3.4% |
+| Every attempt near the deadline is double | 4 | 0.183% | +1.8% |
+| Every attempt is double above a round trip of 100 ms | 3, and 7 in 40 seeds | 0.195% | +2.3% |
+
+I expected the train to decide, and it did not. **The last row was not kept.** It exceeded the traffic budget by a fifth for NACKs, and `busy_stalls` missed 12.1% instead of 11.3%.
+An earlier version of it also changed overload seed 2000000000 so that one frame played at 425 ms, which was not traced. Three of the four violations of the fourth row had
+lost requests too. No finite number of attempts outlasts every such run.
+
+`talker_stops` missed 9 of 19,468 pairs in six seeds, without a violation. All nine were one small group's last batch at a paused talker, which makes 0.32% in that seed.

@@ -84,3 +84,8 @@ Not built:
 - **The server pauses a listener whose requests show that nothing arrives.** That would remove most first transmissions from the queue. But the listener must ask to resume, and in this trace the uplink
   stalls for 1.7 s just when the downlink recovers.
 - **The talker pauses until a probe returns.** If its downlink is the one that stalls, every listener loses 1.4 s that arrives today.
+
+## Session 4
+
+**K78 stays open, and no design was tried.** Seeds 9900001 to 9900004 have 27 violations. In five traced stalls of 1.45 s, the queue held 14 to 17 kB of first transmissions,
+5 to 7 kB of probes, 5 to 20 kB of copies, and up to 13 kB of repeated starts of bursts. Session 3's smaller budgets for those cost more on lossy links than they gained.

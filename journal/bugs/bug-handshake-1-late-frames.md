@@ -10,3 +10,8 @@
   `TestBurstThatWasQueuedBeforeTheLinksBecameSlowerLosesNoFrame` then failed.
 - **Fix, session 3:** The second attempt, but only for an excess above 150 ms, which no distance between sites explains. That test passes now that [media-1](bug-media-1-slower-links.md) is fixed.
 - **Still open:** A steady one-way queue below 150 ms looks like distance, and can make a frame seem up to 75 ms younger. A site that really is further away has less time for repair during its session's first 30 s.
+
+## Session 4
+
+With 400 ms of jitter each way, 12 of 100 handshakes are followed by a late frame, and none of 20 with jitter only on the downlink. `TestHandshakeOnALinkWithHeavyJitterPlaysNoLateFrame` is expected to fail.
+Random seed 10009596 played at 449 ms, from a server that had restarted while the listener's link was degraded in that way.

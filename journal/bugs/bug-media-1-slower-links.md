@@ -29,3 +29,7 @@ A session's least round trip is the width of its clock bounds. They stay valid w
 before the grant. The command never changes a grantee, so every replica times a hold with the lifetime of its grant. The test lost 278 frames before, and none now.
 
 **Still open:** a change in the middle of a burst.
+
+## Session 4
+
+`TestLostBatchAfterTheLinksBecameSlowerWithinTheBurstCostsNoFrame` is the expected failure of what stays open. It loses one batch. Without a loss, a step to 80, 100 or 120 ms cost no frame in four seeds each.

@@ -19,3 +19,8 @@ The checker found these seeds at `4fcb03f7`. Each was traced with a scratch buil
 - **Tests.** `TestReceiveBiasCoversADelayedHandshakeResponseBeforeTheFirstClockRecord` had a bias of 0 for an error of 90 ms before.
   `TestRandomScenariosHaveNoLateFrameOrPlannedGap` is expected to fail with the four open seeds.
 - **Not tried.** Any fix of the open seeds. The entries of handshake-1 and audio-2 tell why a larger bias silences slow links.
+
+## Session 4
+
+The late frames are [handshake-1](bug-handshake-1-late-frames.md), and seeds-12 now names the planned gaps. `TestRestartWhileListenersCannotReachAReplicaKeepsThePlannedGap` is expected to fail: on links
+of 90 ms, 19 of 60 seeds have a gap above 200 ms. On links of up to 30 ms, the scripted restarts stayed below that, and no scripted drain or addition exceeded it on any link. The gap of 740 ms was not reproduced.

@@ -46,3 +46,7 @@ In the last 1.5 s of a lease, a handset whose link drops datagrams sends each re
 
 Without that condition, a talker would triple the renewals in the queue of a stalled uplink. No finite lease survives every run of losses, so the rest is a rate and has no expected failure:
 300 seeds would often have no expiry. The test's limit fell from 15 to 6 of 300.
+
+## Session 4
+
+`TestEveryHoldSurvivesLossyLinksOfItsControllerAndItsTalker` is the expected failure. It loses 55% instead of 40%, so that 6 of 300 holds expire and the search for one is short.
