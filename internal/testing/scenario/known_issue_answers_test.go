@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
@@ -31,4 +32,18 @@ func TestHeardIsNotOfflineForAListenerWhoseJoinNoStoreHas(t *testing.T) {
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
 	require.Contains(t, []receipt.Outcome{receipt.OutcomeOffline, receipt.OutcomeUnknown}, outcome)
 	knownissue.ExpectFailure(t, "heard-5", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeUnknown, outcome) })
+}
+
+func TestDeviceCannotFetchAnEarlierBurstThatEveryServerDatedLate(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers("later")})
+	f.stepServerClocks(time.Hour)
+	f.RunFor(5 * time.Second)
+	press := f.storeBurst(f.members[0])
+	f.stepServerClocks(-time.Hour)
+	f.RunFor(5 * time.Second)
+	later := f.AddHandset(sim.HandsetConfig{Name: "later"})
+	f.RunFor(5 * time.Second)
+	_, err := f.download(later, press.Token)
+	knownissue.ExpectFailure(t, "K16", func(t knownissue.T) { assert.Error(t, err) })
 }
