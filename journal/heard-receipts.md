@@ -4,6 +4,8 @@ Session 1.
 
 ## Still open
 
+- A member that is added during a burst, and joins just as it ends, stays `unknown` (the model's seeds 17 and 906).
+- After more than eight joins and leaves that follow a new membership, an earlier burst can be `offline` instead of `other_group`.
 - Audio does not wait for the receipt store. A crash between a burst's first frame and the end of that write, or with a store that refuses writes,
   gives `offline` for a burst of which some was played and never reported. Only blocking playout, or a lease that is written ahead, would close that.
 - Dates still select the joins that overlap a burst. A step of the clocks gives `unknown`, unless it happened while every store was down (K16).
@@ -120,3 +122,7 @@ handset whenever a server has crashed near the burst was rejected. It would remo
 frames. Elections had delayed the first frames by 6 s and more, so the listener's join lay after the supposed end, and its count was not yet stored although the burst seemed old.
 The replica now stores when it last accepted a frame in time. Without that date, `heard` reads the joins of a further minute. Using the end of the hold at the other replicas was rejected:
 a lagging replica would date it late, and the same end decides whether a new device may fetch the burst.
+
+**The model's seeds 131 and 369** (2 of 600 at b532a367) said `offline` for `other_group`. After a new membership a handset reports the bursts before its join, and it remembered only the latest period
+in which it was not joined. It now keeps the last eight, and 1,000 seeds give no false answer. Seeds 17 and 906 still fail the model's other check: they say `unknown` for a member that
+joins in the last moment of a burst that began before its membership, although the handset could say that it played nothing.

@@ -304,8 +304,8 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	}
 }
 
-// wasUnjoined reports whether a burst began between unjoinedAt and the present join. The user of a gateway's handset
-// may have been joined through another.
+// wasUnjoined reports whether a burst began between unjoinedAt and the present join, or in such a period before
+// an earlier one. The user of a gateway's handset may have been joined through another.
 func (g *groupState) wasUnjoined(info *wire.BurstInfo) bool {
 	c, age := g.client, time.Duration(info.AgeMs)*time.Millisecond
 	// Later than this, a wrong wall clock could date the bursts of an outage before the join.
@@ -313,7 +313,11 @@ func (g *groupState) wasUnjoined(info *wire.BurstInfo) bool {
 		age = c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
 	}
 	startedAt := c.getTime().Add(-age)
-	return !c.config.ReportsPlayout && g.unjoinedAt != 0 && g.unjoinedAt <= startedAt && startedAt < g.joinedAt
+	containsStart := func(period [2]clock.Time) bool {
+		return period[0] != 0 && period[0] <= startedAt && startedAt < period[1]
+	}
+	return !c.config.ReportsPlayout &&
+		(containsStart([2]clock.Time{g.unjoinedAt, g.joinedAt}) || slices.ContainsFunc(g.unjoinedPeriods, containsStart))
 }
 
 // isDuplicate reports whether another range has reported the burst, of which this one knows nothing.

@@ -180,7 +180,11 @@ func (m *listenerModel) checkBurst(burst *modelBurst) {
 }
 
 func TestHeardAgreesWithAModelOfTheListener(t *testing.T) {
+	seeds := map[uint64]bool{131: true, 369: true} // These join and leave several times after a new membership.
 	for seed := range uint64(*heardSeedCount) {
+		seeds[seed] = true
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
 			m := &listenerModel{
