@@ -5,6 +5,8 @@ Session 4. In `target.json` a site and a third of the handsets return together. 
 
 ## Open
 
+- **`target_small.json` does not meet its target.** Without pages one of three real runs does, and with pages none. Frames that play at just over 400 ms in the second
+  after the return, and the pages' gaps of 1 to 2 s in it, were not traced. Nothing here was measured at full size.
 - **surge-3:** the return still saturates shared cores for 3 to 5 s. Frames and Raft have no priority over handshakes and subscriptions; there is only less of that work.
 - **surge-4:** a listener whose only server fails during a silence cannot learn of the next burst while its other handshakes wait.
   A handset whose first dial is queued at a server that then fails waits up to 10 s.
@@ -16,6 +18,7 @@ Session 4. In `target.json` a site and a third of the handsets return together. 
 
 Without pages, seeds 5101 to 5103 missed 0.31, 0.50 and 0.40%. **Of those 407 pairs, 401 are the bursts of talkers that the workload kills:** their last one to six frames
 never left the handset, which is over 1% of a short burst. No server can change that, and one such burst in a group of 117 is 0.35%.
+After the changes the same seeds missed 0.76, 0.55 and 0.36%, because other talkers were killed; of the other bursts, at most 0.012%. So chance decides about the limit of 0.5%.
 Four others lost a burst's start just after the return, and two fell in the controller's pause.
 
 Packet traces of the slowest returns showed three causes. A lost response, or two lost initiations, after a cookie cost 3 s, the next interval of a queued dial.
@@ -26,7 +29,42 @@ And the first handshake of a handset waited up to 2 s at a returned server, behi
 | Before | 1.2 s | 8.9 s; 4.1 s in two other seeds |
 | A search for any server precedes named dials, and repeats after 0.4, 1.0 and 1.9 s | 1.1 s | 1.4 s |
 
+That seed was lucky: in six others the slowest took 1.9 to 7.6 s. Nearly all traces above 2 s, at most three handsets per seed, show three or four losses in a row;
+the link model counts a run in packets, however far apart. The slowest, 7.6 s, was not traced.
 We did not let the acceptor repeat its response: the dialer would take the wait for a round trip.
+
+## Real processes
+
+Seeds 5101 to 5103, alternating, on 32 vCPUs. Four benchmarks shared the machine: eight cores without pages, twelve with them, and four for the servers of each `collapse.py`.
+The second commit also has the session's other changes. A figure in parentheses is of an invalid run.
+
+| | `b532a367` | `b311cdb5` |
+|---|---|---|
+| vCPU wait, s | 10.8, 1.9, 1.8 | 1.8, 7.9, 0.7 |
+| Without pages: missed, % | (6.53), 1.16, 1.65 | 0.88, 0.94, 0.35 |
+| Its violations | (663), 5, 4 | 0, 4, 0 |
+| Its reconnection: p99, s | (2.6), 2.2, 2.1 | 1.1, 1.1, 1.2 |
+| Its reconnection: slowest, s | (4.8), 3.8, 10.6 | 2.5, 10.7, 1.7 |
+| With pages: missed, % | (8.09), 2.90, (4.40) | 2.42, (3.76), 2.44 |
+| Its violations | (180), 28, (21) | 2, (19), 9 |
+| Its reconnection: p99, s | (1.6), 1.6, (1.9) | 1.1, (1.2), 1.0 |
+| `collapse.py`, handsets stay: recovered within, s | 40, 10, 9 | 29, 20, 10 |
+| Handsets stop | 10, 9, 10 | 10, 9, 10 |
+
+All violations were of P3, except two of P4. One run on the shared development machine was invalid, with 44% missed.
+
+## Other workloads
+
+| Simulated | Before | After |
+|---|---|---|
+| `delay_spikes`: missed, % | 0.012 | 0.012 |
+| `storm_cellular` | 0.18 | 0.14 |
+| `busy_stalls`, three seeds | 6.3, 9.0, 11.4 | 7.0, 11.3, 11.7 |
+| `lte_trace`, three seeds: violations (K78) | 4, 7, 33 | 6, 7, 14 |
+| `connection_surge`: reconnection p99, s | 23.8 | 23.7 |
+
+Only `lte_trace` had violations. The rule for saturation has no part in `busy_stalls`: six seeds gave the same results with and without it, from 4.4 to 15.6%.
+None of 600 random scenarios failed.
 
 ## The work of a return
 
