@@ -55,7 +55,7 @@ export interface Account {
   burstOutcomes?: BurstOutcome[];
   /** The finished replays that no gateway has had the time to pass on. */
   unreportedReplays?: Replay[];
-  /** The same for the bursts that were played whole and live, whose tokens are closed. */
+  /** The same for the bursts that were played live, whole or in part, and whose tokens are closed. */
   unreportedPlayouts?: Replay[];
   /** Both are oldest first. */
   heardOrders?: HeardOrder[];

@@ -1,6 +1,7 @@
 import { beforeEach, expect, test, vi } from "vitest";
 import type { Account } from "../account/account_format";
 import { readClock } from "../base/clock";
+import type { RecordingInfo } from "../protocol/protocol";
 import { CatchUp } from "../recording/catch_up";
 import { Burst } from "./group_receiver";
 import { PlayoutReports } from "./playout_reports";
@@ -59,6 +60,24 @@ test("no count is reported of a burst that an earlier page load was playing when
   const reports = createReports({ playingBursts: [NAME] });
   reports.scheduleReport("north", "1", createBurst({ arrivedCount: 0 }));
   expect(takeDueMessages(reports)).toEqual([]);
+});
+
+test("the count of a partly played burst outlasts a reload after its token is closed", () => {
+  const account: Account = { id: "1", name: "truck", role: "crew", servers: [] };
+  const catchUp = new CatchUp(account);
+  const reports = new PlayoutReports(account, catchUp);
+  catchUp.tokens.startGroup("north", 0n);
+  catchUp.countPlayedFrames(NAME, 40);
+  reports.scheduleReport("north", "1", createBurst({ arrivedCount: 40, hasEnded: true }));
+  const expectedMessages = [{ type: "played", ...NAME, frameCount: 40 }];
+  expect(takeDueMessages(reports)).toEqual(expectedMessages);
+  expect(account.unreportedPlayouts).toBeUndefined();
+  catchUp.applyReport({ ...NAME, frameCount: 50, isComplete: true } as RecordingInfo, "frames_lost");
+  reports.sendDueReports(undefined);
+
+  const reloaded = createReports({ unreportedPlayouts: account.unreportedPlayouts ?? [] });
+  expect(takeDueMessages(reloaded)).toEqual(expectedMessages);
+  expect([reports.isRepetition(NAME), reloaded.isRepetition(NAME)]).toEqual([false, true]);
 });
 
 test("a closing page sends its counts at once, and then says that it is closing", () => {

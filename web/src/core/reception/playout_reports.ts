@@ -66,6 +66,12 @@ export class PlayoutReports {
       this.scheduleReport(group, token, earlier?.burst, wasSuspended);
   }
 
+  /** Returns whether the report of burst only repeats the count of an earlier page load, which has closed its token. */
+  isRepetition(burst: Pick<Report, "group" | "token">): boolean {
+    const report = this.reports.get(getBurstKey(burst));
+    return report?.closedFrameCount !== undefined && !report.burst;
+  }
+
   /** Sends every count that primary lacks, also of the bursts in progress, and says that the page plays no more. */
   sendLastReports(primary: ReportConnection | undefined): void {
     if (!primary?.isUsable) return;
@@ -78,7 +84,9 @@ export class PlayoutReports {
     const now = readClock();
     let hasChangedPlayouts = false;
     for (const [key, report] of this.reports) {
-      if (!primary?.isUsable || (!isClosing && (now < report.dueAt || report.burst?.isActive))) continue;
+      if (!isClosing && (now < report.dueAt || report.burst?.isActive)) continue;
+      if (this.tryClosePartialCount(report)) hasChangedPlayouts = true;
+      if (!primary?.isUsable) continue;
       if (report.sentThrough !== primary) {
         Object.assign(report, { dueAt: now, sentThrough: primary });
         if (report.replay) primary.send({ ...report.replay, type: "replayed" });
@@ -96,6 +104,17 @@ export class PlayoutReports {
         ({ group, token, closedFrameCount }) =>
           closedFrameCount === undefined ? [] : { group, token, frameCount: closedFrameCount },
       );
+  }
+
+  /** Keeps the count of a missed burst once its token is closed, after which CatchUp no longer stores it. */
+  private tryClosePartialCount(report: Report): boolean {
+    if (report.replay || report.closedFrameCount !== undefined) return false;
+    const frameCount = this.catchUp.getPlayedCount(report);
+    const isKnown = frameCount > 0 && Number.isFinite(frameCount) && this.catchUp.isPlayedCountKnown(report);
+    if (!isKnown || this.catchUp.tokens.isOpen(report.group, BigInt(report.token))) return false;
+    if (!this.catchUp.isMissed(report)) return false;
+    report.closedFrameCount = frameCount;
+    return true;
   }
 
   private scheduleReplay(replay: Replay): void {

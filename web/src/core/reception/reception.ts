@@ -170,6 +170,7 @@ export class Reception {
   }
 
   private handleMissedBurst(recording: RecordingInfo, reason: string): void {
+    if (this.reports.isRepetition(recording)) return; // The user may have replayed or dismissed the burst since.
     this.monitoredTokens.startGroup(recording.group, BigInt(recording.token) - 1n);
     const start = readClock() - (Date.now() - Date.parse(recording.startedAt));
     const wasSuspended = this.suspensions.overlapsPeriod(
