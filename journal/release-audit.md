@@ -81,7 +81,7 @@ A model that had written none of the product ran these on a shared host with a l
 
 ### Reproductions of earlier bugs
 
-Of the 95 scripted reproductions of earlier sessions, 90 passed at b532a367.
+Of the 95 scripted reproductions of earlier sessions, 90 passed at b532a367. At 337f9183 all 93 passed that ran: the repaired scripts and one new variant, without K53, K55 and K95.
 
 | Case | Result | Verdict |
 |---|---|---|
