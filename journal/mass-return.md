@@ -52,6 +52,7 @@ The second commit also has the session's other changes. A figure in parentheses 
 | Handsets stop | 10, 9, 10 | 10, 9, 10 |
 
 All violations were of P3, except two of P4. One run on the shared development machine was invalid, with 44% missed.
+There, at `7d76407d`, `collapse.py` recovered within 29 s with handsets that stay, and within 8 s with handsets that stop.
 
 ## Other workloads
 

@@ -7,7 +7,7 @@ The newest session is first. That of session 1 starts at "Problem".
 - **Whether 400,000 handsets that restart together now need under 120 s is not measured here.** They needed 150 s; see [the largest ring](#the-largest-ring).
 - **Redirects slow a moderate surge.** In `workloads/connection_surge.json` (simulated) the 99th percentile of `reconnect_ms` is 23.2 to 24.0 s. It was 14 s at dcdc0b6, and 24 s before
   session 3, both without the cost of abandoned handshakes.
-- **`collapse.py` with handsets that stay needed 45 s in one of three runs**, on a host that withheld its cores.
+- **`collapse.py` with handsets that stay needed 45 s in one of three runs**, on a host that withheld its cores. In session 4, four runs needed 10 to 29 s.
 - Session 4's work on `target_small.json`, on a site's return and on the overload seeds is in [mass-return](mass-return.md).
 - **K14, K24, K55 and audio during a mass connection (surge-2)** are unchanged; nothing was tried.
 - Handsets of dcdc0b6 are never redirected and ignore the reported lateness, so only the servers' changes protect against their surge. That was not measured.
