@@ -48,13 +48,14 @@ type fallbackAnswer struct {
 	roundTrip  time.Duration
 }
 
-// fallbackMonitor queries all of the handset's servers from the first notice of a cut until none offers a group.
+// fallbackMonitor queries the handset's servers from the first notice of a cut until none offers a group.
 type fallbackMonitor struct {
 	handset *Handset
 	timer   *clock.Timer
 	state   Fallback
 	// queryCount is zero while the monitor is idle.
 	queryCount int
+	queriedAt  clock.Time
 	answers    map[wire.ID]fallbackAnswer
 	// heardUntil is when state.Group is dropped.
 	heardUntil clock.Time
@@ -88,7 +89,12 @@ func (m *fallbackMonitor) sendQueries() {
 	for _, joined := range h.calls {
 		query.Groups = append(query.Groups, joined.group.Bytes())
 	}
+	denier, now := m.findRecentDenier(), h.env.Scheduler.Now()
+	m.queriedAt = now
 	for _, session := range h.pool.ListLiveSessions() {
+		if !denier.IsZero() && session.Peer().ID != denier && m.reuseAnswer(now, session.Peer().ID) {
+			continue
+		}
 		// All streams of a Feed pass through its server, so what the others reach does not matter.
 		isRelevant := h.feed.Feed == nil || session.Peer().ID == h.feed.server
 		if isRelevant && session.ProtocolVersion() >= wire.ProtocolVersion4 {
@@ -100,6 +106,28 @@ func (m *fallbackMonitor) sendQueries() {
 	} else {
 		m.timer.ResetAfter(queryInterval)
 	}
+}
+
+// findRecentDenier returns a server that has answered the latest queries and is not cut off, or zero. No other answer can
+// start a fallback until that changes. Most handsets have such a server, and their queries would double the traffic.
+func (m *fallbackMonitor) findRecentDenier() wire.ID {
+	for _, server := range wire.SortedIDs(m.answers) {
+		if answer := m.answers[server]; !answer.IsCutOff && answer.receivedAt > m.queriedAt {
+			return server
+		}
+	}
+	return wire.ID{}
+}
+
+// reuseAnswer reports whether the previous answer of server can replace a query, and renews it if it is a denial.
+func (m *fallbackMonitor) reuseAnswer(now clock.Time, server wire.ID) bool {
+	answer, hasAnswered := m.answers[server]
+	if hasAnswered && !answer.IsCutOff {
+		answer.receivedAt = now
+		m.answers[server] = answer
+		return true
+	}
+	return hasAnswered && m.queryCount < promptQueryCount
 }
 
 func (m *fallbackMonitor) handleAnswer(session *transport.Session, answer *wire.FallbackAnswer) {
