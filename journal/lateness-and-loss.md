@@ -142,4 +142,6 @@ without stalls it needs 0.774 datagrams per listener-frame.
 | storm_cellular, 3: missed | 20 | 22 | 22 |
 | busy_stalls, 1: missed; of which refused | 655; 576 | 146; 27 | 120; 9 |
 
+**The cost:** on ten further seeds of busy_stalls, with only this constant changed, refusals missed 2,376 pairs against 1,899 of 60,000, and lost frames 2,961 against 2,963.
+
 The three link models were reduced to 400 handsets. "After" includes this session's other changes up to then. Most remaining P4 gaps of `short` are 200 to 220 ms in both versions: a pause of 190 ms that ends in a stall of the listener.

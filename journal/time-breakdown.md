@@ -157,7 +157,7 @@ The runs of this entry cost 475 core-hours.
 The question: why did the isolation in [the storm](#the-storm) triple the datagrams, and is that new? A temporary patch counted the simulator's datagrams by their first message. Each row is one seed
 with an isolation of 10 s.
 
-**One cause is new: the suspension of failed voters.** After 7.5 s every range makes the isolated voter a learner, and it promotes it again after the healing. That is four configurations per range,
+**Two causes are new. The first is the suspension of failed voters.** After 7.5 s every range makes the isolated voter a learner, and it promotes it again after the healing. That is four configurations per range,
 and each server pushed each one's descriptor to four neighbors. The cost per server grows with the ring, so the earlier comparison on 30 servers missed it.
 
 | 300 servers, 300 handsets; between servers, from 7 s after the cut | Datagrams | Of which gossip | Busiest second |
@@ -179,6 +179,11 @@ With handsets, the busiest second against the mean of the three before the cut, 
 | The same without the limit, with stalls of 15 ms for 15% of the time | 1.9 | 2.2 | 3; 13, which led to [another fix](lateness-and-loss.md#session-4-short-lateness) |
 
 The datagrams to and from handsets rise by at most two thirds in either version, for about two seconds: repairs while talkers move, the hints of registrars, and subscriptions. In no simulated run did the
-rate stay high for over 5 s after the healing, so the full-size run's 10 s were probably the repairs of its tunnels' drops. That is not proved.
+rate stay high for over 5 s after the healing.
+
+**The second cause is the fallback queries, and these runs missed it**, because `sim --workload` creates no fallback groups. `storm_quarter.json` on 60 hosts showed it: from 3 to 5 s after the cut, the handsets had
+1.2 to 1.3 million datagrams per second against 0.5 to 0.65 at dcdc0b6. Every handset with a session in the isolated site queried all of its seven or so servers four times per second, although one denial decides.
+It now queries one denying server for as long as that answers. In a simulated isolation of 10 s, the queries, answers and notices fell from 240 to 124 per handset. The same two of 500 fallback seeds
+(7000011078, 7000011377) fail with and without the change. Most of the rest is the isolated servers' notices and offers; a query that says "I am connected" could end those.
 
 Open: an isolation still adds load. The cut's probes (five pings per watched peer) and the hints (about eight per handset) are as at dcdc0b6, and the suspension's Raft messages are new.
