@@ -186,4 +186,12 @@ rate stay high for over 5 s after the healing.
 It now queries one denying server for as long as that answers. In a simulated isolation of 10 s, the queries, answers and notices fell from 240 to 124 per handset. The same two of 500 fallback seeds
 (7000011078, 7000011377) fail with and without the change. Most of the rest is the isolated servers' notices and offers; a query that says "I am connected" could end those.
 
-Open: an isolation still adds load. The cut's probes (five pings per watched peer) and the hints (about eight per handset) are as at dcdc0b6, and the suspension's Raft messages are new.
+| Real processes: 18 servers, 1,500 handsets, one run each | Handsets' datagrams in the 10 s | Busiest second; before the cut, 35,000 |
+|---|---|---|
+| dcdc0b6 | 414,000 | 52,000 |
+| b532a367 | 716,000 | 126,000 |
+| f09392c0 | 559,000 | 82,000 |
+
+All three were valid and missed nothing. Simulated, `site_isolation.json` misses 8 pairs in three seeds, against 6 at dcdc0b6.
+
+Open: an isolation still adds load, and more than at dcdc0b6. The cut's probes (five pings per watched peer) and the hints (about eight per handset) are as at dcdc0b6, and the suspension's Raft messages are new.
