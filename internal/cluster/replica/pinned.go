@@ -157,9 +157,12 @@ func (h *Host) beginGeneration(rangeID wire.RangeID, done func(error)) uint64 {
 	return generation
 }
 
-// handlePinnedPeerAbsence rebuilds the range of a site if the other of its two voters has lost its disk.
+// handlePinnedPeerAbsence rebuilds the range of a site if the other of its two voters has lost its replica. Both must
+// never rebuild it. So it ignores the process that was assigned the replica, whose absence may precede the creation,
+// and a server that has replaced the replica.
 func (r *Range) handlePinnedPeerAbsence(senderID uint64, absence *wire.RangeAbsence) {
-	if !r.id.IsPinned() || r.id.IsPinnedToServer() || !absence.HasNeverRun {
+	sender, _ := r.configuration.findMember(senderID)
+	if !r.id.IsPinned() || r.id.IsPinnedToServer() || absence.BootId == sender.bootID || absence.IsRemoved {
 		return
 	}
 	h := r.host
