@@ -4,7 +4,7 @@ Session 3.
 
 ## Open
 
-- A deletion is compared with a burst by their dates (K16), and is forgotten if its range is lost and restored from a backup that precedes the handset.
+- A deletion is compared with a burst by their dates (K16). If its range has lost it, it is known only while the audit log has it (`audit_retention`).
 - **The first word took 1,121 ms at p99 in one of four runs of `storm_dispatch`,** against a target of 1 s. The median of about 640 ms leaves little room for a failover.
 - Emulated pages neither make nor take calls, so only the browser tests cover a page's calls.
 - SIP callers and Go handsets of dcdc0b6 take no calls. Their caller is told that they were not reached.
@@ -82,6 +82,10 @@ The API checked only the name, so a dispatcher that got a deleted handset's name
 | The enrollment, as for handsets | Rejected: a dispatcher's search would silently omit its own calls after each new sign-in |
 | A new version of the call when a member is deleted | Rejected: a deletion would have to find every call of the name, in every range |
 | **The deletion that the record already stores** | One read, and only for a call that precedes the caller's certificate. If that range has no majority, such a request gets 503 |
+
+A lost range forgot the deletion, both while it was empty and after a restore from a backup that precedes the handset. For a call that precedes the range's last
+recovery or import, the server now also reads the name's audit entries, and refuses the request if that read is incomplete. Its cost on a large audit log was not measured.
+Writing the deletion back in the repair pass was rejected: it needs a new log command, leaves a window until the pass ends, and changes what a later import revokes.
 
 ## Session 4: the second call
 

@@ -59,6 +59,8 @@ func TestNewHolderOfANameHasNoAccessToTheCallsOfTheDeletedOne(t *testing.T) {
 		code := enrollmentCodePattern.FindString(s.runCommand(0, command))
 		s.runCommand(0, "enroll "+code+" "+code+".pem")
 		asDana = " --credentials " + code + ".pem"
+		// A server refuses the certificate of a revoked name until its revocation list has the new enrollment.
+		s.waitUntil("the server has the enrollment", func() bool { return s.newCommand("group list"+asDana).Run() == nil })
 	}
 	caller := s.connectHandset("alice", func(client.Event) {})
 	storeCall := func() {

@@ -57,12 +57,18 @@ func (r *request) selectVisible(entries []query.Entry, done func([]query.Entry, 
 	isCallBefore := func(instant time.Time) func(query.Entry) bool {
 		return func(entry query.Entry) bool { return wire.IsCallGroup(entry.Group) && entry.StartedAt.Before(instant) }
 	}
-	if r.caller.Role >= identity.RoleOperator || !slices.ContainsFunc(entries, isCallBefore(r.caller.IssuedAt)) {
+	earliestStart := r.caller.IssuedAt
+	for _, entry := range entries {
+		if isCallBefore(earliestStart)(entry) {
+			earliestStart = entry.StartedAt
+		}
+	}
+	if r.caller.Role >= identity.RoleOperator || earliestStart.Equal(r.caller.IssuedAt) {
 		done(entries, nil)
 		return
 	}
-	r.handler.config.Directory.FetchNameHistory([]string{r.caller.Name}, func(history directoryservice.NameHistory) {
-		if deletedAt, err := history.GetDeletionTime(r.caller.Name); err != nil {
+	r.handler.config.Directory.FetchDeletionTime(r.caller.Name, earliestStart, func(deletedAt time.Time, err error) {
+		if err != nil {
 			done(nil, err)
 		} else {
 			done(slices.DeleteFunc(entries, isCallBefore(deletedAt)), nil)

@@ -64,11 +64,6 @@ func (h NameHistory) GetDisplayName(handset string, instant time.Time) string {
 	return record.GetDisplayName()
 }
 
-// GetDeletionTime returns when a handset of that name was last deleted. It is the Unix epoch if none was.
-func (h NameHistory) GetDeletionTime(handset string) (time.Time, error) {
-	return time.UnixMicro(int64(h.records[handset].GetDeletionVersion())), h.errs[handset]
-}
-
 // FetchNameHistory reads the display names of handsets, deleted ones included.
 func (s *Service) FetchNameHistory(handsets []string, done func(NameHistory)) {
 	s.FetchHandsetsByName(handsets, true, func(records map[string]*wire.HandsetRecord, errs map[string]error) {

@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/restore"
+	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/directorytest"
 )
 
@@ -41,4 +44,49 @@ func TestRestoredNameHasAtMostThePrivilegesOfItsLastDeletedHolder(t *testing.T) 
 		require.NoError(t, err)
 		assert.Zero(t, info.ExpiresAt, "a new holder inherits nothing")
 	}
+}
+
+func TestDeletionIsKnownAfterItsRangeIsLostAndRestoredFromAnEarlierBackup(t *testing.T) {
+	const rangeID = 17
+	s := directorytest.StartSimulation(t, 1, 0)
+	reused, kept := directorytest.NameInRange("reused", rangeID), directorytest.NameInRange("kept", rangeID)
+	backup := s.ExportRange(rangeID)
+	s.EnrollHandset(reused, "dispatcher")
+	s.EnrollHandset(kept, "dispatcher")
+	calledAt := s.WallClock()
+	fetchDeletionTime := func(name string) (time.Time, error) {
+		return directorytest.CallNode(s, func(n *node.Node, done func(time.Time, error)) {
+			n.Directory.FetchDeletionTime(name, calledAt, done)
+		})
+	}
+	s.RunFor(10 * time.Second)
+	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: reused}))
+	deletedAt := s.WallClock()
+	s.RunFor(10 * time.Second)
+	s.EnrollHandset(reused, "dispatcher")
+	checkDeletions := func(stage string) {
+		actual, err := fetchDeletionTime(reused)
+		require.NoError(t, err, stage)
+		assert.WithinDuration(t, deletedAt, actual, time.Second, stage)
+		actual, err = fetchDeletionTime(kept)
+		require.NoError(t, err, stage)
+		assert.False(t, actual.After(calledAt), stage)
+	}
+	checkDeletions("before the loss")
+	s.RunFor(10 * time.Second)
+	eraseRange(s, rangeID)
+	checkDeletions("before the restore")
+	require.NoError(t, importCorrected(s, rangeID, backup, restore.Import{IsHistoryComplete: true}))
+	requireRepaired(s)
+	checkDeletions("after the restore")
+
+	for _, server := range s.Servers {
+		server.Call(func() {
+			server.Node.Directory.SetAuditReader(func(_ audit.Filter, done func(audit.Page, error)) {
+				done(audit.Page{}, assert.AnError)
+			})
+		})
+	}
+	_, err := fetchDeletionTime(reused)
+	assert.ErrorIs(t, err, assert.AnError, "an incomplete audit log does not exclude a deletion")
 }

@@ -1,0 +1,47 @@
+package directoryservice
+
+import (
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/directory/restore"
+)
+
+const deletionPageSize = 1000
+
+// FetchDeletionTime reads when a handset of that name was last deleted. If none was deleted after since, the result is
+// not after since. The audit log supplies a deletion that the record has lost in a restore or a forced recovery.
+func (s *Service) FetchDeletionTime(handset string, since time.Time, done func(time.Time, error)) {
+	s.FetchHandsetsByName([]string{handset}, true, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
+		recordedAt := time.UnixMicro(int64(records[handset].GetDeletionVersion()))
+		lostAtMillis, mayBeLost := s.GetLossTime(wire.HandsetID(handset))
+		lostBefore := time.UnixMilli(lostAtMillis).Add(restore.MaxClockDifference)
+		if recordedAt.After(since) {
+			since = recordedAt
+		}
+		if errs[handset] != nil || !mayBeLost || since.After(lostBefore) {
+			done(recordedAt, errs[handset])
+			return
+		}
+		filter := audit.Filter{Target: handset, Since: since, Before: audit.NewTimeID(lostBefore), Limit: deletionPageSize}
+		s.findAuditedDeletion(filter, done)
+	})
+}
+
+// findAuditedDeletion passes the time of the latest deletion that filter selects to done, or else filter.Since.
+func (s *Service) findAuditedDeletion(filter audit.Filter, done func(time.Time, error)) {
+	s.auditReader(filter, func(page audit.Page, err error) {
+		for _, entry := range page.Entries {
+			if entry.Action == "handset.delete" && entry.Time.After(filter.Since) {
+				done(entry.Time, err)
+				return
+			}
+		}
+		if filter.Before = page.Next; err != nil || page.Next == "" {
+			done(filter.Since, err)
+		} else {
+			s.findAuditedDeletion(filter, done)
+		}
+	})
+}
