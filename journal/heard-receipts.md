@@ -5,7 +5,7 @@ Session 1.
 ## Still open
 
 - A member that is added during a burst, and joins just as it ends, stays `unknown` (the model's seeds 17 and 906).
-- After more than eight joins and leaves that follow a new membership, an earlier burst can be `offline` instead of `other_group`.
+- After 256 further joins, `EventBurstMissed` can say `offline` instead of `other_group` (heard-6). So can a wrong wall clock of the handset, if no replica states the burst's age.
 - Audio does not wait for the receipt store. A crash between a burst's first frame and the end of that write, or with a store that refuses writes,
   gives `offline` for a burst of which some was played and never reported. Only blocking playout, or a lease that is written ahead, would close that.
 - Dates still select the joins that overlap a burst. A step of the clocks gives `unknown`, unless it happened while every store was down (K16).
@@ -126,3 +126,11 @@ a lagging replica would date it late, and the same end decides whether a new dev
 **The model's seeds 131 and 369** (2 of 600 at b532a367) said `offline` for `other_group`. After a new membership a handset reports the bursts before its join, and it remembered only the latest period
 in which it was not joined. It now keeps the last eight, and 1,000 seeds give no false answer. Seeds 17 and 906 still fail the model's other check: they say `unknown` for a member that
 joins in the last moment of a burst that began before its membership, although the handset could say that it played nothing.
+
+**Discarded periods.** The ninth join made `heard` say `offline` again. The count of a burst that precedes the retained periods is now a lower bound, so the servers take the reason from the
+stored joins, as for an earlier run. With no period retained at all, 400 seeds of the model gave no false answer, so the limit (now 256) matters only to the event's reason.
+A probe found a second cause, with only two joins: a replica no longer states the age of a burst of 200 s ago, and the handset used the date only within 4 s of its join. It now also uses the
+date for a token that precedes its last leave, and sends that count as a lower bound too. 1,000 seeds give no false answer; 17 and 906 stay `unknown`.
+
+**The wording of heard-5.** Each answer that follows from stored joins, and not from a count, now says "unless a later report is missing", and the console totals those as "absent by their last report".
+The outcome is unchanged, because programs read it and `unknown` would hide every absent member. So heard-5 keeps its test.

@@ -24,7 +24,7 @@ const (
 	// amendmentDelay separates the queries after an amendment, and outlasts a server's cached answer.
 	amendmentDelay = 140 * time.Millisecond
 	// maxUnjoinedPeriodCount bounds listener.unjoinedPeriods.
-	maxUnjoinedPeriodCount = 8
+	maxUnjoinedPeriodCount = 256
 )
 
 // listener finds the bursts of one group that the handset did not play whole.
@@ -36,6 +36,8 @@ type listener struct {
 	unjoinedAt clock.Time
 	// unjoinedPeriods has those two instants for the latest joins that have ended, oldest first.
 	unjoinedPeriods [][2]clock.Time
+	// discardedUntil is the end of the latest period that unjoinedPeriods has discarded, or zero.
+	discardedUntil clock.Time
 	// isRefused says that the group has been closed, or the handset removed from it.
 	isRefused bool
 	// The holds up to earlierToken may have begun before firstTokenAt, when a server first named a token in this run:
@@ -132,7 +134,9 @@ func (c *Client) Leave(group wire.ID) {
 	state.addDeparture()
 	state.reviewProvisionalReceipts(true)
 	state.unjoinedPeriods = append(state.unjoinedPeriods, [2]clock.Time{state.unjoinedAt, state.joinedAt})
-	state.unjoinedPeriods = state.unjoinedPeriods[max(len(state.unjoinedPeriods)-maxUnjoinedPeriodCount, 0):]
+	if len(state.unjoinedPeriods) > maxUnjoinedPeriodCount {
+		state.discardedUntil, state.unjoinedPeriods = state.unjoinedPeriods[0][1], state.unjoinedPeriods[1:]
+	}
 	state.joinedAt, state.unjoinedAt, state.hasLatestToken, state.isResumed = 0, c.getTime(), false, false
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
 	if c.isClosing && c.config.ReportsPlayout {

@@ -75,6 +75,9 @@ type burstOutcome struct {
 	frameCount       uint32
 	// precedesRun says that, by its batches or its age, the burst may have begun before this run of the handset.
 	precedesRun bool
+	// isReasonUncertain says that the burst began before listener.discardedUntil, or that its reason depends on the
+	// wall clock. Its count is then sent as a lower bound, for which the servers take the reason from the stored joins.
+	isReasonUncertain bool
 	// deliveredCount includes the frames that ReportUnheard has counted in unheardCount.
 	deliveredCount, unheardCount uint32
 	hasPlayoutReport             bool
@@ -270,8 +273,8 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	r.mayPrecedeAssignment = false // A later membership must not hide a burst that was listed.
 	age := time.Duration(info.AgeMs) * time.Millisecond
 	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt)
-	if r.reason == "" && r.lastArrival == 0 && r.completeInfo == nil && !r.isDuplicate() && r.group.wasUnjoined(info) {
-		r.reason = ReasonOtherGroup
+	if r.reason == "" && r.lastArrival == 0 && r.completeInfo == nil && !r.isDuplicate() {
+		r.applyUnjoinedPeriods(info)
 	}
 	if info.HasEnded && r.endedAt == 0 {
 		r.endedAt = c.getTime()
@@ -304,20 +307,27 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	}
 }
 
-// wasUnjoined reports whether a burst began between unjoinedAt and the present join, or in such a period before
-// an earlier one. The user of a gateway's handset may have been joined through another.
-func (g *groupState) wasUnjoined(info *wire.BurstInfo) bool {
-	c, age := g.client, time.Duration(info.AgeMs)*time.Millisecond
-	// Later than this, a wrong wall clock could date the bursts of an outage before the join.
-	if age == 0 && c.env.Scheduler.Since(g.joinedAt) < 2*maxParentLag {
+// applyUnjoinedPeriods sets the reason of a burst that began between unjoinedAt and the present join, or in such a
+// period before an earlier one.
+func (r *tokenRange) applyUnjoinedPeriods(info *wire.BurstInfo) {
+	g, c, age := r.group, r.group.client, time.Duration(info.AgeMs)*time.Millisecond
+	if c.config.ReportsPlayout { // The user of a gateway's handset may have been joined through another.
+		return
+	}
+	// Long after the join, a wrong wall clock could date the bursts of an outage before it, unless their tokens precede it.
+	isLate := age == 0 && c.env.Scheduler.Since(g.joinedAt) >= 2*maxParentLag
+	if age == 0 && (!isLate || info.Token <= g.leftToken) {
 		age = c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
 	}
 	startedAt := c.getTime().Add(-age)
 	containsStart := func(period [2]clock.Time) bool {
 		return period[0] != 0 && period[0] <= startedAt && startedAt < period[1]
 	}
-	return !c.config.ReportsPlayout &&
-		(containsStart([2]clock.Time{g.unjoinedAt, g.joinedAt}) || slices.ContainsFunc(g.unjoinedPeriods, containsStart))
+	if containsStart([2]clock.Time{g.unjoinedAt, g.joinedAt}) || slices.ContainsFunc(g.unjoinedPeriods, containsStart) {
+		r.reason, r.isReasonUncertain = ReasonOtherGroup, isLate
+	} else if g.discardedUntil != 0 && startedAt < g.discardedUntil {
+		r.isReasonUncertain = true
+	}
 }
 
 // isDuplicate reports whether another range has reported the burst, of which this one knows nothing.
@@ -389,7 +399,7 @@ func (r *tokenRange) addCountReceipt(mayPrecedeRun, mayContinue bool) {
 	g, previous := r.group, r.receipt
 	receipt := &wire.Receipt{
 		Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
-		IsLowerBound: mayContinue || mayPrecedeRun && !g.client.config.ReportsPlayout,
+		IsLowerBound: mayContinue || r.isReasonUncertain || mayPrecedeRun && !g.client.config.ReportsPlayout,
 	}
 	if receipt.IsLowerBound && (!mayContinue || g.join == nil) {
 		receipt.Join = g.identifyLatestJoin()

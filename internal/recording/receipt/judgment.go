@@ -107,6 +107,8 @@ func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt)
 		phrase := "was not a member of the group at the start of the burst, and has reported nothing"
 		return finding{outcome: OutcomeNotMember, phrase: phrase}
 	case isAbsent:
+		// A join is lost if the handset and the servers that received its report crash before any store has it.
+		absence.phrase += " (unless a later report is missing)"
 		return absence
 	case e.isUnenrolled[delivery.Handset]:
 		return finding{outcome: OutcomeOffline, phrase: "had not enrolled a device"}

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
@@ -29,9 +31,20 @@ func TestHeardIsNotOfflineForAListenerWhoseJoinNoStoreHas(t *testing.T) {
 	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
 	press.ReleaseButton()
 	f.RunFor(time.Minute)
-	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
+	delivery := f.fetchDelivery(press.Token, listener.Name())
+	outcome := delivery.Outcome
+	assert.Regexp(t, "unless a later report is missing|may or may not have heard", delivery.Explanation)
 	require.Contains(t, []receipt.Outcome{receipt.OutcomeOffline, receipt.OutcomeUnknown}, outcome)
 	knownissue.ExpectFailure(t, "heard-5", func(t knownissue.T) { assert.Equal(t, receipt.OutcomeUnknown, outcome) })
+}
+
+func TestEventOfAnUnjoinedBurstSaysOtherGroupAfterHundredsOfJoins(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press, reason := f.reportUnjoinedBurst(5*time.Second, 260)
+	f.requireOutcome(f.members[1], press, receipt.OutcomeOtherGroup)
+	knownissue.ExpectFailure(t, "heard-6", func(t knownissue.T) {
+		assert.Equal(t, handset.Reason(recordingclient.ReasonOtherGroup), reason)
+	})
 }
 
 func TestDeviceCannotFetchAnEarlierBurstThatEveryServerDatedLate(t *testing.T) {

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -147,6 +149,48 @@ func TestBurstsAfterACloseAndTheSecondAfterACrashAreOffline(t *testing.T) {
 				f.requireOutcome(listener, first, receipt.OutcomeOffline)
 			}
 			f.requireOutcome(listener, second, receipt.OutcomeOffline)
+		})
+	}
+}
+
+// reportUnjoinedBurst stores a burst while members[1] has left the group. After delay, that member joins joinCount times,
+// and then asks for its missed bursts. The result has the reason of its event.
+func (f *recordingFixture) reportUnjoinedBurst(delay time.Duration, joinCount int) (*sim.Press, handset.Reason) {
+	talker, listener := f.members[0], f.members[1]
+	heard := f.storeBurst(talker)
+	f.RunFor(10 * time.Second)
+	var unjoined *sim.Press
+	for range joinCount {
+		listener.Call(func() { listener.Core.Leave(f.group.Name) })
+		if f.RunFor(500 * time.Millisecond); unjoined == nil {
+			f.RunFor(5 * time.Second)
+			unjoined = f.storeBurst(talker)
+			f.RunFor(delay)
+		}
+		listener.Call(func() { require.NoError(f.t, listener.Core.Join(f.group.Name)) })
+		f.RunFor(500 * time.Millisecond)
+	}
+	f.RunFor(10 * time.Second)
+	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
+	f.RunFor(5 * time.Minute) // The servers limit the rate of the joins' receipts, which precede the count.
+	events := f.listEvents(listener, handset.EventBurstMissed, unjoined.Token)
+	require.Len(f.t, events, 1)
+	return unjoined, events[0].Reason
+}
+
+func TestUnjoinedBurstWasInAnotherGroupAfterFurtherJoins(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay     time.Duration
+		joinCount int
+	}{
+		"many joins":                      {5 * time.Second, 20},
+		"no replica states the burst age": {200 * time.Second, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			press, reason := f.reportUnjoinedBurst(test.delay, test.joinCount)
+			assert.Equal(t, handset.Reason(recordingclient.ReasonOtherGroup), reason)
+			f.requireOutcome(f.members[1], press, receipt.OutcomeOtherGroup)
 		})
 	}
 }

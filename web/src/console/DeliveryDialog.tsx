@@ -10,7 +10,14 @@ import type { AdminApi } from "./admin_api";
 import type { Delivery } from "./api_types";
 
 /** From the worst to the best. */
-const CATEGORIES = ["did not hear it whole", "unknown", "replayed it", "heard it live", "talker"] as const;
+const CATEGORIES = [
+  "did not hear it whole",
+  "absent by their last report",
+  "unknown",
+  "replayed it",
+  "heard it live",
+  "talker",
+] as const;
 const CATEGORY_BY_OUTCOME: Record<string, (typeof CATEGORIES)[number]> = {
   unknown: "unknown",
   replayed: "replayed it",
@@ -74,8 +81,8 @@ export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo;
   );
 }
 
-function getCategory({ outcome }: Delivery) {
-  return CATEGORY_BY_OUTCOME[outcome] ?? "did not hear it whole";
+function getCategory({ outcome, since }: Delivery) {
+  return CATEGORY_BY_OUTCOME[outcome] ?? (since ? "absent by their last report" : "did not hear it whole");
 }
 
 function isHeard(delivery: Delivery): boolean {
