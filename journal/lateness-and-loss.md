@@ -145,3 +145,5 @@ without stalls it needs 0.774 datagrams per listener-frame.
 **The cost:** on ten further seeds of busy_stalls, with only this constant changed, refusals missed 2,376 pairs against 1,899 of 60,000, and lost frames 2,961 against 2,963.
 
 The three link models were reduced to 400 handsets. "After" includes this session's other changes up to then. Most remaining P4 gaps of `short` are 200 to 220 ms in both versions: a pause of 190 ms that ends in a stall of the listener.
+
+Open: `storm_stalls.json`, whose three servers stall for 60 ms, still misses more than dcdc0b6. Seeds 5101 and 5102 miss 1 and 18 pairs against 0 and 10, with 94 lost frames against 29 and no violation. That was not traced.
