@@ -5,11 +5,10 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 ## Open
 
 - **A page costs 2.6 times a UDP handset on `pages.json`, not 2** (3.2 in an earlier pair of runs). The server's own loop alone takes about as much as UDP handsets do in all.
-- **`pages.json` misses 0.04 to 0.15%, not 0.05%**, and had one violation of P3 in three runs: 390 ms of one listener's audio without a fault. It was not traced. No valid run refused a press for load,
-  but the cluster's did, so gateway-1 stays listed.
-- **Three runs each had one gap of 201 to 209 ms against the 200 of P4.** All were in the first five frames of a burst, about a second before a drain ended, which suggests one cause. It was not found.
-- **`target_small.json` misses 0.82% against 0.5%**, or 0.52% without the bursts of killed talkers. The emulated link drops a killed handset's packets in flight, which a network would deliver.
-  The largest other misses follow the pause of a server.
+- **`pages.json` misses 0.025 to 0.48%, not 0.05%.** Session 4 has the causes. The largest, at a server's crash, is inferred and not fixed.
+- **Single gaps of 201 to 237 ms break P4** in about half of the runs, within the window of the drain. In Session 4 each had one listener, and they were in the middle of their bursts.
+- **gateway-1**: a gateway does not pace the connections of standbys. Its test shows only that. No valid run of Session 4 on the quiet machine refused a press.
+- **`target_small.json` missed 0.82% against 0.5%** in Session 3, and has had no undisturbed run with the pages' changes of Session 4. A paused gateway still costs its pages about three frames.
 - **2% loss has one full run**, which missed 0.078%.
 - **One-core servers refuse presses at a third of their CPU time.** One run of Session 2. Suspect `nominalSocketRate` and the host's busy share.
 - **A page whose two gateways are in one site keeps them.** That happens after repeated failures, and the site's loss then costs about 350 ms.
@@ -19,6 +18,68 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 - **A page's talker ignores the replica that a grant names**, because its server chooses the path.
 - **Only the selected group steers a page**, so its gateway still watches the replicas of the scanned ones. The move has run with emulated pages only.
 - **No step was measured separately on a quiet machine**, in Session 3 or from the third of Session 2 on.
+
+## Session 4: where the misses are
+
+A temporary trace recorded each late frame at the talker's gateway, at the listener's, and at the page.
+
+### Frames expired 18 ms early per hop between sites
+
+A page may start a frame until an age of about 370 ms. In the trace that age had three modes, 10 ms apart at a site delay of 11 ms. `EstimateClockBias` takes a large
+spread of a new session's round trips for a queue, so after one late wake-up it counted most of the distance between two sites as a bias, for 30 s. That is the first third of `pages.json`,
+and the time after each restart. By calculation, one repair of a page's downlink ends at 290 to 330 ms.
+
+| Version, 400 pages on the links of `conversation.json` | Latest start of a first frame, ms |
+|---|---|
+| Before | 345 to 375; 35% below 360 |
+| No suspected bias between servers | 355 to 375; under 1% below 360 |
+
+With four pauses of a server among 300 pages, the misses fell from 3.4 to 2.5% (67 and 49 pairs, one run each on a busy host).
+
+The first version changed the transport for all servers. `delay_spikes`, `busy_stalls`, `storm_cellular` and `lte_trace` then had the same results as before, with seed 2. But two tests of a falling
+link limit failed with their seed; they failed with 6 of 12 seeds before and 2 of 12 after (capacity-1). So only servers with pages omit the bias.
+
+### Runs
+
+`pages.json` on 32 EPYC cores, alternately. The candidate is 337f9183 with the trace, whose cost is included. Times are medians in ms.
+
+| Code, seed | vCPU wait, s | Missed, % | Gaps against P4 | Press to ear | Release to grant | µs per listener-frame |
+|---|---|---|---|---|---|---|
+| b532a367, 5107 (invalid) | 82 | 12.2 | 361 | 358 | 561 | 25.9 |
+| b532a367, 5108 | 22 | 0.062 | 1 | 353 | 530 | 22.4 |
+| b532a367, 5109 | 0.5 | 0.012 | 0 | 351 | 508 | 21.1 |
+| Candidate, 5107 | 38 | 0.133 | 1 | 328 | 402 | 23.6 |
+| Candidate, 5108 | 0.4 | **0.48** | 0 | 320 | 394 | 20.3 |
+| Candidate, 5109 | 2.0 | 0.025 | 1 | 326 | 398 | 22.0 |
+
+**These runs show no gain in misses.** The candidate's 203 missed pairs were:
+
+| Cause | Pairs |
+|---|---|
+| Two bursts of seed 5108 lost two or three frames at the crash, for two thirds or more of their listeners | 143 |
+| Frames were late or lost for one or two listeners, mostly on the downlink | 31 |
+| The talker's uplink delayed frames by over 170 ms | 13 |
+| The listener or the talker changed its gateway | 10 |
+| Not classified | 6 |
+
+The talkers of those two bursts kept their gateways, and their frames arrived there in time. I infer that the replica had acknowledged a batch, and crashed while the copies for the other sites
+waited in its emulated delay. A UDP talker gives a substitute its last acknowledged batch too. `passUpstream` does not, and that is the next thing to try.
+
+An earlier series of an intermediate version met a contended host, with vCPU waits of 142 to 504 s. It missed 13, 52 and 15% of `pages.json` (seeds 5101, 5103, 5105; invalid), 2.4 and 4.0% of `conversation.json`
+with pages (5104, 5106), and 12% of `target_small.json` (5102), where one frame played after 400.5 ms. A first run of b532a367 on the development host was invalid too, with 90%.
+
+### Not built
+
+- **A faster failover from a paused gateway.** Frames reach the standby at an age of 290 ms, and the listener at 340 to 430. An earlier keepalive would gain about 20 ms for 7% more datagrams (calculated).
+- **A smaller margin for the frames' age.** The two estimates of a link's delay can err by 17 ms each, and overloaded runs have played frames at 395 to 412 ms.
+- **Less CPU time.** The profile is flat: system calls 32%, the delivery to pages 13%, the scheduler 8%. The copies at a burst's end and the ramp add 4% to the packets of `pages.json`.
+
+Session 3 blamed the emulated link for dropping a killed talker's packets. It keeps them, and in a run that killed 240 pages no burst was missed for that reason.
+
+### A partly played burst
+
+Listing a burst as missed closed its token, and so dropped its stored count. If the gateways then crashed with the report and the page was reloaded, `heard` said that it had reported or played nothing.
+The page now keeps such a count like that of a whole burst.
 
 ## Session 3: cost, reconnection and stalling hosts
 

@@ -10,7 +10,7 @@ Session 2.
 - **Groups with a fan-out server rarely gain on a bad link:** one unconfirmed listener of 130 keeps the timer (median 475 ms at 4% loss, simulated).
 - **A server that has reported serves no listener**, also not one whose own fan-out server crashes within the burst's last 200 ms.
   That listener loses the last batch. It needs a waiting request, and was not seen in the seeds.
-- A hold that moved between gateways, or whose frames a page copied to its standby, is not sealed.
+- A hold that moved between gateways, or whose frames a page copied to its standby, is not sealed within the next 1.1 s.
 - Listeners confirm whether or not anybody waits: 1.1 datagrams per listener and burst, of 127. A flag in the last batch could save
   about half, but `BatchFlags` has no free bit.
 

@@ -1,16 +1,48 @@
 # The page's playout
 
-Session 3.
+Sessions 3 and 4.
 
 ## Open
 
-- **Pages miss three of the conversation's four targets**: press to ear, release to grant and emergency to grant. "Where the time is" has the reasons.
+- **Pages miss three of the conversation's four targets**: press to ear, release to grant and emergency to grant. "Session 4" has the reasons.
 - **Nobody has listened to the result.** A burst's first frames are up to a third longer, and its last five or so a third shorter.
 - **The spread belongs to the page, not to a talker.** One talker on a lossy link lengthens the delay of the others for 10 s or more.
 - **A gateway of `dcdc0b6` does not declare a burst's end to the audio thread**, so on a local network its last frame follows a pause.
 - **The two jitter buffers share no test vectors.** Chromium and the emulation were compared by their figures.
 - **The headset button has run only with MPRIS on Linux.** A phone may suspend a silent page, since its media element plays only during a press.
   A Bluetooth headset in its call profile may send "hang up" instead of "pause".
+
+## Session 4: the waits
+
+A temporary trace timed each step with 400 pages on six servers and the links of `conversation.json`. These are medians in ms, before the changes.
+
+| From the press | Gateway | Controller | Commit | Gateway | Grant | Frame 0 arrives | Frame 1 arrives, and frame 0 plays |
+|---|---|---|---|---|---|---|---|
+| | 46 | 59 | 86 | 101 | 140 | 235 | 290 |
+
+| From the release | The end reaches the last page | Its last sample | Its gateway | Controller | Grant |
+|---|---|---|---|---|---|
+| | 113 | 185 | 239 | 256 | 316 |
+
+A quarter of the turnovers took 380 to 640 ms, and at 1% loss most did. The next talker waits for the slowest listener, so one unlucky page suffices.
+
+| Cause | Change | Gain |
+|---|---|---|
+| One copy to the standby, at any time, left the burst unsealed | The page seals unless another path has had a frame within 1.1 s | Together with the next two: the 80th percentile from 410 to 327 ms |
+| A standby that had listened briefly got no confirmation | The page confirms to every gateway that has sent frames within 1 s | |
+| A lost end or confirmation cost 120 ms | Both are sent in copies | |
+| A gateway near its capacity omitted its pages' reports | It always passes them on | With 700 pages on three busy servers, the median from 516 to 386 ms |
+| Frame 1 came with a batch of three | Pages ramp up to a load of 0.3, except in groups with fan-out servers | Press to ear from 290 to 265 ms |
+
+That workload, with seeds 5131 to 5133, alternately on three cores of a busy host. No run had a miss or a violation. An emergency has at most a few samples per run.
+
+| Version | Playout | Press to ear | Release to grant (p95) | Emergency | Server packets per listener-frame |
+|---|---|---|---|---|---|
+| b532a367 | 190 to 192 | 264 to 284 | 304 to 305 (488 to 579) | 424, 438 | 1.42 to 1.51 |
+| After | 189 to 190 | 249 to 256 | 301 to 304 (427 to 529) | 408 to 436 | 1.57 to 1.68 |
+
+In `pages.json`, release to grant fell from 508 to 398 ms; [browser-gateway.md](browser-gateway.md#runs) has the runs. A fifth of its turnovers still wait for the expiry.
+The ordinary turnover is unchanged: the page plays its last frames in 70 ms, and its messages wait for slots. Press to ear cannot reach 210 ms, since frame 0 arrives after 235.
 
 ## Problem
 
