@@ -26,7 +26,7 @@ A temporary trace recorded each late frame at the talker's gateway, at the liste
 ### Frames expired 18 ms early per hop between sites
 
 A page may start a frame until an age of about 370 ms. In the trace that age had three modes, 10 ms apart at a site delay of 11 ms. `EstimateClockBias` takes a large
-spread of a new session's round trips for a queue, so after one late wake-up it counted most of the distance between two sites as a bias, for 30 s. That is the first third of `pages.json`,
+spread of a new session's round trips for a queue, so after one late wake-up it counted most of the distance between two sites as a bias, for 30 s. That is nearly half of `pages.json`,
 and the time after each restart. By calculation, one repair of a page's downlink ends at 290 to 330 ms.
 
 | Version, 400 pages on the links of `conversation.json` | Latest start of a first frame, ms |
