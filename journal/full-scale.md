@@ -323,3 +323,8 @@ A first attempt had one generator loop per host. Four hosts then played almost n
 | Groups in handoff, at most | **21%** | 10% | **27%** | 10% |
 
 The misses follow the generators' lag, not the version. **The isolation is a regression**: it makes the handsets send twice as much as at the release.
+
+## Session 4: the audit's runs
+
+Two questions need separate machines. Does `storm.json` keep its promises at 4748f21e, on hosts of the size that once carried it? And does the cheaper return of a site
+([mass-return](mass-return.md)) change `target.json`, which one machine cannot run?
