@@ -120,6 +120,12 @@ next cut, and a drain never ended.
 `recovery.pml` has that step, and fails if a replica takes it before its recovery (`WITHOUT_RECOVERED_SURVIVOR`). A voter that lacks its replica, or cannot recover it, no longer
 offers the group. On real processes the group was ready 12 s after the erasure, which was the first look; it served a cut, and the drain took 9 s. Seeds 7,011,000,000 to 7,011,000,199 pass.
 
+**"Only the trigger" was wrong: it gave two holders.** The model lets only replica 0 rebuild, so it cannot show that both do. The review delayed a learner's absence by about
+250 ms, until after its promotion. The first voter rebuilt the range and restarted, after which its own absence said "never run", and the intact second voter rebuilt it too.
+After a partition between them both granted, in 10 of 40 seeds. An absence now counts only from another process than the one that was assigned the replica, and not from a server
+that has replaced it; none of the 40 seeds rebuilds. No test reaches the second condition, and the model still has one rebuilder. The new rule also covers a disk from
+before a rebuild, which had left the group without a majority while both servers were ready.
+
 ## Session 4: a page that reaches both sides (fallback-2)
 
 The first expected failure passed: the console heard the group through its standby. Observing it for 30 s showed a worse symptom. Only the cut-off gateway had joined the fallback group, so the page

@@ -369,3 +369,39 @@ and five lost a case or were removed with their mechanism. No seed or timeout be
 - The mixer's test of a mobile link required a first burst without a gap. It now expects pauses there, and only the second must have none (78894a35).
 - The mixer's gap after an underrun may be 180 ms instead of 160.
 - `TestPagesOfOneGatewayGetFramesOnlyWhileTheyAreMembers` has 150 frames and three listeners, where its predecessor had 450 and four.
+
+## Session 4
+
+A model that wrote none of the changes after `b532a367` reviewed them.
+
+### Open
+
+- An offline press that is granted within 200 ms of its tone drops those frames without a notice, like any message that short. None goes out live or twice.
+- Speech that leaves a fallback group goes to the selected group. If the account may not talk there, it is discarded and reported.
+- The tests of gateway-1 and surge-3 assert the presumed mechanism (postponed standbys, processor time), not the refusals and losses of their rows.
+- The seeds-1 test covers one of that row's four scenarios, and accepts any failure of it. Its cause is probably capacity-1.
+
+### Attempts at a counterexample
+
+| Change | Method | Result |
+|---|---|---|
+| 725ccceb, the rebuild of a range of two | Delayed datagrams, a restart and a partition | **Two holders**, and no majority after a disk of an earlier generation. [Both fixed](fallback-groups.md#session-4-an-erased-disk-in-a-site-of-two-servers) |
+| The same | 1,000 seeds of erasures, old disks of one server, reboots and pauses under presses, before and after the fix | No violation of P1 and no repeated token. The checker reports P2 and P3, mostly for the outages of a group that needs both servers; those were not traced singly |
+| The same, with old disks on both servers | 500 seeds | 18 repeat a token, each with two old disks, which the guarantees exclude |
+| 2c4df7ea, the withheld grant | 1,500 seeds of two emergencies in a turnover, with cancellations and six faults of the controller | No violation. Without the record of a transmission, 60 seeds and four existing tests fail |
+| 818369b8 and 2b3e776c, seals and confirmations | Reading | Every frame outside the target's hold postpones the seal beyond its lifetime |
+| 9f205c4f, 6e54e4d8, d7b8b677, 69f49798, baad23d1, 43b1f0f5 | Reading | No counterexample |
+| 2bcd4c85 | Reading, beside dcdc0b6 | That release ignores the new byte, and its handsets already give up a session after the same 22 s |
+
+### Changed tests
+
+| Test | Finding | Result |
+|---|---|---|
+| Four deadline scenarios (784b24f0) | Seed 1 could lose 20 frames or send 34 NACKs, and two lost their limits for gaps | Seed 1 has its former assertions again, beside the 15 seeds |
+| joint-2, seeds-17 | Ordinary tests now. The first writes to every range | Stricter |
+| The checker's set of affected handsets; the helpers of the lease and rollback tests | The same rules and limits | As strict |
+| capacity-2 (10cbc197) | More stalls in a new expected failure, whose control without stalls passes | Accepted |
+| The upgrade | One planned restart became a crash, and a second crash was added. The audit omits only the pages' new group | Accepted |
+
+With the named cause removed, the expected failures of media-1, repair-1, handshake-1, seeds-12 and surge-4 no longer fail. capacity-2, loss-1 and pause-1 have such a control
+as a test. The others were read. seeds-13 uses 55% of loss, where its row names 40%. Every row of `docs/known-issues.md` has an ID and a test.

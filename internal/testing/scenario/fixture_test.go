@@ -54,7 +54,8 @@ const medianSeedCount = 15
 func computeMedian(values []int) int { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 // requireRareLossAtDeadline is for a scenario whose frames arrive just before their deadline, so that jitter decides about
-// some. Every seed must keep the promises and lose at most one batch at five listeners, and most seeds must lose nothing.
+// some. Every seed must keep the promises and lose at most one batch at five listeners, and most seeds, including seed 1,
+// must lose nothing.
 func requireRareLossAtDeadline(t *testing.T, runScenario func(t *testing.T, seed uint64) *checker.Report) {
 	const maxLostFrames = 20
 	lostCounts := measureSeeds(t, medianSeedCount, func(t *testing.T, seed uint64) int {
@@ -62,6 +63,9 @@ func requireRareLossAtDeadline(t *testing.T, runScenario func(t *testing.T, seed
 		require.Zero(t, report.CountViolations(), report.FormatSummary())
 		require.Positive(t, report.ExpectedFrames)
 		require.LessOrEqual(t, int(report.LostFrames), maxLostFrames, report.FormatSummary())
+		if seed == 1 {
+			requireNoLoss(t, report)
+		}
 		return int(report.LostFrames)
 	})
 	require.Zero(t, computeMedian(lostCounts), lostCounts)
@@ -163,9 +167,14 @@ func (f *fixture) requirePromises() *checker.Report {
 func (f *fixture) requireEveryFrame() *checker.Report {
 	f.t.Helper()
 	report := f.requirePromises()
-	require.Positive(f.t, report.ExpectedFrames)
-	require.Zero(f.t, report.LostFrames, report.FormatSummary())
-	require.LessOrEqual(f.t, report.MaxGap.Planned, 60.0)
-	require.LessOrEqual(f.t, report.MaxGap.Failure, 200.0)
+	requireNoLoss(f.t, report)
 	return report
+}
+
+func requireNoLoss(t *testing.T, report *checker.Report) {
+	t.Helper()
+	require.Positive(t, report.ExpectedFrames)
+	require.Zero(t, report.LostFrames, report.FormatSummary())
+	require.LessOrEqual(t, report.MaxGap.Planned, 60.0)
+	require.LessOrEqual(t, report.MaxGap.Failure, 200.0)
 }

@@ -16,7 +16,7 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	for _, counts := range measureSeeds(t, medianSeedCount, countNacksDuringOutage) {
 		totalCounts, otherCounts = append(totalCounts, counts.total), append(otherCounts, counts.atOtherReplicas...)
 	}
-	require.LessOrEqual(t, computeMedian(totalCounts), 28, "2.5 kB of NACKs take 25 ms on a slow cellular uplink")
+	require.LessOrEqual(t, max(totalCounts[0], computeMedian(totalCounts)), 28, "2.5 kB of NACKs take 25 ms on a slow cellular uplink")
 	require.LessOrEqual(t, slices.Max(totalCounts), 34, "3 kB")
 	expectTooFewNacksAtOtherReplicas(t, otherCounts)
 }
