@@ -9,7 +9,7 @@ Session 2.
   The page takes floors, presses and receipts through one primary gateway, and would need a second for that group. A Go dispatcher has the group.
 - The range of a site that has lost all of its servers is never rebuilt, so nobody can prove access to its recordings, or say who heard them (fallback-3).
   Any server could rebuild it after the removals, as one that grants nothing. That was not built.
-- If one of a site's two servers loses its disk and the other restarts, the group needs `fallback recover`, and a drain of either waits for that. Readiness does not show it.
+- If one of a site's two servers loses its disk, the group needs `fallback recover`, and a drain of either waits for that. Readiness does not show it (fallback-4).
 - When a rebooted second site returns, some handsets can leave the fallback, enter it again and leave it within 1 s (43 of 300 in one run).
 - Calls of one SIP account share its only press in the group. One is refused as `queue_full` while another talks, also for an emergency, whose alarm does not wait.
 - A single group without a majority starts no fallback, nor do servers that cannot vote while every site answers.
@@ -115,16 +115,21 @@ next cut, and a drain never ended.
 |---|---|
 | Document `fallback recover` | Nothing tells the operator before the cut |
 | Run that command's survey automatically | An old disk and an empty one, cut off from the present voters, would pass it |
-| **The other voter begins a new generation, once it has recovered** | Chosen. It is in every quorum, so it has every committed entry, and the old generation can commit no more. The peer's absence is only the trigger |
+| **The other voter begins a new generation, once it has recovered** | Chosen, and later removed (below). It is in every quorum, so it has every committed entry, and the old generation can commit no more. The peer's absence is only the trigger |
 
-`recovery.pml` has that step, and fails if a replica takes it before its recovery (`WITHOUT_RECOVERED_SURVIVOR`). A voter that lacks its replica, or cannot recover it, no longer
+`recovery.pml` had that step, and failed if a replica took it before its recovery (`WITHOUT_RECOVERED_SURVIVOR`). A voter that lacks its replica, or cannot recover it, no longer
 offers the group. On real processes the group was ready 12 s after the erasure, which was the first look; it served a cut, and the drain took 9 s. Seeds 7,011,000,000 to 7,011,000,199 pass.
 
 **"Only the trigger" was wrong: it gave two holders.** The model lets only replica 0 rebuild, so it cannot show that both do. The review delayed a learner's absence by about
 250 ms, until after its promotion. The first voter rebuilt the range and restarted, after which its own absence said "never run", and the intact second voter rebuilt it too.
 After a partition between them both granted, in 10 of 40 seeds. An absence now counts only from another process than the one that was assigned the replica, and not from a server
-that has replaced it; none of the 40 seeds rebuilds. No test reaches the second condition, and the model still has one rebuilder. The new rule also covers a disk from
-before a rebuild, which had left the group without a majority while both servers were ready.
+that has replaced it; none of the 40 seeds rebuilt (3dba0d19).
+
+**The rebuild was then removed, and the case is open as fallback-4.** A model with both voters (`spec/rebuild.pml` in the commit "Model the trigger of a fallback group's rebuild")
+found a further execution. B starts on an empty disk, and its absence is delayed. B restarts on a copy of its disk and recovers. A gets the absence, rebuilds and grants, and then
+restarts on an old copy, after which the old generation grants again. It needs no two old disks at once, but lost gossip. It was not run in the simulator.
+If an absence cannot outlast its sender's process, the model has no violation in 6.1 million states. So a next attempt should end the sessions of an earlier process, and must also
+check the model's forced recovery, which gave a counterexample with the same delayed absence. `recovery.pml` no longer has the step. A voter without its replica still offers no group.
 
 ## Session 4: a page that reaches both sides (fallback-2)
 

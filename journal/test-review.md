@@ -385,7 +385,7 @@ A model that wrote none of the changes after `b532a367` reviewed them.
 
 | Change | Method | Result |
 |---|---|---|
-| 725ccceb, the rebuild of a range of two | Delayed datagrams, a restart and a partition | **Two holders**, and no majority after a disk of an earlier generation. [Both fixed](fallback-groups.md#session-4-an-erased-disk-in-a-site-of-two-servers) |
+| 725ccceb, the rebuild of a range of two | Delayed datagrams, a restart and a partition | **Two holders.** After the fix a model found a further execution, so [the rebuild was removed](fallback-groups.md#session-4-an-erased-disk-in-a-site-of-two-servers) (fallback-4) |
 | The same | 1,000 seeds of erasures, old disks of one server, reboots and pauses under presses, before and after the fix | No violation of P1 and no repeated token. The checker reports P2 and P3, mostly for the outages of a group that needs both servers; those were not traced singly |
 | The same, with old disks on both servers | 500 seeds | 18 repeat a token, each with two old disks, which the guarantees exclude |
 | 2c4df7ea, the withheld grant | 1,500 seeds of two emergencies in a turnover, with cancellations and six faults of the controller | No violation. Without the record of a transmission, 60 seeds and four existing tests fail |
@@ -398,6 +398,7 @@ A model that wrote none of the changes after `b532a367` reviewed them.
 | Test | Finding | Result |
 |---|---|---|
 | Four deadline scenarios (784b24f0) | Seed 1 could lose 20 frames or send 34 NACKs, and two lost their limits for gaps | Seed 1 has its former assertions again, beside the 15 seeds |
+| The rebuild after an erased disk | It is the expected failure fallback-4 now, and requires that `fallback recover` restores the service | Follows the removal |
 | joint-2, seeds-17 | Ordinary tests now. The first writes to every range | Stricter |
 | The checker's set of affected handsets; the helpers of the lease and rollback tests | The same rules and limits | As strict |
 | capacity-2 (10cbc197) | More stalls in a new expected failure, whose control without stalls passes | Accepted |

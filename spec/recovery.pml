@@ -9,9 +9,6 @@
  * so no failure detector is trusted. Other membership changes, and the empty disk that needs one, are
  * left to the simulator. marker.pml shows when a reboot counts as a crash.
  *
- * With WITH_REINSTATEMENT, one of two voters may also end the generation at any time, to begin another alone. It must
- * have every committed entry, and the old generation must commit no further one.
- *
  * Checked (P1, P2): a term has one leader, and no committed entry is lost or replaced. These make
  * the log the register that lease.pml assumes.
  * Each WITHOUT_* macro removes one rule, and must make an assertion fail.
@@ -31,17 +28,13 @@
 #endif
 #define CHANGE_FLAG 8
 
-#if defined(WITH_REINSTATEMENT) || defined(WITHOUT_RECOVERED_SURVIVOR)
-#define HAS_REBUILD
-#endif
-
 /* Executions with changes need a longer log, and so have only one restart, of replica 0. */
 #if defined(WITH_SUSPENSION) || defined(WITH_SUSPENSION_OF_OLD_DISK) || \
     defined(WITHOUT_JOINT_CONFIGURATION) || defined(WITHOUT_COMMITTED_SUSPENSION)
 #define FIRST_PHASE THREE_VOTERS
 #define LAST_PHASE TWO_VOTERS
 #elif defined(WITH_REINSTATEMENT) || defined(WITH_REINSTATEMENT_OF_OLD_DISK) || \
-    defined(WITHOUT_NEWEST_CONFIGURATION) || defined(WITHOUT_REINSTATED_WITNESS) || defined(HAS_REBUILD)
+    defined(WITHOUT_NEWEST_CONFIGURATION) || defined(WITHOUT_REINSTATED_WITNESS)
 #define FIRST_PHASE TWO_VOTERS
 #define LAST_PHASE (TWO_VOTERS + 2)
 #else
@@ -92,7 +85,6 @@ bool has_spare_disk;
 Replica replicas[3];
 byte recorded_lineage[3];    /* replica 0's lineage, as each peer has recorded it */
 byte restart_count;
-bool is_rebuilt;             /* replica 0 has left this generation */
 
 /* History variables. */
 byte committed_entries[MAX_LENGTH];
@@ -217,7 +209,7 @@ inline replicate_entry() {
   do
   :: index > 0 ->
      index--;
-     assert(commit_terms[index] == 0 && !is_rebuilt || committed_entries[index] == disks[self].entries[index]);
+     assert(commit_terms[index] == 0 || committed_entries[index] == disks[self].entries[index]);
      committed_entries[index] = disks[self].entries[index];
      commit_terms[index] = (commit_terms[index] == 0 -> disks[self].term : commit_terms[index])
   :: else -> break
@@ -253,26 +245,7 @@ inline finish_recovery() {
   replicas[self].witnesses = 0
 }
 
-#define may_restart (restart_count < MAX_RESTARTS && (self == 0 || !HAS_CHANGES) && !is_rebuilt)
-
-#ifdef WITHOUT_RECOVERED_SURVIVOR
-#define has_recovered true
-#else
-#define has_recovered (replicas[0].role != RECOVERING && may_vote(0, 0))
-#endif
-
-#ifdef HAS_REBUILD
-proctype rebuild_range() {
-  byte index;
-  d_step {
-    has_recovered && disks[0].phase == TWO_VOTERS ->
-    for (index : 0 .. MAX_LENGTH - 1) {
-      assert(commit_terms[index] == 0 || disks[0].entries[index] == committed_entries[index])
-    };
-    is_rebuilt = true; replicas[0].role = RECOVERING
-  }
-}
-#endif
+#define may_restart (restart_count < MAX_RESTARTS && (self == 0 || !HAS_CHANGES))
 
 proctype run_replica(byte self) {
   do
@@ -294,7 +267,7 @@ proctype run_replica(byte self) {
        may_restart -> restart_replica();
        disks[self].is_continuous = false; disks[self].lineage = (self == 0 -> restart_count : 0)
      }
-  :: d_step { replicas[self].role == RECOVERING && !is_rebuilt && has_enough_witnesses -> finish_recovery() }
+  :: d_step { replicas[self].role == RECOVERING && has_enough_witnesses -> finish_recovery() }
   od
 }
 
@@ -310,9 +283,7 @@ proctype run_link(byte self; byte peer) {
        replicas[self].role == LEADER && replicas[peer].role != RECOVERING &&
        disks[peer].term <= disks[self].term && disks[self].length > 0 -> replicate_entry()
      }
-  :: d_step {
-       replicas[self].role == RECOVERING && !is_rebuilt && !(replicas[self].witnesses & (1 << peer)) -> receive_report()
-     }
+  :: d_step { replicas[self].role == RECOVERING && !(replicas[self].witnesses & (1 << peer)) -> receive_report() }
   od
 }
 
@@ -355,9 +326,6 @@ init {
 #if FIRST_PHASE == TWO_VOTERS
     store_suspension(1); store_suspension(2 - SUSPENDED);
     committed_entries[0] = CHANGE_FLAG; committed_entries[1] = CHANGE_FLAG; commit_terms[0] = 1; commit_terms[1] = 1;
-#endif
-#ifdef HAS_REBUILD
-    run rebuild_range();
 #endif
     run run_replica(0); run run_replica(1); run run_replica(2); run replace_disk(0);
     run run_link(0, 1); run run_link(0, 2); run run_link(1, 0); run run_link(1, 2); run run_link(2, 0); run run_link(2, 1)

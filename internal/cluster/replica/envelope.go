@@ -131,7 +131,6 @@ func (r *Range) dispatchEnvelope(sender member, envelope *wire.RangeEnvelope) {
 		r.handleFollowerAbsence(sender.id, body.Absence)
 		r.forgetLeader(sender.id)
 		r.handleRecoveryAbsence(sender.id, body.Absence)
-		r.handlePinnedPeerAbsence(sender.id, body.Absence)
 	case *wire.RangeEnvelope_RecoveryQuery:
 		r.handleRecoveryQuery(sender, body.RecoveryQuery)
 	case *wire.RangeEnvelope_RecoveryAnswer:

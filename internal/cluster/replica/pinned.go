@@ -157,36 +157,6 @@ func (h *Host) beginGeneration(rangeID wire.RangeID, done func(error)) uint64 {
 	return generation
 }
 
-// handlePinnedPeerAbsence rebuilds the range of a site if the other of its two voters has lost its replica. Both must
-// never rebuild it. So it ignores the process that was assigned the replica, whose absence may precede the creation,
-// and a server that has replaced the replica.
-func (r *Range) handlePinnedPeerAbsence(senderID uint64, absence *wire.RangeAbsence) {
-	sender, _ := r.configuration.findMember(senderID)
-	if !r.id.IsPinned() || r.id.IsPinnedToServer() || absence.BootId == sender.bootID || absence.IsRemoved {
-		return
-	}
-	h := r.host
-	h.deferCall(func() {
-		if h.GetRange(r.id) != r || !r.isOnlyPeerOf(senderID) {
-			return
-		}
-		h.beginGeneration(r.id, func(err error) {
-			if err != nil {
-				h.env.Logger.Error("cannot rebuild the fallback group of this site", "error", err)
-			}
-		})
-	})
-}
-
-// isOnlyPeerOf reports whether this replica and peerID are certainly the only voters. This replica then has every
-// committed entry, and no quorum exists without it, whatever became of the other (spec/recovery.pml).
-func (r *Range) isOnlyPeerOf(peerID uint64) bool {
-	isComplete := r.recovery == nil && r.mayVoteForSelf() && r.applied.index >= r.hardState.Commit
-	voters, _ := r.configuration.listVoterIDs()
-	return isComplete && !r.configuration.isJoint() &&
-		slices.Equal(voters, []uint64{min(r.replicaID, peerID), max(r.replicaID, peerID)})
-}
-
 // isSoleVoter reports whether no peer can tell this replica what its disk has lost.
 func (c configuration) isSoleVoter(replicaID uint64) bool {
 	voters := c.listVoters()

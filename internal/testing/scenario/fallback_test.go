@@ -14,7 +14,6 @@ import (
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -408,77 +407,6 @@ func TestRecoveryOfAFallbackGroupNeedsEveryServerOfItsSite(t *testing.T) {
 	f.waitForPlacement()
 	f.cutOffSite()
 	require.Greater(t, f.requireBurst(time.Second).Token, first.Token)
-}
-
-func TestIntactServerOfTwoRebuildsTheFallbackGroupAfterAnErasedDisk(t *testing.T) {
-	for wipedIndex := range 2 {
-		t.Run(fmt.Sprint("server ", wipedIndex), func(t *testing.T) {
-			f := startFallbackFixture(t, sim.Config{ServerCount: 6, RangeCount: 16, HasFallbackGroups: true})
-			cut, wiped := f.cutOffSite(), f.ListSiteServers(0)[wipedIndex]
-			held := f.crews[1].PressButton(f.fallback, sim.PressConfig{Duration: 3 * time.Second})
-			f.requireWithin(time.Second, held.IsGranted)
-			f.InjectServerFault(workload.ActionWipe, wiped).End()
-			f.RunFor(fallbackTimeout)
-			require.Greater(t, f.requireBurst(newGenerationTimeout-fallbackTimeout).Token, held.Token)
-			cut.End()
-			f.requireWithin(time.Minute, f.AreServersReady)
-
-			f.InjectServerFault(workload.ActionWipe, wiped).End()
-			f.RunFor(20 * time.Second)
-			f.requireWithin(time.Minute, f.DrainServer(wiped).IsEnded)
-		})
-	}
-}
-
-// getGeneration returns that of the server's replica of the fallback group, or zero if it has none.
-func (f *fallbackFixture) getGeneration(server *sim.Server) uint64 {
-	if local := server.Node.Host.GetRange(f.GetRangeID(f.fallback)); local != nil {
-		return local.Generation()
-	}
-	return 0
-}
-
-// A learner reports its absence until it has a snapshot. If such a report caused a rebuild after the promotion, the
-// other voter would rebuild the range too, and each would grant alone.
-func TestDelayedAbsenceOfALearnerCausesNoRebuild(t *testing.T) {
-	runSeeds(t, 8, func(t *testing.T, seed uint64) {
-		f := startFallbackFixture(t, sim.Config{Seed: seed, ServerCount: 6, RangeCount: 8, HasFallbackGroups: true})
-		intact, wiped := f.ListSiteServers(0)[seed%2], f.ListSiteServers(0)[1-seed%2]
-		f.cutOffSite()
-		initialGeneration := f.getGeneration(intact)
-		f.InjectServerFault(workload.ActionWipe, wiped).End()
-		f.requireWithin(20*time.Second, func() bool { return f.getGeneration(intact) > initialGeneration })
-		generation := f.getGeneration(intact)
-		var delayedDatagrams [][]byte
-		f.Filter = func(packet simnet.Packet) bool {
-			isDelayed := packet.Source == wiped.Host && packet.Destination == intact.Host &&
-				f.getGeneration(wiped) == 0 && f.Random().IntN(2) == 0
-			if isDelayed {
-				delayedDatagrams = append(delayedDatagrams, slices.Clone(packet.Datagram))
-			}
-			return !isDelayed
-		}
-		f.requireWithin(30*time.Second, func() bool { return f.getGeneration(wiped) == generation })
-		f.waitForPlacement()
-		f.RunFor(100 * time.Millisecond)
-		for _, datagram := range delayedDatagrams {
-			f.Inject(wiped.Address(), intact.Address(), datagram, 0)
-		}
-		f.RunFor(time.Second)
-		require.Equal(t, generation, f.getGeneration(intact))
-	})
-}
-
-func TestIntactServerOfTwoRebuildsTheFallbackGroupAfterADiskFromAnEarlierGeneration(t *testing.T) {
-	runSeeds(t, 2, func(t *testing.T, seed uint64) {
-		f := startFallbackFixture(t, sim.Config{Seed: seed, ServerCount: 6, RangeCount: 8, HasFallbackGroups: true})
-		for _, action := range []workload.Action{workload.ActionWipe, workload.ActionRollback} {
-			f.InjectServerFault(action, f.ListSiteServers(0)[seed%2]).End()
-			f.RunFor(30 * time.Second)
-		}
-		f.cutOffSite()
-		f.requireBurst(time.Second)
-	})
 }
 
 func TestRebootedServerOfTwoLeavesTheRebuildToTheOperator(t *testing.T) {
