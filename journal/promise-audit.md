@@ -19,7 +19,8 @@ Probes record late timers on each core, slow fsync calls, and threads that wait 
 | `weak_server` | The same with a broadcast group, and one limited link | A surge |
 
 At aef17a1b, all five scenarios together took 629 s on five cores, with 44 faults, 4,216 presses of Go handsets, 1.96 million played frames
-and 3,122 recordings. No rule was violated, and each detected its doctored record. Their links are too fast for capacity-3.
+and 3,122 recordings. No rule was violated, and each detected its doctored record. A second run, at 4748f21e with another seed, had the same result.
+Their links are too fast for capacity-3.
 
 ### Open
 
