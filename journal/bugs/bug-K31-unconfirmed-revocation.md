@@ -1,6 +1,6 @@
 # K31: a revocation succeeded while a partition kept it from a group
 
-- **Found by** the project's own [analysis](revocation-stamps.md).
+- **Found by** the project's own [analysis](../revocation-stamps.md).
 - **Symptom:** the handset went on talking in a group whose majority was separated from range 0's.
 - **Cause:** success meant only that range 0 had stored the revocation.
 - **Fix:** `revoke` and `delete` succeed only when a majority of every range has confirmed the list. Otherwise they fail after 3 s, and say that the

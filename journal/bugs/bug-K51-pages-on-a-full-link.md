@@ -1,6 +1,6 @@
 # K51: with pages, a falling link limit ends holds (open)
 
-- **Found by:** The project's own benchmark ([gateway](browser-gateway.md)).
+- **Found by:** The project's own benchmark ([gateway](../browser-gateway.md)).
 - **Symptom:** 200 emulated pages on three servers sent about 10,000 packets per second over loopback, without a violation.
   After `tbf` had limited that to 5,000, no frame arrived for the remaining 14 s, and holds expired.
 - **Cause:** Retries keep the link full. Between the 12th and the 17th second, UDP rose from 2,100 to 3,800 datagrams per second,

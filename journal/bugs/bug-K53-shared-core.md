@@ -32,4 +32,4 @@ Every real run, with a tracing copy of the script. Most ran two at a time on a b
 - **Tests.** `TestBusyLoopOutranksOtherThreadsOnlyWithoutANeighbor`, `TestSharedCoreKeepsMoreSlackAndFollowsASlowdownSooner`, `TestSelectWaitsLongerWhileBothPeersAreLoaded`.
   `TestMassConnectionToSlowProcessorsCostsOnlyNewPresses` passed with 40 seeds, so it is no longer expected to fail with some.
 - **Cost.** Those servers grant 1,050 to 1,670 presses, against up to 1,850 without the reserve, and 550 to 700 before. A one-core server without `RLIMIT_NICE` no longer
-  outranks its collector; see [admission-budget.md](admission-budget.md#collections) for that gain. A talker leaves a failed server 160 ms later if the servers are loaded.
+  outranks its collector; see [admission-budget.md](../admission-budget.md#collections) for that gain. A talker leaves a failed server 160 ms later if the servers are loaded.

@@ -5,7 +5,7 @@ Known from the release's own runs, and from an independent tester (a model), are
 
 - **Cause.** A server noticed its link's queue only after it had overflowed. Repairs, probes and second paths for frames that were merely late then kept it full.
 - **Fix.** It estimates the queue at every datagram, lets batches share datagrams, and tells talkers and listeners. Notices and a stopping server's redirects yield.
-  [link-backlog.md](link-backlog.md) has each step. Nothing changes on a link without a known limit.
+  [link-backlog.md](../link-backlog.md) has each step. Nothing changes on a link without a known limit.
 - **Tests.** `link_backlog_test.go` in `internal/testing/scenario`.
 - **Cost.** During a backlog, frames arrive up to about 110 ms later, repair is weaker, a message between servers waits up to 20 ms, and a talker leaves a failed server after 500 ms.
   A surge with 1% loss lost 29 and 34 listener-frames, against a mean of 12. Batches and their acknowledgements have a new flag, which protocol version 2 ignores.

@@ -1,6 +1,6 @@
 # K66: closing a very large incident stalled servers and filled its range (partly fixed)
 
-- **Found by** the project's own [measurements](background-administration.md).
+- **Found by** the project's own [measurements](../background-administration.md).
 - **Symptom:** 15 closed incidents of 40,000 members under one name made a snapshot of 42 MB, so `backup` would fail until they expired.
 - **Cause:** closing encoded and decoded the group with each member's selection, which nothing reads afterwards, and then updated the
   history of the discarded original.

@@ -1,6 +1,6 @@
 # K93: gaps above 200 ms with 5% loss (partly open)
 
-- **Found by** the project's own [upgrade runs](upgrade.md): 148 pauses among 832,115 played frames, with either release.
+- **Found by** the project's own [upgrade runs](../upgrade.md): 148 pauses among 832,115 played frames, with either release.
 - **Cause.** On a busy host, servers say that they are near their capacity. A listener then sent its first NACK only in the final phase, about 260 ms after a frame was overdue,
   unless a later batch proved the loss. None follows a burst's last batches. Traces of real handsets showed this wait before five of six gaps.
 - **Why the simulator differed.** Its servers have unlimited capacity by default: 27,200 bursts had gaps of at most 190 ms. With that flag forced, 12 of 12 seeds had 275 to 300 ms.

@@ -1,6 +1,6 @@
 # K97: after its registrar's crash, a handset learned of an incident up to 25 s late
 
-- **Found by** the project's own [measurements](incident-delivery.md).
+- **Found by** the project's own [measurements](../incident-delivery.md).
 - **Causes:** a handset without a group has no other session, so only its refresh noticed the crash. In a large ring, the other servers of a
   listener have no link to its registrar, and did not notice it either.
 - **Fix:** a handset that uses no other server refreshes every 4 s instead of 15 s. A server that sees a peer fail tells its gossip

@@ -7,7 +7,7 @@ Each ran once on real processes on loopback, at `e5d3472` or with the fixes that
 | operator-49, `heard` | Three servers, one on `f440436`: backup, removal, burst, `restore --overwrite` | [Fixed](bug-operator-49-heard-in-an-upgrade.md) |
 | operator-49, certificate | Ten Go handsets were revoked, enrolled again and talked at once. Then 20 SIP calls of such an account. Both with and without a cut-off server | Only SIP with the partition failed. [Fixed](bug-operator-49-new-certificate-revoked.md) |
 | K4, and three alarms that opened again | Three servers and three alarms. One server was cut off and then wiped. `alarm acknowledge` went through it before the cut, through it during the cut, or through another | **Open.** All three reopen in the second case, and none in the others. No rule can confirm on a cut-off server and survive the loss of its only disk. Refusing instead was not built: a dispatcher who reaches only that server could then answer no alarm. `TestAcknowledgementSurvivesTheLossOfACutOffServer` is expected to fail |
-| K12 | `test/upgrade/run.sh` from `f440436`: without loss, with 5% (the rule of [upgrade.md](upgrade.md)), and with 5% and a load of 240 s | No `upload_refused` beside 1,001, 996 and 1,839 stored bursts. `69fb68a` was not tried |
+| K12 | `test/upgrade/run.sh` from `f440436`: without loss, with 5% (the rule of [upgrade.md](../upgrade.md)), and with 5% and a load of 240 s | No `upload_refused` beside 1,001, 996 and 1,839 stored bursts. `69fb68a` was not tried |
 | K19, K21 | The same | No wrong answer among 11,173 and 20,064 of the first and third run. The second had 117 P7 violations: its restarts outlasted the load, so final reads got `connection refused`; one earlier read timed out. Both reports concern `e83e423`, which was not tried |
 | K93 | The same | **Open,** no fix tried. Without loss no violation, and gaps up to 46 ms. With loss 75 and 144 gaps above 200 ms, up to 287 ms, of which 2 and 16 outside the restarts. Also 3 and 1 losses of up to 80 ms, and 1 and 2 `overloaded`. The host's share was not separated |
 | K86 | Two Chromium pages on their group's controller, which was paused for 200 frames; three times | 0, 1 and 0 of about 462 frames lost; 210, 70 and 120 ms of silence |

@@ -6,7 +6,7 @@ Found by the simulator, and not shown on real processes. These are the traces. T
 
 - **Symptom.** `removed_talker`: a grant at 13.7 s, after a revocation that was confirmed at 9.6 s. Nobody heard the burst, and the next talker was queued behind it.
 - **Cause.** server-0 received nothing from its peers, so it missed the revocation and kept the session. It could still send, and forwarded the request
-  through server-3 to the leader. `checkPermission` checks membership but not revocation, and the [stamp](revocation-stamps.md) stops only an older receiver.
+  through server-3 to the leader. `checkPermission` checks membership but not revocation, and the [stamp](../revocation-stamps.md) stops only an older receiver.
   Unlike in K31, the revocation reported success.
 - **Test.** `TestRequestForwardedForARevokedHandsetPreemptsNobody`: the revoked handset's emergency ends another's hold in 40 of 40 seeds, and in 0 without the isolation.
 - **Suggested fix.** Forward the certificate's issue time with the request, and let the leader call `Authorize`. The name alone would also refuse a replacement device.
