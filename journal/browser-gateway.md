@@ -5,8 +5,8 @@ Session 2 made the gateway a fan-out server. The sections from "Problem" on desc
 ## Open
 
 - **A page costs 2.6 times a UDP handset on `pages.json`, not 2** (3.2 in an earlier pair of runs). The server's own loop alone takes about as much as UDP handsets do in all.
-- **`pages.json` misses 0.025 to 0.48%, not 0.05%.** Session 4 has the causes. The largest, at a server's crash, is inferred and not fixed.
-- **Single gaps of 201 to 237 ms break P4** in about half of the runs, within the window of the drain. In Session 4 each had one listener, and they were in the middle of their bursts.
+- **`pages.json` misses 0.025 to 0.48%, not 0.05%.** Session 4 has the causes. The largest, at a server's crash, is gateway-2.
+- **Single gaps of 201 to 237 ms break P4** in about half of the runs, within the window of the drain. In Session 4 each had one listener, and they were in the middle of their bursts. Packet loss alone causes such gaps (gateway-3), but the real ones were not traced.
 - **gateway-1**: a gateway does not pace the connections of standbys. Its test shows only that. No valid run of Session 4 on the quiet machine refused a press.
 - **`target_small.json` missed 0.82% against 0.5%** in Session 3, and has had no undisturbed run with the pages' changes of Session 4. A paused gateway still costs its pages about three frames.
 - **2% loss has one full run**, which missed 0.078%.
@@ -64,6 +64,12 @@ link limit failed with their seed; they failed with 6 of 12 seeds before and 2 o
 
 The talkers of those two bursts kept their gateways, and their frames arrived there in time. I infer that the replica had acknowledged a batch, and crashed while the copies for the other sites
 waited in its emulated delay. A UDP talker gives a substitute its last acknowledged batch too. `passUpstream` does not, and that is the next thing to try.
+
+The simulator confirms that mechanism (gateway-2). With the replica's last 15 ms of copies dropped, two of eight crash times across a batch interval cost the other sites four frames of a page's burst, and none of a UDP talker's.
+Without the drop, neither lost a frame. A trial that sent a new replica the latest batches again lost none; it was not committed, because the product was frozen.
+
+A model of one talker, one listener, their links and the jitter buffer had gaps of 207 to 279 ms in 4 of 54,000 bursts of 10 s, without any fault (gateway-3). That is one per 37 hours of listening.
+By estimate a drain's window in `pages.json` has about 5 such hours, so the model explains only a part of the real gaps. It omits the servers' own delays and the standby.
 
 An earlier series of an intermediate version met a contended host, with vCPU waits of 142 to 504 s. It missed 13, 52 and 15% of `pages.json` (seeds 5101, 5103, 5105; invalid), 2.4 and 4.0% of `conversation.json`
 with pages (5104, 5106), and 12% of `target_small.json` (5102), where one frame played after 400.5 ms. A first run of b532a367 on the development host was invalid too, with 90%.

@@ -61,4 +61,4 @@ idle, and each utterance queued behind the others. Once the handset drops the fa
 to the selected group. The refusal of a fallback group ends no call. Both new tests fail without the change.
 
 Returning at the end of the cut was rejected: a healthy fallback group is still heard for those 10 s, and its speech belongs there. Speech that a restarted gateway restores from its file
-after the cut still waits for the fallback group.
+after the cut still waits for the fallback group (fallback-5).

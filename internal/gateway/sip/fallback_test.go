@@ -79,9 +79,9 @@ func TestCallsOfOneAccountShareTheFallbackGroupAndARedialReplacesOne(t *testing.
 	}
 }
 
-// The first site has two servers. The second is paused during the cut, so the fallback group grants nothing more.
-func TestCallerReturnsWithItsSpeechFromAFallbackGroupWithoutAMajority(t *testing.T) {
-	network := startConfiguredNetwork(t, localcluster.Config{ServerCount: 4})
+// queueSpeechInFallback needs four servers, so that the first site has two. It pauses the other sites, and then that
+// site's second server, so the fallback group grants nothing more.
+func queueSpeechInFallback(t *testing.T, network *network) (*caller, [][]byte) {
 	console, servers := connectCaller(t, network.gateway, testGroup), network.cluster.Servers()
 	for _, server := range servers[1:3] {
 		require.NoError(t, server.Pause())
@@ -93,7 +93,13 @@ func TestCallerReturnsWithItsSpeechFromAFallbackGroupWithoutAMajority(t *testing
 	console.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, mcptt.IndicatorEmergency))
 	console.sendFrames(frames)
 	console.sendFloorMessage(mcptt.FloorRelease)
-	for _, server := range servers[1:3] {
+	return console, frames
+}
+
+func TestCallerReturnsWithItsSpeechFromAFallbackGroupWithoutAMajority(t *testing.T) {
+	network := startConfiguredNetwork(t, localcluster.Config{ServerCount: 4})
+	_, frames := queueSpeechInFallback(t, network)
+	for _, server := range network.cluster.Servers()[1:3] {
 		require.NoError(t, server.Resume())
 	}
 	requireStored(t, network, frames)
