@@ -1,6 +1,5 @@
 import { CallError } from "../core/connection/connection";
-import { FALLBACK_PREFIX } from "../core/group/fallback";
-import type { Alarm } from "../core/protocol/protocol";
+import { FALLBACK_PREFIX, type Alarm } from "../core/protocol/protocol";
 import { Dialog } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";

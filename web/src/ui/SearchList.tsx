@@ -172,8 +172,9 @@ function mergeFirstPage<Item>(
 function MoreButton({ onClick }: { onClick: () => void }) {
   const button = useRef<HTMLButtonElement>(null);
   useEffect(() => {
-    const observer = new IntersectionObserver(([entry]) => {
-      if (entry?.isIntersecting) button.current?.click();
+    const observer = new IntersectionObserver((entries) => {
+      // On a busy page, the initial entry and that of the scrolling arrive together.
+      if (entries.at(-1)?.isIntersecting) button.current?.click();
     });
     if (button.current) observer.observe(button.current);
     return () => observer.disconnect();

@@ -1,6 +1,6 @@
 // What the page says while its site is cut off.
 import { CALL_PREFIX, isCallGroup } from "../core/group/call_groups";
-import { FALLBACK_PREFIX } from "../core/group/fallback";
+import { FALLBACK_PREFIX } from "../core/protocol/protocol";
 import type { Session } from "../core/session";
 
 /** Returns the name by which users know group. */

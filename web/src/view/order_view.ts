@@ -1,6 +1,6 @@
 // What the page says about the orders that it has heard or given.
 import type { GivenOrder, HeardOrder } from "../core/account/account_format";
-import { FALLBACK_PREFIX } from "../core/group/fallback";
+import { FALLBACK_PREFIX } from "../core/protocol/protocol";
 import type { OrderMember } from "../core/order/given_orders";
 import { hasUnsentAnswer } from "../core/order/heard_orders";
 import type { Session } from "../core/session";

@@ -1,6 +1,5 @@
 import { readClock } from "../base/clock";
-import { FALLBACK_PREFIX } from "../group/fallback";
-import type { Call, PageMessage, Server } from "../protocol/protocol";
+import { FALLBACK_PREFIX, type Call, type PageMessage, type Server } from "../protocol/protocol";
 import { RejectionError } from "../protocol/rejection";
 import { CallError, Connection, type ConnectionListener } from "./connection";
 import { CutOffServers, selectCutOffServers } from "./cut_off_servers";

@@ -1,8 +1,5 @@
 import type { FallbackState } from "../protocol/protocol";
 
-/** Matches wire.siteFallbackPrefix and wire.serverFallbackPrefix. */
-export const FALLBACK_PREFIX = /^_fallback[-@]/;
-
 /** The fallback group of a site that is cut off. It is never stored, and never changes the selection. */
 export class Fallback {
   state: FallbackState = {};

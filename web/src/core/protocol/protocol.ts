@@ -7,6 +7,8 @@ export const PROTOCOL_VERSION = 3;
 export const FRAME_DURATION_MS = 20;
 /** Equals floor.MaxFrameLifetime. */
 export const MAX_FRAME_LIFETIME_MS = 1000;
+/** Matches wire.siteFallbackPrefix and wire.serverFallbackPrefix. */
+export const FALLBACK_PREFIX = /^_fallback[-@]/;
 
 export const Priority = { normal: 1, high: 2, emergency: 3 } as const;
 export type Priority = (typeof Priority)[keyof typeof Priority];
