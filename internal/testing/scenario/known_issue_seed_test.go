@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
 )
 
 // seedDependentTests pass with the default seed and fail with others. Each change of the product selects other
@@ -37,6 +38,31 @@ func TestScenariosPassWithEverySeed(t *testing.T) {
 				}
 			}
 			knownissue.ExpectFailure(t, test.bugID, func(t knownissue.T) { assert.Empty(t, failure) })
+		})
+	}
+}
+
+// failingSeeds are random scenarios whose causes are too rare for a search; journal/release-audit.md has their traces.
+// A change of the product can make one pass without removing its cause.
+var failingSeeds = []struct {
+	bugID     string
+	seed      uint64
+	violation string
+}{
+	{"fallback-4", 7_000_011_377, "no_fallback"},
+	{"seeds-19", 11_330_490, `with reason "lease_expired"`},
+}
+
+func TestRandomScenariosWithRareCausesPass(t *testing.T) {
+	t.Parallel()
+	for _, test := range failingSeeds {
+		t.Run(fmt.Sprint(test.seed), func(t *testing.T) {
+			t.Parallel()
+			err := sim.RunSeed(test.seed, sim.SeedOptions{StubsCryptography: true}).Err
+			if err != nil {
+				require.ErrorContains(t, err, test.violation)
+			}
+			knownissue.ExpectFailure(t, test.bugID, func(t knownissue.T) { assert.NoError(t, err) })
 		})
 	}
 }
