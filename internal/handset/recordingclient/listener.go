@@ -319,6 +319,10 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 
 // isolateToken returns the range of exactly token, which it splits from a wider one if necessary, or nil.
 func (g *groupState) isolateToken(token uint64) *tokenRange {
+	// A later, wider range can overlap that of a live burst. A second range of the burst would divide its played count.
+	if live := g.findTokenRange(token); live != nil && live.lastArrival != 0 {
+		return live
+	}
 	for _, open := range slices.Backward(g.tokenRanges) {
 		if token <= open.afterToken || token > open.lastToken {
 			continue

@@ -304,3 +304,14 @@ func TestDepartureOpensNoSecondRangeForABurstThatPlays(t *testing.T) {
 	assert.Len(t, f.group.tokenRanges, 1)
 	assert.Same(t, played, f.group.findTokenRange(token))
 }
+
+func TestBatchOfASecondParentSplitsNoRangeThatOverlapsItsBurst(t *testing.T) {
+	f, token := newFixture(t, Config{}), uint64(2)
+	batch := &wire.FrameBatch{Group: f.group.id, Token: token, Frames: make([]wire.Frame, 1)}
+	f.group.startDeparture(&departure{})
+	f.ObserveBatch(wire.ServerID("east"), batch)
+	played := f.group.findTokenRange(token)
+	f.group.departures[0].handleReply(&wire.ListReply{OlderToken: &token})
+	f.ObserveBatch(wire.ServerID("west"), batch)
+	assert.Same(t, played, f.group.findTokenRange(token))
+}
