@@ -328,3 +328,6 @@ The misses follow the generators' lag, not the version. **The isolation is a reg
 
 Two questions need separate machines. Does `storm.json` keep its promises at 4748f21e, on hosts of the size that once carried it? And does the cheaper return of a site
 ([mass-return](mass-return.md)) change `target.json`, which one machine cannot run?
+
+Both runs are invalid, and [docs/full-scale.md](../docs/full-scale.md) has their figures. The storm cost 111 core-hours and the target 57.
+`target_small.json` does not pass, so the audit did not require the target's run; we made it for [the time breakdown](time-breakdown.md#session-4).

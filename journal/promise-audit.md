@@ -65,7 +65,7 @@ Their links are too fast for capacity-3.
 | D7 | Voice messages arrive once, in order, never live | dispatch.md | Through reloads, and crashes of handsets and all servers during the upload | A1, fixed |
 | L1 | Acknowledgements, notes and resolutions persist, and cover no other alarm | alarms.md | The final state on every server | Kept |
 | F1 | A cut site enters its fallback group, talks there, and returns | fallback.md | Within 6 s; no other site enters | Kept |
-| F2 | A replaced disk needs no operator | operations.md | `fallback list`, `/readyz`, a drain | A1, fixed |
+| F2 | A replaced disk needs no operator | operations.md | `fallback list`, `/readyz`, a drain | A1: fallback-4 |
 | M1 | A removed member is silent within 5 s | media.md | Removals every 20 s | Kept |
 | G1 | SIP and Mumble speech is recorded once and in order, and their users hear their group or incident | sip.md, mumble.md | Each utterance, with the documented exceptions | A2, fixed |
 
@@ -73,7 +73,7 @@ Their links are too fast for capacity-3.
 
 | ID | Symptom | Cause | State |
 |---|---|---|---|
-| A1 | After one erased disk in a site of two servers, its fallback group had no majority, a drain never ended, and voice messages for the group never arrived | Two voters, one of them lost | Fixed in 725ccceb |
+| A1 | After one erased disk in a site of two servers, its fallback group had no majority, a drain never ended, and voice messages for the group never arrived | Two voters, one of them lost | fallback-4. The fix of 725ccceb was [unsafe and removed](fallback-groups.md); the dead group is no longer offered |
 | A2 | A voice-keyed SIP call stayed in that group for 31 s after the cut, and was then ended with 958 queued frames | It returned only when idle | Fixed in 43b1f0f5 |
 | A3 | A repeated private call started, and its first press got `no_such_group`: five times in four runs | The callee joined the closed call before it was stored again | Fixed in 7da4b1e7 |
 | A4 | With one limited link among six, 4 of 1,029 presses got `overloaded`. A second run without any stall had none | In the simulator, stalls of the other replicas make the talker offer only the full one. The real run's cause is inferred from that | capacity-2 |

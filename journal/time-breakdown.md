@@ -195,3 +195,40 @@ It now queries one denying server for as long as that answers. In a simulated is
 All three were valid and missed nothing. Simulated, `site_isolation.json` misses 8 pairs in three seeds, against 6 at dcdc0b6.
 
 Open: an isolation still adds load, and more than at dcdc0b6. The cut's probes (five pings per watched peer) and the hints (about eight per handset) are as at dcdc0b6, and the suspension's Raft messages are new.
+
+## Session 4
+
+Commit 4748f21e, after the cheaper [return of a site](mass-return.md) and the bounded gossip and fallback queries. The method and the limits are those above. Both runs are invalid through generator lag.
+
+### The target
+
+24 server hosts of eight vCPUs, and 60 generator hosts of six instead of 30 of eight. More generators did not make the run valid: the worst still lost over half of their time.
+
+| Phase | Limit | 50% | 90% | Last | Compute | Send | Disk | Stolen | Idle | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 70,000 handsets connect (generator hosts, after the groups exist) | 20 s | 21 s | 24 s | 30 s | | | | | | Not traced |
+| Idle | No work | | | | 0.6 | 1.0 | 0.02 | 1.4 | 4.8 | |
+| Steady talk | | | | | 1.3 | 1.6 | 0.09 | 1.3 | 3.4 | A fifth of the presses were refused |
+| A site is lost | | | | | 2.2 | 1.8 | 0.13 | 0.85 | 2.8 | |
+| 23,300 handsets return | 1.3 s | 1.6 s | 4.3 s | 14 s; p99 7.4 s | 2.4 | 1.9 | 0.10 | 1.05 | 2.1 | Half of the last tenth were pages. The servers waited 5.7 cores' worth in run queues |
+
+Press to grant took 210 ms at p50 and 1,290 at p99, press to ear 405 and 1,370, and a listener-frame 64 µs. **71% were missed, as before.** The return is a quarter faster at p99
+(9.8 s before), on other hosts and with twice the generators. It still gave 636 presses `no_quorum`: halving the messages between servers did not end the saturation.
+
+### The storm
+
+120 server hosts of three vCPUs. The 120 generator hosts had connected their handsets within one second of each other.
+
+| Phase | Compute | Send | Disk | Stolen; worst host | Idle, of 3 | Datagrams sent per server host and second | Per generator host |
+|---|---|---|---|---|---|---|---|
+| Steady talk | 0.14 | 0.50 | 0.06 | 0.43; 1.8 | 1.7 | 9,700 | 2,300 |
+| Additions and the incident | 0.20 | 0.58 | 0.07 | 0.50; 1.9 | 1.4 | 12,500 | 3,300 |
+| Two crashes | 0.17 | 0.56 | 0.07 | 0.51; 1.75 | 1.5 | 12,300 | 3,300 |
+| A site is cut off | 0.25 | 0.66 | 0.06 | 0.41; 1.85 | 1.3 | 16,400 | 5,200 |
+
+A listener-frame cost 18.7 µs, against a limit of 2.5. The isolation now raises the handsets' datagrams 1.5 times, as at `dcdc0b6`; the quarter storm had 2.2 to 2.9 times before the fix.
+
+### What stands in the way
+
+We stop here. In the target, sending costs more than computing, and a listener-frame needs 2.2 datagrams at the servers, against 0.9 in the storm. Only fewer datagrams help: a page's
+gateway is rarely its group's server, and idle pages alone use 1.6 of a host's eight cores. The return needs frames and Raft to precede subscriptions and handshakes, which we did not build (surge-3).
