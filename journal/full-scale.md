@@ -331,3 +331,9 @@ Two questions need separate machines. Does `storm.json` keep its promises at 474
 
 Both runs are invalid, and [docs/full-scale.md](../docs/full-scale.md) has their figures. The storm cost 111 core-hours and the target 57.
 `target_small.json` does not pass, so the audit did not require the target's run; we made it for [the time breakdown](time-breakdown.md#session-4).
+
+The storm's refusals were traced afterwards. One server host lost 2.1 of its three cores to other tenants from 82 s on, and dropped 19,144 datagrams. Its ranges hold 2.9% of the groups, but had
+155 of the 202 `no_quorum` and 39 of the 54 ended holds; one group had no holder for 20 s. Of those refusals, 62 followed the healing. We infer that the isolated voters were suspended, so that
+the starved one stayed in every quorum, which is this round's price for tolerating a reboot. The simulator reproduces that (stall-1: 32 of 80 presses, none with durable markers), and the
+42 refusals during elections (stall-2). It does not reproduce 12 refusals before the isolation. The ten worst generator hosts had a part in 16% of the pairs and 55% of the misses.
+The median generator host's listeners still missed 2.8%, or 1.25% without the refusals.
