@@ -28,6 +28,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [alarms](alarms.md) | An alarm has a random ID, is stored on every server and merges without consensus | |
 | [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | [admission-budget](admission-budget.md), in part |
 | [surge-onset](surge-onset.md) | The cost of starting a burst is counted for two samples | |
+| [mass-return](mass-return.md) | A site's return costs each stream one subscription, and servers on shared cores announce saturation early | |
 | [replica-choice](replica-choice.md) | The grant names a replica that has room, and a ledger counts each burst | |
 | [admission-budget](admission-budget.md) | Listener streams spend one budget, which also reflects packet limits, CPU quotas and busy neighbors | |
 | [full-links](full-links.md) | A server says that its link is full, and handsets then repeat their requests less often | |
@@ -139,6 +140,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [audit-recordings](audit-recordings.md) | The audit judges recordings and overload only by what users receive | |
 | [release-audit](release-audit.md) | The audit now keeps its deadlines during failures; what it and fresh seeds found before the second release | |
 | [fault-tests](fault-tests.md) | Each fault of e83e423, its test, and whether that failed there | |
+| [promise-audit](promise-audit.md) | Each promise, how an independent driver checked it on real processes, and its finds | |
 | [independent-testing](independent-testing.md) | Attempts to break the fixes on real processes, by someone who did not write them | |
 | [test-review](test-review.md) | An independent review of changed test limits, with the values behind each | |
 | [test-harness](test-harness.md) | One port reservation and one simulated user; the audit also tests upgrades; three excuses of the checker are gone | |
