@@ -376,8 +376,9 @@ A model that wrote none of the changes after `b532a367` reviewed them.
 
 ### Open
 
-- An offline press that is granted within 200 ms of its tone drops those frames without a notice, like any message that short. None goes out live or twice.
-- Speech that leaves a fallback group goes to the selected group. If the account may not talk there, it is discarded and reported.
+- An offline press that the user releases within 200 ms of its tone is dropped, like any message that short. One that a gateway answers that early now keeps its frames.
+- A SIP call that leaves a fallback group takes its queued speech to its own group, even if it may not talk there (by reading). For Mumble and radios that speech now stays
+  queued in the fallback group; before, a test lost 50 of 50 frames.
 - The tests of gateway-1 and surge-3 assert the presumed mechanism (postponed standbys, processor time), not the refusals and losses of their rows.
 - The seeds-1 test covers one of that row's four scenarios, and accepts any failure of it. Its cause is probably capacity-1.
 

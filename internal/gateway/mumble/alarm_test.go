@@ -2,6 +2,7 @@ package mumble
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/testing/clustertest"
@@ -128,6 +130,36 @@ func TestSpeechReturnsFromAFallbackGroupWithoutAMajority(t *testing.T) {
 		require.NoError(t, server.Resume())
 	}
 	f.waitForRecording("north", frames)
+}
+
+// The fallback group regains its majority only after the handsets have left it.
+func TestSpeechStaysInTheFallbackGroupIfTheSelectedGroupIsReceiveOnly(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, localcluster.Config{ServerCount: 4})
+	members := []directory.MemberSpec{{Name: "ann", ReceiveOnly: true}, {Name: "crew"}}
+	require.NoError(t, f.admin.PutGroups(t.Context(), []directory.GroupChange{{Name: "south", Members: members}}))
+	f.password = f.addAccount("ann")
+	f.startGateway()
+	f.connectCrew()
+	app, servers, frames := f.connectApp(), f.cluster.Servers(), createFrames(1, 50)
+	app.requestChannel("south")
+	app.waitForChannel("south")
+	f.waitForPresence("south", "ann", "listening")
+	for _, server := range servers[1:3] {
+		require.NoError(t, server.Pause())
+	}
+	group := wire.FormatFallbackGroup(localcluster.FormatSiteName(0))
+	app.waitForChannel(group)
+	require.NoError(t, servers[3].Pause())
+	app.transmit(frames)
+	for _, server := range servers[1:3] {
+		require.NoError(t, server.Resume())
+	}
+	app.waitForChannel("south")
+	gatewaytest.WaitUntil(t, "crew has left the fallback group", func() bool { return f.crew.Selection().Fallback.Group == "" })
+	time.Sleep(3 * time.Second) // The account's handset leaves the group on its own timer.
+	require.NoError(t, servers[3].Resume())
+	f.waitForRecording(group, frames)
 }
 
 func TestParseCommand(t *testing.T) {

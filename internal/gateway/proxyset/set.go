@@ -130,11 +130,12 @@ func (s *Set) UpdateScannedGroups(configured []string) {
 }
 
 // returnFallbackSpeech moves speech from a fallback group that the handsets have left, and that may never grant, to the
-// selected group.
+// selected group. It leaves the speech queued if the handset may not talk in that group, which would discard it.
 func (s *Set) returnFallbackSpeech(selection client.Selection) {
 	s.latestFallbackGroup = cmp.Or(selection.Fallback.Group, s.latestFallbackGroup)
 	source := s.proxies[s.latestFallbackGroup]
-	if source != nil && selection.Fallback.Group == "" && selection.Selected != "" && selection.Selected != source.Group {
+	if source != nil && selection.Fallback.Group == "" && selection.Selected != source.Group &&
+		slices.Contains(s.handset.Profile().ListTalkGroups(), selection.Selected) {
 		source.MoveBursts(s.GetProxy(selection.Selected))
 	}
 }

@@ -70,13 +70,13 @@ export class MessageRecorder {
     else this.interrupt();
   }
 
-  /** isTruncated says that the user is still talking. */
-  finish(isTruncated = false): void {
+  /** isTruncated says that the user is still talking. A message below minFrameCount is discarded. */
+  finish(isTruncated = false, minFrameCount = MIN_MESSAGE_FRAMES): void {
     const { message, press } = this;
     if (message?.state !== "open") return;
     this.microphone.stopCapture();
     // The end of a live burst is kept, however short it is.
-    if (message.payloads.length >= (press?.frames.length ? 1 : MIN_MESSAGE_FRAMES)) {
+    if (message.payloads.length >= (press?.frames.length ? 1 : minFrameCount)) {
       const endedAt = Math.min(press?.releasedAt ?? Infinity, readClock());
       this.messages.finishMessage(message, isTruncated || isCaptureGap(this.lastCapturedAt, endedAt));
       return;
@@ -86,9 +86,9 @@ export class MessageRecorder {
     this.press = this.message = undefined;
   }
 
-  /** Ends the message of an offline press that a gateway has answered after all. */
+  /** Ends the message of an offline press that a gateway has answered after all, and keeps even one frame. */
   detachPress(isTruncated: boolean): void {
-    this.finish(isTruncated);
+    this.finish(isTruncated, 1);
     this.press = this.message = undefined;
   }
 

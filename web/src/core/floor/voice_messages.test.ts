@@ -107,6 +107,21 @@ test.each([
   expect(tones).toEqual(["voiceMessage", tone]);
 });
 
+test.each([
+  [{ type: "granted", leaseExpiry: 4000 }, 0],
+  [{ type: "granted", leaseExpiry: 4000 }, 1],
+  [{ type: "granted", leaseExpiry: 4000 }, 9],
+  [{ type: "queued", position: 1 }, 9],
+  [{ type: "refused", reason: "queue_full" }, 9],
+] as const)("the answer %o keeps all %d frames of a short offline message", async (answer, frameCount) => {
+  await pressOffline();
+  captureFrames(frameCount);
+  await answerPress(answer);
+  const frameCounts = transmitter.recorder.messages.all.map(({ payloads }) => payloads.length);
+  expect(frameCounts).toEqual(frameCount > 0 ? [frameCount] : []);
+  expect(transmitter.press?.frames).toHaveLength(0);
+});
+
 test("a refusal after the release never opens the microphone", async () => {
   transmitter.pressButton("talk", "north", Priority.normal);
   transmitter.releaseButton("talk");
