@@ -377,8 +377,8 @@ A model that wrote none of the changes after `b532a367` reviewed them.
 ### Open
 
 - An offline press that the user releases within 200 ms of its tone is dropped, like any message that short. One that a gateway answers that early now keeps its frames.
-- A SIP call that leaves a fallback group takes its queued speech to its own group, even if it may not talk there (by reading). For Mumble and radios that speech now stays
-  queued in the fallback group; before, a test lost 50 of 50 frames.
+- Speech that left a fallback group was discarded if the account could not talk in its own group: tests of Mumble and of SIP each lost 50 of 50 frames. It now stays
+  queued in the fallback group, and a SIP call stays with it.
 - The tests of gateway-1 and surge-3 assert the presumed mechanism (postponed standbys, processor time), not the refusals and losses of their rows.
 - The seeds-1 test covers one of that row's four scenarios, and accepts any failure of it. Its cause is probably capacity-1.
 

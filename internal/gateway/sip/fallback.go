@@ -46,8 +46,8 @@ func (b *bridge) hasLostFallbackGroup() bool {
 func (b *bridge) canMoveTo(group string) bool {
 	previous, heard := b.proxy.Group, b.proxy.GetHeardBurst()
 	switch {
-	case b.hasLostFallbackGroup():
-		return b.proxy.CanRedirect()
+	case b.hasLostFallbackGroup(): // A receive-only group would discard the speech.
+		return b.proxy.CanRedirect() && (b.proxy.IsIdle() || !b.handset.Profile().IsReceiveOnly(group))
 	case wire.GroupID(previous).IsFallbackGroup():
 		return b.proxy.IsIdle() && heard.Token == 0
 	case wire.GroupID(group).IsFallbackGroup():

@@ -2,11 +2,13 @@ package sip
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
@@ -103,4 +105,23 @@ func TestCallerReturnsWithItsSpeechFromAFallbackGroupWithoutAMajority(t *testing
 		require.NoError(t, server.Resume())
 	}
 	requireStored(t, network, frames)
+}
+
+func TestSpeechStaysInTheFallbackGroupIfTheCallersGroupIsReceiveOnly(t *testing.T) {
+	network := startConfiguredNetwork(t, localcluster.Config{ServerCount: 4})
+	// An account that may talk in none of its groups may not talk in the fallback group either.
+	require.NoError(t, network.cluster.PutGroup(t.Context(), "south", testUser))
+	members := []directory.MemberSpec{{Name: testUser, ReceiveOnly: true}, {Name: nativeUser}}
+	change := directory.GroupChange{Name: testGroup, Members: members}
+	require.NoError(t, network.cluster.Servers()[0].Admin.ChangeGroup(t.Context(), change))
+	_, frames := queueSpeechInFallback(t, network)
+	servers := network.cluster.Servers()
+	for _, server := range servers[1:3] {
+		require.NoError(t, server.Resume())
+	}
+	hasLeftFallback := func() bool { return network.native.Selection().Fallback.Group == "" }
+	require.Eventually(t, hasLeftFallback, 3*testTimeout, client.FrameDuration)
+	time.Sleep(3 * time.Second) // The account's handset leaves the group on its own timer.
+	require.NoError(t, servers[3].Resume())
+	requireStoredInGroup(t, network, wire.FormatFallbackGroup(localcluster.FormatSiteName(0)), frames)
 }

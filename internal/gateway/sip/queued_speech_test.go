@@ -122,11 +122,15 @@ func requireStoredAfterOutage(t *testing.T, network *network, frames [][]byte) {
 }
 
 func requireStored(t *testing.T, network *network, frames [][]byte) {
+	requireStoredInGroup(t, network, testGroup, frames)
+}
+
+func requireStoredInGroup(t *testing.T, network *network, group string, frames [][]byte) {
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		page, _ := network.native.ListRecordings(t.Context(), testGroup, 0)
+		page, _ := network.native.ListRecordings(t.Context(), group, 0)
 		var stored [][]byte
 		for _, burst := range page.Recordings {
-			recording, _ := network.native.FetchRecording(t.Context(), testGroup, burst.Token)
+			recording, _ := network.native.FetchRecording(t.Context(), group, burst.Token)
 			stored = append(stored, recording.Frames...)
 		}
 		assert.Subset(collect, stored, frames)
