@@ -158,3 +158,14 @@ func FuzzRead(f *testing.F) {
 		require.Len(t, reparsed, len(parsed))
 	})
 }
+
+func TestOnlyChangesOfTheFallbackAreRecorded(t *testing.T) {
+	var records recordList
+	recorder := NewRecorder("a", &records)
+	recorder.RecordFallback(1, true)
+	recorder.RecordFallback(2, true)
+	recorder.RecordFallback(2, false)
+	assert.Equal(t, recordList{
+		{Type: TypeFallback, Time: 1, Handset: "a", InFallback: true}, {Type: TypeFallback, Time: 2, Handset: "a"},
+	}, records)
+}

@@ -24,6 +24,7 @@ type Recorder struct {
 	groups []string
 	// awaitedGroups are the groups that no server has answered for since the handset lost its state.
 	awaitedGroups []string
+	isInFallback  bool
 }
 
 // openPress is a press that has been neither refused nor ended. A group has at most one.
@@ -56,9 +57,13 @@ func (r *Recorder) RecordRecovered(now Time, group string, token uint64, frameCo
 	})
 }
 
-// RecordFallback records whether the handset uses its site's fallback group from now on.
+// RecordFallback records whether the handset uses its site's fallback group from now on. It omits a repetition,
+// because the checker takes two opposite records of one instant for a change and its reversal.
 func (r *Recorder) RecordFallback(now Time, isActive bool) {
-	r.sink.Add(&Record{Type: TypeFallback, Time: now, Handset: r.handset, InFallback: isActive})
+	if isActive != r.isInFallback {
+		r.isInFallback = isActive
+		r.sink.Add(&Record{Type: TypeFallback, Time: now, Handset: r.handset, InFallback: isActive})
+	}
 }
 
 // RecordAlarmRaised records the alarm of an emergency press.

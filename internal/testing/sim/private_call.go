@@ -68,6 +68,13 @@ func (s *scenario) scheduleCalls() error {
 		return err
 	}
 	crew := selectElements(s.Handsets[:min(len(s.Handsets), maxCallerCount)], func(h *Handset) bool { return len(h.memberships) > 0 })
+	lacksRecord := func(member *Handset) bool {
+		profile := member.Core.Profile()
+		return len(profile.Groups)+len(profile.Incidents) == 0
+	}
+	if !s.WaitUntil(func() bool { return !slices.ContainsFunc(crew, lacksRecord) }, setupTimeout) {
+		return fmt.Errorf("the profile of a caller names no group after %v", setupTimeout)
+	}
 	for _, member := range crew {
 		member.AnswerCalls(PressConfig{Duration: time.Second, CancelAfter: 5 * time.Second})
 	}
