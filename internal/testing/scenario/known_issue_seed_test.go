@@ -49,7 +49,7 @@ var failingSeeds = []struct {
 	seed      uint64
 	violation string
 }{
-	{"fallback-4", 7_000_011_377, "no_fallback"},
+	{"fallback-6", 7_000_011_377, "no_fallback"},
 	{"seeds-19", 11_330_490, `with reason "lease_expired"`},
 	{"handshake-2", 1_012_000_990, "planned_gap"},
 	{"handshake-2", 1_012_001_380, "loss_without_failure"},
