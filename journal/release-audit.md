@@ -131,3 +131,43 @@ systemd was not started. The units passed `systemd-analyze verify` and were enab
 - **seeds-1.** Four scenarios now check 15 seeds, and [others still depend on their seed](bugs/bug-seeds-1-scenarios-that-pass-by-seed.md).
 - **K25** needed no work: [heard-receipts.md](heard-receipts.md) shows that no exact count exists, and a metric bounds the excess.
 - **Voice messages of SIP callers, Mumble apps and radios** are a missing feature. Their tests show that waiting speech is sent later, or that its loss has a tone or a text.
+
+## Session 4: seeds
+
+All runs used `--stub-cryptography`. Each failure was traced with a temporary build that logs one handset's messages, its link's losses, or each range's voters.
+
+| Seeds | Kind | Commit | Count | Failed |
+|---|---|---|---|---|
+| From 512,000,000 | Private calls | 4748f21e | 3,000 | 4 |
+| The same | | After the fixes below | 3,000 | 1 |
+| From 1,012,000,000 | Links | 4748f21e | 3,000 | 3: two delay steps and one site link |
+| From 2,012,000,000 | Overload | 4748f21e | 24 | 0 |
+| From 4,012,000,000 | Outage | 4748f21e | 3,000 | 0 |
+| From 7,012,000,000 | Fallback | 4748f21e | 3,000 | 2 |
+| The same | | After the fixes below | 3,000 | 0 |
+| From 12,000,000 | Ordinary | eca6324d | ORDINARY |
+
+The first 600 seeds of each higher range all passed, so a few hundred would have found none of their failures. Seeds 11311130 and 11311316, which failed earlier, pass; why was not traced.
+
+| Seed | Violation | Cause | Outcome |
+|---|---|---|---|
+| 7012001643 | P7: `heard` counted 14 of 16 played frames | A departure's range of tokens 1 to 4 overlapped the range of the live burst 4. A batch from a second parent split another range for 4 off it. [seeds-16](bugs/bug-seeds-16-second-range-of-a-live-burst.md) covered only a departure of one token | Fixed: the batches of a live burst stay in its range |
+| 512001096, 512001222, 512001706 | P3, false: the callee "does not exist" | Simulated handsets are not enrolled, and each call began before the outbox had created the callee's record | The scenario waits for the records |
+| 7012002690 | False `needless_fallback` | The history had "in fallback", repeated, and the return in one microsecond. The checker took them for a change and its reversal | Only changes are recorded |
+| 7000011078 | P7: six listeners never fetched a stored burst | The site's only server returned with an old disk that lacked the grant, and no listener had a frame. A refresh names only the log's tokens. The notice comes with the next grant, or when the handset leaves the group, which simulated handsets never do. A restore has the same effect on a listener that was offline | seeds-18 |
+| 512002070 | P6: an alarm after 1.18 s | Two of three servers were down, and the console's link lost 11 consecutive datagrams of the third | alarm-2 |
+| 12022278 | P2: the floor was idle for 8.07 s, of 8 s allowed | The holder crashed, and the next requester's downlink failed about 1 s before its turn. Its polls still arrived, so it got offers for over 1 s and then a whole lease | seeds-20 |
+| 11330490 | P3: `lease_expired` | One voter was cut off during a handoff, and the leader lost its link to the new voter. After 1.2 s the departing voter took over and completed the handoff, which left no majority. The checker requires 1.5 s of the last lease without one, and saw 1.46 s | seeds-19 |
+| 7000011377 | Fallback after 5.9 s | A server denied the cut just before it noticed it. The handset closed that session before a second answer, and the denial lasted its 3.5 s | fallback-6 |
+| 1012000990 | P4: a gap of 245 ms | For one round trip, the talker's new session with a restarted server made its frames 174 ms too old. Those copies arrived first, and a listener on a slow link dropped them | handshake-2 |
+| 1012001380 | P3: 12 frames lost | The talker's link became slower just after a handshake, and that session's frames were still 130 ms too old 10 s later. Each correct copy through another server delayed playout until the next frames had expired | handshake-2 |
+| 12009373, 12015413 | P3: frames at 405 and 421 ms | A handshake on a degraded link, the listener's and the talker's server's, made frames 40 and 36 ms too young | handshake-1 |
+| 1012001301 | P3: 1.4 s lost | The listener was cut off from its parent, and its link lost nine consecutive datagrams of the others | repair-1 |
+| `busy_stalls`, 9900008 | P3: 16 frames lost | Nothing that the parent sent for 0.3 s arrived: four batches and the answers to five requests, about 16 datagrams | repair-1 |
+| 12000067 | P4: a gap of 239 ms | The listener had been cut off from its primary parent for 3 s, and found out in a burst during an addition | seeds-12 |
+| 12027862 | P4: a burst of 12 frames missed | All of a removed member's servers were draining when it was added again. They only redirected its registration, and it had one, and so its profile, 8 s later | seeds-21 |
+
+Not built: for seeds-18, a refresh could call every token of earlier generations ended. Every listener would then query every group at once after a restore.
+For fallback-6, a denial could end with its session. Both were found after the commit for the measurements was fixed, and neither loses data.
+
+Open: seeds-19 to seeds-21, fallback-6 and handshake-2 have only their seeds as tests, which a change of timing can make pass.

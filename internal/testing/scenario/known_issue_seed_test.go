@@ -52,6 +52,7 @@ var failingSeeds = []struct {
 	{"fallback-6", 7_000_011_377, "no_fallback"},
 	{"seeds-19", 11_330_490, `with reason "lease_expired"`},
 	{"seeds-20", 12_022_278, "idle_floor"},
+	{"seeds-21", 12_027_862, "planned_gap"},
 	{"handshake-2", 1_012_000_990, "planned_gap"},
 	{"handshake-2", 1_012_001_380, "loss_without_failure"},
 	{"repair-1", 1_012_001_301, "audio_loss"},
