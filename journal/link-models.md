@@ -76,3 +76,17 @@ The simulator has no pages, so this does not cover the gateway or the page. It d
 | `lte_trace` | 14.5, 12.3, 12.1 | 14.1, 12.4, 12.0 | 8, 10, 4 | 8, 6, 6 |
 
 All violations are `loss_without_failure`. The one of `delay_spikes` with seed 9900003 is new; [session 4](repair-policy.md#session-4-the-violations-of-delay_spikes-and-loss_runs) fixed its cause. Datagrams per listener-frame fell by up to 4%.
+
+## Session 4: all changes together
+
+The seeds are 12900001 to 12900003, by the method above.
+
+| Model | Missed, %: b532a367 | eca6324d | Violations: b532a367 | eca6324d |
+|---|---|---|---|---|
+| `delay_spikes` | 0.006, 0.024, 0.019 | 0.006, 0.012, 0.018 | 0, 1, 1 | None |
+| `busy_stalls` | 11.4, 14.8, 24.7 | **13.0, 16.7**, 23.9 | None | None |
+| `storm_cellular` | 0.17, 0.19, 0.18 | 0.16, 0.17, 0.16 | 1, 0, 1 | 0, 0, 1 |
+| `lte_trace` | 13.4, 13.1, 11.4 | 13.1, 12.9, 10.6 | 4, 8, 4 | **5, 11, 10** |
+
+**The LTE link has more violations**, of the kind of K78, and 6% more datagrams; it misses slightly fewer bursts. We did not find which change did that. The suspects are the two
+that repair more under lateness (b5390257, a6cbe303), the first of which also costs `busy_stalls`.

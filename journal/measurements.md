@@ -404,3 +404,22 @@ versions and in the simulator. One of them decides a run's rate, which explains 
 Two costs are real: 0.64 datagrams per listener-frame against 0.61, and a largest RSS of 120 to 140 MB against 107 to 121. `smoke.json` already differs by 12 MB (64 against 76), so most of that is fixed; 42 MB of such a server are pages of the binary, which grew by 6.5 MB.
 
 **With short stalls it did regress**, which probably explains last session's six gaps: see [lateness-and-loss.md](lateness-and-loss.md#session-4-short-lateness).
+
+## Moved from docs/cost.md
+
+### Surges
+
+Three one-core servers take 2, 5 and 10 times their capacity for 20 s, from half of it. There is one run of 36 s for each cell, at commit `59330b6`, with several runs on the
+machine at once. The target is 0.1% of the admitted bursts missed, without a violation. No press got `no_quorum`, and all violations are of P3.
+
+| Limit of each server | Capacity, presses/s | Figure | 2 times | 5 times | 10 times |
+|---|---|---|---|---|---|
+| One core | 330 | Admitted bursts missed; violations | **0.13%**; 0 | 0.057%; **1** | **0.57%**; **21** |
+| | | Listener-frames/s in the surge | 483,000 | 502,000 | 462,000 |
+| A cgroup quota of 25 ms per 100 ms | 60 | Admitted bursts missed; violations | 0.067%; **2** | 0.020%; **1** | 0.035%; 0 |
+| | | Listener-frames/s in the surge | 108,000 | 111,000 | 100,000 |
+| `server_link_packets_per_s` of 15,000 | 22 | Admitted bursts missed; violations | 0; 0 | 0.020%; 0 | 0; 0 |
+| | | Listener-frames/s in the surge | 36,000 | 36,000 | 35,000 |
+
+The first limit has the workload of [docs/cost.md](../docs/cost.md#three-one-core-servers) with `.duration_s=36|.talk.requests_per_s=165|.talk.surges=[{at_s:6,duration_s:20,factor:4}]`, or a factor of 10 or 20.
+The others have 6,000 handsets in 600 groups.
