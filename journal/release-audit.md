@@ -145,7 +145,7 @@ All runs used `--stub-cryptography`. Each failure was traced with a temporary bu
 | From 4,012,000,000 | Outage | 4748f21e | 3,000 | 0 |
 | From 7,012,000,000 | Fallback | 4748f21e | 3,000 | 2 |
 | The same | | After the fixes below | 3,000 | 0 |
-| From 12,000,000 | Ordinary | eca6324d | ORDINARY |
+| From 12,000,000 | Ordinary | eca6324d | 50,000 | 7 |
 
 The first 600 seeds of each higher range all passed, so a few hundred would have found none of their failures. Seeds 11311130 and 11311316, which failed earlier, pass; why was not traced.
 
@@ -166,8 +166,10 @@ The first 600 seeds of each higher range all passed, so a few hundred would have
 | `busy_stalls`, 9900008 | P3: 16 frames lost | Nothing that the parent sent for 0.3 s arrived: four batches and the answers to five requests, about 16 datagrams | repair-1 |
 | 12000067 | P4: a gap of 239 ms | The listener had been cut off from its primary parent for 3 s, and found out in a burst during an addition | seeds-12 |
 | 12027862 | P4: a burst of 12 frames missed | All of a removed member's servers were draining when it was added again. They only redirected its registration, and it had one, and so its profile, 8 s later | seeds-21 |
+| 12039370 | P4: 15 frames lost | A new listener's route had two draining replicas, which sent it only what they accepted from the talker. The talker used two other servers, one just restarted. The reply that probably had the new route was lost. Why no notice came earlier was not traced | seeds-22 |
+| 12038990 | P3: 1.72 s lost | Both servers of a silent listener's subscription restarted while the third was down. Its link then lost six consecutive datagrams, two of them outside any session, presumably the requests to subscribe again | K98 |
 
 Not built: for seeds-18, a refresh could call every token of earlier generations ended. Every listener would then query every group at once after a restore.
 For fallback-6, a denial could end with its session. Both were found after the commit for the measurements was fixed, and neither loses data.
 
-Open: seeds-19 to seeds-21, fallback-6 and handshake-2 have only their seeds as tests, which a change of timing can make pass.
+Open: seeds-19 to seeds-22, fallback-6 and handshake-2 have only their seeds as tests, which a change of timing can make pass.
