@@ -82,7 +82,13 @@ func (m *model) startProxy(buffersUntilGrant bool, bursts []Burst) {
 func (*model) NotifyQueued(int, client.Priority) {}
 func (*model) NotifyFloor(client.Event)          {}
 func (m *model) NotifyRefused(client.Reason)     { m.releaseKey() }
-func (m *model) NotifyRevoked(client.Reason)     { m.releaseKey() }
+
+func (m *model) NotifyRevoked(reason client.Reason) {
+	if reason == client.ReasonLeaseExpired {
+		m.proxy.ContinueSpeech()
+	}
+	m.releaseKey()
+}
 
 func (m *model) NotifyGranted(client.Priority, time.Duration) {
 	require.NotNil(m.t, m.open, "a grant without a request")

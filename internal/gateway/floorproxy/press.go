@@ -215,7 +215,7 @@ func (p *Proxy) finishRecording() {
 }
 
 // finishHold removes the frames that the handset has recorded. The others wait for a further hold if they were
-// buffered or the proxy ended this one. Otherwise they were spoken as the floor was taken away.
+// buffered or continued, or the proxy ended this one. Otherwise they were spoken as the floor was taken away.
 func (p *Proxy) finishHold(holdEnd client.Event) {
 	held, isRevoked := p.press.burst, p.press.state == stateHolding
 	isRequested := held == p.request && isRevoked
@@ -227,7 +227,7 @@ func (p *Proxy) finishHold(holdEnd client.Event) {
 	}
 	unsentCount := min(max(holdEnd.FrameCount-p.press.sentCount, 0), len(held.Frames))
 	held.Frames = held.Frames[unsentCount:]
-	if len(held.Frames) > 0 && isRevoked && holdEnd.FrameCount >= p.press.bufferedCount {
+	if len(held.Frames) > 0 && isRevoked && holdEnd.FrameCount >= p.press.bufferedCount && !held.isContinued {
 		if p.discardFrames(held, holdEnd.Reason); !isRequested {
 			p.reportFinalFailure()
 			return

@@ -39,7 +39,9 @@ type queuedBurst struct {
 	needsWarning, isWarned bool
 	// isAnswered means that the endpoint's request has been queued or granted.
 	isAnswered bool
-	retryAt    time.Duration
+	// isContinued means that the endpoint will request the floor again for the rest of this speech.
+	isContinued bool
+	retryAt     time.Duration
 }
 
 func (b *queuedBurst) getPriority() client.Priority {
@@ -86,7 +88,12 @@ func (p *Proxy) openRequest(created *queuedBurst, isBuffered bool) {
 		return
 	}
 	p.closeRequest(releaseDelay)
-	p.queue, p.request = append(p.queue, created), created
+	if remainder := p.findRemainder(created); remainder != nil && isBuffered {
+		created, remainder.isContinued = remainder, false
+	} else {
+		p.queue = append(p.queue, created)
+	}
+	p.request = created
 	if isBuffered {
 		created.startBuffering(p.now)
 		if p.setInput(created); isFull {
@@ -96,6 +103,27 @@ func (p *Proxy) openRequest(created *queuedBurst, isBuffered bool) {
 	if p.updatePress(); p.request != nil {
 		p.repeatAnswer()
 	}
+}
+
+// ContinueSpeech is for Notifier.NotifyRevoked. It keeps the frames that the hold has not sent, because the endpoint
+// will request the floor again without its user's action.
+func (p *Proxy) ContinueSpeech() {
+	if p.request != nil {
+		p.request.isContinued = true
+	}
+}
+
+// findRemainder returns the burst whose few unsent frames can begin the speech of created, or nil. Otherwise they take a
+// hold of their own.
+func (p *Proxy) findRemainder(created *queuedBurst) *queuedBurst {
+	if len(p.queue) == 0 || p.press.state > stateRequested {
+		return nil
+	}
+	last := p.queue[len(p.queue)-1]
+	if !last.isContinued || last.hasBacklog() || last.Priority != created.Priority || last.AlarmID != created.AlarmID {
+		return nil
+	}
+	return last
 }
 
 // closeRequest ends the open request, whose burst takes frames for a further inputDelay.

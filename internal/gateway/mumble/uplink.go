@@ -153,6 +153,7 @@ func (n floorNotifier) NotifyRevoked(reason client.Reason) {
 	isOutage := reason == client.ReasonLeaseExpired || reason == client.ReasonRestored
 	if s := n.account.session; isOutage && s != nil && s.uplink.proxy == n.proxy {
 		s.uplink.needsRequest = true
+		n.proxy.ContinueSpeech()
 	} else {
 		n.reportEnd(floorproxy.ToneRevoked, reason)
 	}

@@ -215,6 +215,7 @@ func (n floorNotifier) NotifyRevoked(reason client.Reason) {
 	isUnaware := !t.hasButton && (reason == client.ReasonPreempted || reason == client.ReasonMaxBurst)
 	if t.proxy == n.proxy && (isOutage || isUnaware) {
 		t.needsRequest = true
+		n.proxy.ContinueSpeech()
 	} else {
 		n.reportEnd(floorproxy.ToneRevoked, reason)
 	}

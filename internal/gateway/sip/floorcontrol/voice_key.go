@@ -15,6 +15,7 @@ const echoTime = 400 * time.Millisecond
 
 // voiceKey holds the floor while a caller without keys speaks.
 type voiceKey struct {
+	proxy   *floorproxy.Proxy
 	monitor *media.VoiceMonitor
 	// playTone does not lengthen remainingEcho.
 	playTone      func(floorproxy.Tone)
@@ -26,7 +27,7 @@ type voiceKey struct {
 // EnableVoiceKey makes audio above thresholdDBFS request the floor, unless the caller has MCPTT floor control. It must
 // precede SetSession.
 func (c *Caller) EnableVoiceKey(thresholdDBFS float64) {
-	c.voice = &voiceKey{monitor: media.NewVoiceMonitor(thresholdDBFS), playTone: c.PlayTone}
+	c.voice = &voiceKey{proxy: c.Proxy, monitor: media.NewVoiceMonitor(thresholdDBFS), playTone: c.PlayTone}
 	c.PlayTone = c.voice.playAudibleTone
 }
 
@@ -92,6 +93,7 @@ func (v *voiceKey) NotifyRevoked(reason client.Reason) {
 	isTemporary := reason == client.ReasonPreempted || reason == client.ReasonLeaseExpired || reason == client.ReasonRestored
 	if isTemporary && v.monitor.IsSpeaking() {
 		v.isPressed = false
+		v.proxy.ContinueSpeech()
 	} else {
 		v.playAudibleTone(floorproxy.ToneRevoked)
 	}

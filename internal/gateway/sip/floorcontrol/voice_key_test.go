@@ -92,3 +92,20 @@ func TestVoiceOfAnMCPTTConsoleRequestsNoFloor(t *testing.T) {
 	f.receivePayloads(loudPayload, time.Second)
 	require.Empty(t, f.presses)
 }
+
+func TestVoiceThatContinuesAfterAPreemptionKeepsItsUnsentFrames(t *testing.T) {
+	f := newVoiceFixture(phoneSession)
+	f.receivePayloads(loudPayload, 100*time.Millisecond)
+	f.reportPress(client.EventGranted, "")
+	f.receivePayloads(loudPayload, time.Second)
+	f.sequence++ // This packet arrives after the hold's last tick.
+	header := rtp.Header{SequenceNumber: f.sequence, Timestamp: uint32(f.sequence) * uint32(len(loudPayload))}
+	f.HandleAudio(&rtp.Packet{Header: header, Payload: loudPayload})
+	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 1, Reason: client.ReasonPreempted, FrameCount: f.frameCount})
+	f.receivePayloads(loudPayload, time.Second)
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(3 * time.Second)
+	assert.Zero(t, f.discardedCount)
+	assert.Equal(t, 5+50+1+50, f.frameCount)
+	assert.Len(t, f.presses, 2, "the unsent frames need no hold of their own")
+}
