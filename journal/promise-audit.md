@@ -89,3 +89,16 @@ The same probe labelled one run of A5 a stall; a repetition on idle cores failed
 The first rules were wrong about documented behavior: an emergency precedes a Mumble user's earlier speech, a private call outranks the home
 group, a removed member still hears its fallback group, `heard` is `unknown` while a site is down, and a talker that crashes with all servers
 loses up to 1.5 s. The first run of the headset button pressed nothing and passed, so each page and caller must now have recordings.
+
+### Repetitions after the last fixes
+
+The lead ran the unchanged driver on eight cores. Each run reports fallback-4 in the three scenarios that erase a disk.
+
+| Commit, seed | Further violations |
+|---|---|
+| 4925c956, 41 | None |
+| 1661221f, 42 | Four of `gateway.speech_is_recorded`, which the earlier seeds had not reached |
+
+Two of the four are documented: a dispatcher revoked a SIP caller with keys, and an emergency pre-empted a Mumble user, who got a text at once. Both kept talking; the rule has no excuse for that.
+The other two were a bug. Speech that continued in a further burst, after a pre-emption or an expired lease, lost the frames in the jitter buffer: one there, and four in a unit test.
+The notifier now tells the proxy that it continues, and those frames begin the next burst (706f3235). The auditor had seen the log's warning, and we took it for noise.
