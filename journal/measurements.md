@@ -404,3 +404,110 @@ versions and in the simulator. One of them decides a run's rate, which explains 
 Two costs are real: 0.64 datagrams per listener-frame against 0.61, and a largest RSS of 120 to 140 MB against 107 to 121. `smoke.json` already differs by 12 MB (64 against 76), so most of that is fixed; 42 MB of such a server are pages of the binary, which grew by 6.5 MB.
 
 **With short stalls it did regress**, which probably explains last session's six gaps: see [lateness-and-loss.md](lateness-and-loss.md#session-4-short-lateness).
+
+## Session 4: the audit's figures
+
+Two benchmarks of real processes, each on a fresh virtual machine with 32 AMD EPYC vCPUs, alternating between the commits, the older first, without warm-up. Every run is listed.
+Each workload ran as `ringtalk bench --workload ../shared/workloads/WORKLOAD.json --seed SEED --report r.json`.
+
+The vCPU wait is the time that the vCPUs waited for the host during all workloads of one commit and seed. Steal is the increase in `/proc/stat` during one workload, summed over the vCPUs.
+Triples are p50/p95/p99 in ms. A 0 in a latency triple means that the release does not report the value, or that the run has no sample; generator lag can also round to 0. n/a is a field that the release does not report.
+Causes of misses omit the prefix `lost_`. CPU and datagrams are the servers', per listener-frame.
+
+### dcdc0b6 against 4748f21e
+
+| Commit | Seed | Script exit code | Wall time, s | Host CPU, s | vCPU wait, s |
+|---|---|---|---|---|---|
+| dcdc0b6 | 5901 | 0 | 376.335 | 3043.5 | 22.97 |
+| 4748f21e | 5901 | 0 | 379.749 | 2889.6 | 634.86 |
+| dcdc0b6 | 5902 | 0 | 378.256 | 3405.93 | 347.42 |
+| 4748f21e | 5902 | 0 | 378.121 | 2644.82 | 117.46 |
+| dcdc0b6 | 5903 | 0 | 379.526 | 3200.62 | 6.52 |
+| 4748f21e | 5903 | 0 | 374.932 | 2650.12 | 9.05 |
+
+| Workload | Commit | Seed | Steal, s | Generator lag | Violations | Missed/expected pairs | Admitted missed, % | Causes of misses | Refusals |
+|---|---|---|---|---|---|---|---|---|---|
+| storm_small | dcdc0b6 | 5901 | 1 | 1/0/1 | none | 39/85590 | 0.0000 | end 39 | cancelled 1291, queue_full 4 |
+| storm_small | dcdc0b6 | 5902 | 178 | 1/0/5 | none | 0/83189 | 0.0000 | none | cancelled 1246, queue_full 9 |
+| storm_small | dcdc0b6 | 5903 | 1 | 1/0/1 | none | 48/81268 | 0.0591 | middle 1, start 47 | cancelled 1295 |
+| storm_small | 4748f21e | 5901 | 331 | 1/4/11 | none | 10/84698 | 0.0118 | middle 10 | cancelled 1263, queue_full 4 |
+| storm_small | 4748f21e | 5902 | 73 | 1/1/3 | none | 4/84477 | 0.0047 | middle 4 | cancelled 1235, queue_full 9 |
+| storm_small | 4748f21e | 5903 | 0 | 1/1/1 | none | 22/81604 | 0.0270 | middle 1, start 21 | cancelled 1275, queue_full 1 |
+| pages | dcdc0b6 | 5901 | 1 | 0/0/2 | loss_without_failure 5, planned_gap 36 | 2201/35711 | 1.6898 | end 17, middle 554, start 5, press_overloaded 1625 | cancelled 218, overloaded 60 |
+| pages | dcdc0b6 | 5902 | 100 | 0/0/4 | loss_without_failure 8, planned_gap 41 | 4419/35586 | 2.0245 | end 14, middle 626, start 4, press_overloaded 3775 | cancelled 156, overloaded 113 |
+| pages | dcdc0b6 | 5903 | 1 | 0/0/2 | loss_without_failure 9, planned_gap 31 | 4669/36168 | 1.8539 | end 21, middle 560, start 14, press_overloaded 4074 | cancelled 138, overloaded 108 |
+| pages | 4748f21e | 5901 **invalid** | 227 | 1/41/174 | audio_loss 2, late_frame 1, loss_without_failure 927, planned_gap 6804 | 13720/37752 | 22.3120 | all 38, end 1602, middle 5092, start 170, press_overloaded 6818 | cancelled 186, overloaded 161 |
+| pages | 4748f21e | 5902 | 28 | 1/2/9 | none | 2450/34291 | 7.1447 | end 21, middle 2410, start 19 | cancelled 181 |
+| pages | 4748f21e | 5903 | 5 | 1/1/2 | none | 67/32898 | 0.2037 | end 1, middle 66 | cancelled 162 |
+| conversation | dcdc0b6 | 5901 | 0 | 0/0/1 | none | 0/30655 | 0.0000 | none | cancelled 299 |
+| conversation | dcdc0b6 | 5902 | 1 | 0/0/1 | none | 0/29542 | 0.0000 | none | cancelled 286 |
+| conversation | dcdc0b6 | 5903 | 0 | 0/0/1 | none | 0/31717 | 0.0000 | none | cancelled 280 |
+| conversation | 4748f21e | 5901 | 1 | 0/1/1 | none | 0/31438 | 0.0000 | none | cancelled 265 |
+| conversation | 4748f21e | 5902 | 0 | 0/1/1 | none | 0/30660 | 0.0000 | none | cancelled 252 |
+| conversation | 4748f21e | 5903 | 0 | 0/1/1 | none | 0/33089 | 0.0000 | none | cancelled 237 |
+| target_small | dcdc0b6 | 5901 | 20 | 0/0/1 | planned_gap 2 | 540/32797 | 1.2044 | end 262, middle 264, start 14 | cancelled 149 |
+| target_small | dcdc0b6 | 5902 | 67 | 0/0/2 | late_frame 1, loss_without_failure 1, planned_gap 5 | 2547/32571 | 3.8038 | all 18, end 477, middle 1038, start 18, press_overloaded 996 | cancelled 141, overloaded 7 |
+| target_small | dcdc0b6 | 5903 | 3 | 0/0/1 | audio_loss 3, planned_gap 3 | 1352/31161 | 1.4455 | end 272, middle 280, start 11, press_overloaded 789 | cancelled 124, overloaded 6 |
+| target_small | 4748f21e | 5901 | 73 | 0/1/2 | late_frame 1 | 327/32725 | 0.4283 | end 184, middle 143 | cancelled 150 |
+| target_small | 4748f21e | 5902 | 14 | 0/1/1 | none | 266/32888 | 0.2429 | all 18, end 170, middle 76, start 2 | cancelled 137 |
+| target_small | 4748f21e | 5903 | 2 | 0/1/1 | none | 176/30966 | 0.2959 | end 85, middle 91 | cancelled 122 |
+
+| Workload | Commit | Seed | Frame delay | Playout delay | Press to grant | Press to ear | Release to grant | Emergency to grant | Join to audio | Reconnect | Pauses over 100 ms per min | CPU, µs | Datagrams | Largest RSS, MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| storm_small | dcdc0b6 | 5901 | 282/0/342 | 0/0/0 | 139/0/177 | 293/0/357 | 475/0/614 | 644/0/847 | 99/0/235 | 0/0/0 | n/a | 10.3 | 0.607 | 110 |
+| storm_small | dcdc0b6 | 5902 | 286/0/342 | 0/0/0 | 142/0/187 | 296/0/382 | 480/0/635 | 663/0/746 | 95/0/256 | 0/0/0 | n/a | 13.3 | 0.604 | 114 |
+| storm_small | dcdc0b6 | 5903 | 282/0/343 | 0/0/0 | 139/0/168 | 289/0/359 | 476/0/600 | 645/0/769 | 92/0/246 | 0/0/0 | n/a | 10.4 | 0.591 | 103 |
+| storm_small | 4748f21e | 5901 | 263/329/345 | 229/272/285 | 145/183/211 | 285/358/383 | 338/496/566 | 526/672/722 | 108/154/254 | 0/0/0 | 0.84 | 13.1 | 0.671 | 131 |
+| storm_small | 4748f21e | 5902 | 255/328/343 | 227/280/290 | 141/159/186 | 265/326/362 | 321/489/575 | 478/670/682 | 99/139/246 | 0/0/0 | 0.75 | 13.3 | 0.622 | 137 |
+| storm_small | 4748f21e | 5903 | 254/328/344 | 227/281/292 | 141/158/180 | 263/318/356 | 323/482/560 | 511/654/668 | 95/137/206 | 0/0/0 | 0.63 | 12.2 | 0.615 | 127 |
+| pages | dcdc0b6 | 5901 | 283/0/380 | 0/0/0 | 141/0/309 | 340/0/516 | 583/0/1098 | 711/0/749 | 184/0/263 | 0/0/0 | n/a | 42.6 | 0.515 | 390 |
+| pages | dcdc0b6 | 5902 | 283/0/381 | 0/0/0 | 143/0/317 | 342/0/527 | 584/0/1129 | 716/0/815 | 191/0/312 | 0/0/0 | n/a | 48.8 | 0.528 | 397 |
+| pages | dcdc0b6 | 5903 | 284/0/372 | 0/0/0 | 144/0/317 | 339/0/596 | 583/0/812 | 700/0/722 | 183/0/273 | 0/0/0 | n/a | 45.1 | 0.517 | 403 |
+| pages | 4748f21e | 5901 **invalid** | 284/349/369 | 268/292/337 | 187/257/469 | 352/445/666 | 491/1019/1573 | 576/782/782 | 145/191/242 | 0/0/0 | 8.24 | 36.4 | 1.224 | 353 |
+| pages | 4748f21e | 5902 | 257/341/366 | 237/285/304 | 179/218/286 | 327/397/445 | 414/710/1204 | 818/1010/1010 | 138/181/213 | 0/0/0 | 3.88 | 22.7 | 1.080 | 331 |
+| pages | 4748f21e | 5903 | 242/297/329 | 227/270/285 | 178/211/228 | 323/380/404 | 399/671/1160 | 551/820/820 | 136/175/188 | 0/0/0 | 0.49 | 21.8 | 1.029 | 323 |
+| conversation | dcdc0b6 | 5901 | 274/0/289 | 0/0/0 | 113/0/131 | 254/0/305 | 454/0/562 | 586/0/695 | 0/0/0 | 0/0/0 | n/a | 12.4 | 0.501 | 91 |
+| conversation | dcdc0b6 | 5902 | 274/0/286 | 0/0/0 | 113/0/130 | 253/0/284 | 453/0/549 | 597/0/670 | 0/0/0 | 0/0/0 | n/a | 14.5 | 0.496 | 91 |
+| conversation | dcdc0b6 | 5903 | 274/0/285 | 0/0/0 | 113/0/129 | 254/0/284 | 453/0/548 | 585/0/689 | 0/0/0 | 0/0/0 | n/a | 13.1 | 0.504 | 91 |
+| conversation | 4748f21e | 5901 | 206/252/279 | 194/210/217 | 115/128/133 | 205/228/255 | 264/403/487 | 404/566/566 | 0/0/0 | 0/0/0 | 0.56 | 15.0 | 0.560 | 100 |
+| conversation | 4748f21e | 5902 | 205/252/280 | 193/210/217 | 114/127/131 | 203/227/239 | 264/407/479 | 402/563/563 | 0/0/0 | 0/0/0 | 0.52 | 14.2 | 0.558 | 97 |
+| conversation | 4748f21e | 5903 | 205/251/280 | 193/210/216 | 114/128/133 | 205/229/260 | 266/415/487 | 405/477/613 | 0/0/0 | 0/0/0 | 0.61 | 15.1 | 0.573 | 99 |
+| target_small | dcdc0b6 | 5901 | 282/0/362 | 0/0/0 | 155/0/306 | 346/0/614 | 578/0/1601 | 729/0/812 | 159/0/278 | 0/0/0 | n/a | 40.5 | 0.852 | 306 |
+| target_small | dcdc0b6 | 5902 | 281/0/366 | 0/0/0 | 153/0/314 | 342/0/542 | 576/0/1191 | 664/0/787 | 161/0/270 | 0/0/0 | n/a | 44.9 | 0.847 | 282 |
+| target_small | dcdc0b6 | 5903 | 282/0/362 | 0/0/0 | 151/0/301 | 342/0/495 | 570/0/801 | 722/0/733 | 164/0/265 | 0/0/0 | n/a | 44.8 | 0.861 | 297 |
+| target_small | 4748f21e | 5901 | 261/339/354 | 236/278/297 | 170/225/256 | 330/402/506 | 440/641/992 | 598/606/606 | 125/180/264 | 377/751/869 | 0.95 | 36.0 | 1.202 | 412 |
+| target_small | 4748f21e | 5902 | 258/333/347 | 236/276/292 | 166/219/236 | 322/388/418 | 425/647/1083 | 566/584/584 | 128/180/269 | 309/648/771 | 0.66 | 27.1 | 1.170 | 265 |
+| target_small | 4748f21e | 5903 | 259/334/347 | 237/277/293 | 165/217/252 | 324/386/422 | 429/633/1027 | 567/713/713 | 131/211/273 | 327/628/759 | 0.76 | 31.1 | 1.212 | 286 |
+
+### 0dbf915 against 4748f21e
+
+| Commit | Seed | Script exit code | Wall time, s | Host CPU, s | vCPU wait, s |
+|---|---|---|---|---|---|
+| 0dbf915 | 5911 | 0 | 90.867 | 889.13 | 3.13 |
+| 4748f21e | 5911 | 0 | 96.356 | 1059.32 | 37.28 |
+| 0dbf915 | 5912 | 0 | 97.879 | 866.86 | 0.78 |
+| 4748f21e | 5912 | 0 | 102.251 | 777.94 | 0.39 |
+| 0dbf915 | 5913 | 0 | 98.185 | 946.51 | 2.7 |
+| 4748f21e | 5913 | 0 | 102.733 | 869.34 | 0.76 |
+
+| Workload | Commit | Seed | Steal, s | Generator lag | Violations | Missed/expected pairs | Admitted missed, % | Causes of misses | Refusals |
+|---|---|---|---|---|---|---|---|---|---|
+| storm_small | 0dbf915 | 5911 | 3 | 1/0/2 | planned_gap 2 | 24/85470 | n/a | end 12, middle 12 | cancelled 1248, queue_full 3 |
+| storm_small | 0dbf915 | 5912 | 0 | 1/0/2 | planned_gap 2 | 3/84388 | n/a | middle 3 | cancelled 1283, queue_full 17 |
+| storm_small | 0dbf915 | 5913 | 2 | 1/0/2 | none | 29/85844 | n/a | end 22, middle 7 | cancelled 1319, queue_full 7 |
+| storm_small | 4748f21e | 5911 | 37 | 1/1/3 | none | 0/87267 | 0.0000 | none | cancelled 1189, queue_full 3 |
+| storm_small | 4748f21e | 5912 | 0 | 1/1/1 | none | 3/88451 | 0.0034 | middle 2, start 1 | cancelled 1213, queue_full 17 |
+| storm_small | 4748f21e | 5913 | 0 | 1/1/1 | none | 22/85904 | 0.0000 | end 22 | cancelled 1273, queue_full 7 |
+
+| Workload | Commit | Seed | Frame delay | Playout delay | Press to grant | Press to ear | Release to grant | Emergency to grant | Join to audio | Reconnect | Pauses over 100 ms per min | CPU, µs | Datagrams | Largest RSS, MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| storm_small | 0dbf915 | 5911 | 292/0/351 | 0/0/0 | 138/0/282 | 286/0/439 | 612/0/1184 | 761/0/1292 | 80/0/421 | 0/0/0 | n/a | 15.5 | 0.577 | 53 |
+| storm_small | 0dbf915 | 5912 | 292/0/352 | 0/0/0 | 139/0/300 | 289/0/474 | 609/0/1161 | 738/0/1465 | 80/0/246 | 0/0/0 | n/a | 15.0 | 0.579 | 52 |
+| storm_small | 0dbf915 | 5913 | 293/0/346 | 0/0/0 | 139/0/287 | 288/0/399 | 609/0/1139 | 735/0/808 | 80/0/256 | 0/0/0 | n/a | 16.2 | 0.582 | 53 |
+| storm_small | 4748f21e | 5911 | 257/328/344 | 229/282/292 | 143/177/191 | 280/339/366 | 332/494/572 | 585/677/680 | 119/176/215 | 0/0/0 | 0.67 | 14.8 | 0.643 | 350 |
+| storm_small | 4748f21e | 5912 | 253/327/342 | 226/281/291 | 139/155/175 | 254/312/351 | 317/486/561 | 487/615/620 | 96/140/224 | 0/0/0 | 0.66 | 10.0 | 0.621 | 130 |
+| storm_small | 4748f21e | 5913 | 252/326/343 | 226/280/290 | 139/156/183 | 260/320/390 | 322/488/580 | 487/665/744 | 92/136/213 | 0/0/0 | 0.75 | 11.5 | 0.615 | 128 |
+
+One of the 30 workload runs is invalid: `pages` at 4748f21e with seed 5901, during 227 s of steal. Steal differs between the commits for the same seed, so the pairs did not run under equal conditions.
+Two valid runs of 4748f21e are outliers whose cause was not investigated: `pages` with seed 5902 missed 7.14% of the admitted pairs during 28 s of steal (dcdc0b6: 1.69 to 2.02%, with up to 100 s),
+and `storm_small` with seed 5911 reached an RSS of 350 MB (127 to 137 MB in the five other runs).
