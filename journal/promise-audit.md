@@ -98,6 +98,7 @@ The lead ran the unchanged driver on eight cores. Each run reports fallback-4 in
 |---|---|
 | 4925c956, 41 | None |
 | 1661221f, 42 | Four of `gateway.speech_is_recorded`, which the earlier seeds had not reached |
+| 706f3235, 42, after the last change of the product | None. In `weak_server`, the rule `alarm.resolution` missed its doctored record, so it proves nothing there |
 
 Two of the four are documented: a dispatcher revoked a SIP caller with keys, and an emergency pre-empted a Mumble user, who got a text at once. Both kept talking; the rule has no excuse for that.
 The other two were a bug. Speech that continued in a further burst, after a pre-emption or an expired lease, lost the frames in the jitter buffer: one there, and four in a unit test.
