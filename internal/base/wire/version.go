@@ -37,8 +37,12 @@ const (
 	//   - private calls: their requests, CallChange, the policy, and FloorSnapshot.removed_token.
 	//   - voice messages: FloorRequest.voice_message, its command, and BurstInfo.captured_at_ms.
 	ProtocolVersion4 ProtocolVersion = 4
+	// ProtocolVersion5 adds:
+	//
+	//   - the refusal of peers below ProtocolVersion4.
+	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3
 	// CurrentProtocolVersion is the highest version of this release.
-	CurrentProtocolVersion = ProtocolVersion4
+	CurrentProtocolVersion = ProtocolVersion5
 )
