@@ -32,6 +32,8 @@ type release struct {
 	hasStores bool
 	// savesSpeech is true if its handsets kept unconfirmed speech in a file.
 	savesSpeech bool
+	// hasDispatch is true if it had profiles, orders, private calls, voice messages and fallback groups.
+	hasDispatch bool
 	// incidentPriority is the highest priority that it stored in an incident for a member whose group permits 1.
 	incidentPriority int
 }
@@ -41,6 +43,7 @@ var releases = []release{
 	{commit: "e83e423", hasStores: true, incidentPriority: 1},
 	{commit: "f440436", hasStores: true, savesSpeech: true, incidentPriority: 1},
 	{commit: "dcdc0b6", hasStores: true, savesSpeech: true, incidentPriority: 1},
+	{commit: "7d72c679", hasStores: true, savesSpeech: true, hasDispatch: true, incidentPriority: 1},
 }
 
 // fixture is an extracted archive of testdata, and the present release's servers that run on it.

@@ -26,15 +26,40 @@ func TestDataDirectoryAndHandsetFilesOfEveryReleaseOpen(t *testing.T) {
 		if !f.hasStores {
 			return
 		}
-		f.requireRecording(alice, f.storedToken)
+		f.requireRecording(alice, "north", f.storedToken)
 		f.waitForOutput(fmt.Sprint("recording heard north ", f.storedToken), `^bob\s+live\b`)
 		// Only the handset's file has alice's alarm.
 		f.waitForOutput("alarm list", `\bbob\b`, `\balice\b`)
 		f.waitForOutput("audit --limit 0", `group\.delete\s+closed`, `handset\.revoke\s+lost`, `alarm\.\w+\s+bob`)
 		if f.savesSpeech {
-			f.requireRecording(alice, f.interruptedToken)
+			f.requireRecording(alice, "north", f.interruptedToken)
+		}
+		if f.hasDispatch {
+			f.requireDispatch(alice)
 		}
 	})
+}
+
+func (f *fixture) requireDispatch(alice *client.Handset) {
+	lines := strings.Split(strings.TrimSpace(f.readFile("dispatch.txt")), "\n")
+	require.Len(f, lines, 3)
+	for _, line := range lines {
+		var group string
+		var token uint64
+		_, err := fmt.Sscan(line, &group, &token)
+		require.NoError(f, err)
+		f.requireRecording(alice, group, token)
+	}
+	f.waitForOutput("recording heard "+lines[0], `^bob\s+live\b.*acknowledged`)
+	// Only the handset's file has the second voice message.
+	require.EventuallyWithT(f, func(t *assert.CollectT) {
+		page, err := alice.ListRecordings(f.newContext(), "south", 0)
+		require.NoError(t, err)
+		require.Len(t, page.Recordings, 2)
+		for _, message := range page.Recordings {
+			f.requireRecording(alice, "south", message.Token)
+		}
+	}, timeout, 200*time.Millisecond)
 }
 
 func TestBackupOfEveryReleaseRestores(t *testing.T) {
@@ -71,6 +96,9 @@ func (f *fixture) requireDirectory() {
 	f.waitForOutput("group list", `^north\s.*\b45s\s+7\b`)
 	f.waitForOutput("member list south", `^carol\s+false\s+1\b`)
 	f.waitForOutput("member list storm", `^alice\s`, `^Núñez\s`, fmt.Sprintf(`^carol\s+false\s+%d\b`, f.incidentPriority))
+	if f.hasDispatch {
+		f.waitForOutput("group list --json", `"is_broadcast": ?true`)
+	}
 	groups, err := f.runCommand("group", "list")
 	require.NoError(f, err)
 	assert.NotContains(f, groups, "closed")
@@ -105,13 +133,13 @@ func (f *fixture) requireHigherToken() *client.Handset {
 	return alice
 }
 
-func (f *fixture) requireRecording(handset *client.Handset, token uint64) {
+func (f *fixture) requireRecording(handset *client.Handset, group string, token uint64) {
 	expected := make([][]byte, frameCount)
 	for sequence := range expected {
 		expected[sequence] = fmt.Appendf(nil, "frame %d", sequence)
 	}
 	require.EventuallyWithT(f, func(t *assert.CollectT) {
-		recording, err := handset.FetchRecording(f.newContext(), "north", token)
+		recording, err := handset.FetchRecording(f.newContext(), group, token)
 		require.NoError(t, err)
 		assert.Equal(t, expected, recording.Frames)
 	}, timeout, 200*time.Millisecond)

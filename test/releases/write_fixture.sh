@@ -13,6 +13,8 @@ sed -i 's/^const DefaultLifetime = 365 /const DefaultLifetime = 36500 /' "$(grep
 cp -R "$script_directory/crew" .
 has_stores=$(grep -q 'func (h \*Handset) RaiseAlarm' client/*.go && echo true || echo false)
 $has_stores || printf 'package main\nfunc raiseAlarm(any) {}\n' >crew/alarm.go
+has_dispatch=$(grep -q 'func (h \*Handset) PressOrder' client/*.go && echo true || echo false)
+$has_dispatch || printf 'package main\nfunc recordDispatch(_, _, _ any) {}\nfunc recordVoiceMessage(any) {}\n' >crew/dispatch.go
 go build -o ../bin/ ./cmd/ringtalk ./crew
 export PATH=$work_directory/bin:$PATH
 
@@ -44,6 +46,10 @@ ringtalk group delete closed
 ringtalk handset revoke lost
 ringtalk handset delete deleted
 ringtalk incident open storm --group south --wait 1s || true # Its members are offline.
+if $has_dispatch; then
+	ringtalk group create all-call bob --broadcast
+	ringtalk handset profile bob --home north --emergency north --dispatcher dana --lock
+fi
 ringtalk roster export >roster.csv
 ringtalk backup overlay.backup
 crew 127.0.0.1:7401 "${server_pids[@]}" >tokens.txt

@@ -33,23 +33,25 @@ func main() {
 	_, err := alice.Press(group, client.PriorityNormal)
 	exitOnError(err)
 	fmt.Println(<-grants)
-	sendFrames(alice, 0, frameCount)
+	sendFrames(alice, group, 0, frameCount)
 	alice.Release(group)
+	recordDispatch(alice, bob, grants)
 	raiseAlarm(bob)
 	time.Sleep(settlingTime)
 
 	_, err = alice.Press(group, client.PriorityNormal)
 	exitOnError(err)
 	fmt.Println(<-grants)
-	sendFrames(alice, 0, frameCount/2)
+	sendFrames(alice, group, 0, frameCount/2)
 	for _, argument := range os.Args[2:] {
 		processID, err := strconv.Atoi(argument)
 		exitOnError(err)
 		exitOnError(syscall.Kill(processID, syscall.SIGKILL))
 	}
-	sendFrames(alice, frameCount/2, frameCount)
+	sendFrames(alice, group, frameCount/2, frameCount)
 	alice.Release(group)
 	raiseAlarm(alice)
+	recordVoiceMessage(alice)
 	alice.Close()
 	bob.Close()
 }
@@ -73,7 +75,7 @@ func connectHandset(name string, grants chan<- uint64) *client.Handset {
 	return handset
 }
 
-func sendFrames(handset *client.Handset, firstSequence, endSequence int) {
+func sendFrames(handset *client.Handset, group string, firstSequence, endSequence int) {
 	for sequence := firstSequence; sequence < endSequence; sequence++ {
 		exitOnError(handset.SendFrame(group, fmt.Appendf(nil, "frame %d", sequence)))
 		time.Sleep(client.FrameDuration)
