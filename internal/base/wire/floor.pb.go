@@ -632,7 +632,9 @@ type VoiceMessageRequest struct {
 	// The time since its first frame was captured.
 	AgeMs uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// It is an emergency's, or one waits behind it, so it is not shed.
-	IsUrgent      bool `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// A version of the group for which it was captured, or zero if the talker knows none. Protocol version 4 ignores it.
+	GroupVersion  uint64 `protobuf:"varint,4,opt,name=group_version,json=groupVersion,proto3" json:"group_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *VoiceMessageRequest) GetIsUrgent() bool {
 		return x.IsUrgent
 	}
 	return false
+}
+
+func (x *VoiceMessageRequest) GetGroupVersion() uint64 {
+	if x != nil {
+		return x.GroupVersion
+	}
+	return 0
 }
 
 // FloorStatus is the controller's answer to a FloorRequest. With FLOOR_PHASE_UNKNOWN, a former
@@ -1497,12 +1506,13 @@ const file_floor_proto_rawDesc = "" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\x12'\n" +
 	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\x12%\n" +
 	"\x0erequests_order\x18( \x01(\bR\rrequestsOrder\x12B\n" +
-	"\rvoice_message\x182 \x01(\v2\x1d.ringtalk.VoiceMessageRequestR\fvoiceMessage\"j\n" +
+	"\rvoice_message\x182 \x01(\v2\x1d.ringtalk.VoiceMessageRequestR\fvoiceMessage\"\x8f\x01\n" +
 	"\x13VoiceMessageRequest\x12\x1f\n" +
 	"\vframe_count\x18\x01 \x01(\rR\n" +
 	"frameCount\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1b\n" +
-	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\"\x82\x04\n" +
+	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\x12#\n" +
+	"\rgroup_version\x18\x04 \x01(\x04R\fgroupVersion\"\x82\x04\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +

@@ -218,9 +218,12 @@ type BurstInfo struct {
 	// commit long before its talker takes it. From protocol version 4.
 	FirstFrameVersion uint64 `protobuf:"varint,22,opt,name=first_frame_version,json=firstFrameVersion,proto3" json:"first_frame_version,omitempty"`
 	// When a replica last accepted a frame in time, or zero if that is unknown. From protocol version 4.
-	LiveUntilMs   int64 `protobuf:"varint,23,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LiveUntilMs int64 `protobuf:"varint,23,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
+	// Only in a ticket of a fallback group, as its last field: the granting server's signature of the preceding bytes,
+	// followed by its certificate. From protocol version 5.
+	TicketSignature []byte `protobuf:"bytes,30,opt,name=ticket_signature,json=ticketSignature,proto3" json:"ticket_signature,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BurstInfo) Reset() {
@@ -377,6 +380,13 @@ func (x *BurstInfo) GetLiveUntilMs() int64 {
 		return x.LiveUntilMs
 	}
 	return 0
+}
+
+func (x *BurstInfo) GetTicketSignature() []byte {
+	if x != nil {
+		return x.TicketSignature
+	}
+	return nil
 }
 
 // UploadFrames carries consecutive frames that an UploadReply asked for. It has no reply.
@@ -2413,7 +2423,13 @@ type SavedVoiceMessage struct {
 	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Priority uint32                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	// By the handset's wall clock.
-	CapturedAtMs  int64 `protobuf:"varint,3,opt,name=captured_at_ms,json=capturedAtMs,proto3" json:"captured_at_ms,omitempty"`
+	CapturedAtMs int64 `protobuf:"varint,3,opt,name=captured_at_ms,json=capturedAtMs,proto3" json:"captured_at_ms,omitempty"`
+	// As in VoiceMessageRequest, for replaced_group if that is set.
+	GroupVersion uint64 `protobuf:"varint,4,opt,name=group_version,json=groupVersion,proto3" json:"group_version,omitempty"`
+	// The group that the message's fallback group replaced at the capture.
+	ReplacedGroup []byte `protobuf:"bytes,5,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
+	// Replaces id in the requests for a ticket, once the servers have refused an earlier ticket.
+	RequestId     uint64 `protobuf:"fixed64,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2465,6 +2481,27 @@ func (x *SavedVoiceMessage) GetPriority() uint32 {
 func (x *SavedVoiceMessage) GetCapturedAtMs() int64 {
 	if x != nil {
 		return x.CapturedAtMs
+	}
+	return 0
+}
+
+func (x *SavedVoiceMessage) GetGroupVersion() uint64 {
+	if x != nil {
+		return x.GroupVersion
+	}
+	return 0
+}
+
+func (x *SavedVoiceMessage) GetReplacedGroup() []byte {
+	if x != nil {
+		return x.ReplacedGroup
+	}
+	return nil
+}
+
+func (x *SavedVoiceMessage) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
 	}
 	return 0
 }
@@ -3540,7 +3577,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\xcd\x04\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xf8\x04\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3563,7 +3600,8 @@ const file_recording_proto_rawDesc = "" +
 	"\bis_order\x18\x14 \x01(\bR\aisOrder\x12$\n" +
 	"\x0ecaptured_at_ms\x18\x15 \x01(\x03R\fcapturedAtMs\x12.\n" +
 	"\x13first_frame_version\x18\x16 \x01(\x04R\x11firstFrameVersion\x12\"\n" +
-	"\rlive_until_ms\x18\x17 \x01(\x03R\vliveUntilMs\"y\n" +
+	"\rlive_until_ms\x18\x17 \x01(\x03R\vliveUntilMs\x12)\n" +
+	"\x10ticket_signature\x18\x1e \x01(\fR\x0fticketSignature\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +
@@ -3797,11 +3835,15 @@ const file_recording_proto_rawDesc = "" +
 	"\fis_truncated\x18\a \x01(\bR\visTruncated\x12\x1f\n" +
 	"\bchecksum\x18\b \x01(\aH\x00R\bchecksum\x88\x01\x01\x12@\n" +
 	"\rvoice_message\x18\t \x01(\v2\x1b.ringtalk.SavedVoiceMessageR\fvoiceMessageB\v\n" +
-	"\t_checksum\"e\n" +
+	"\t_checksum\"\xd0\x01\n" +
 	"\x11SavedVoiceMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12$\n" +
-	"\x0ecaptured_at_ms\x18\x03 \x01(\x03R\fcapturedAtMs\"f\n" +
+	"\x0ecaptured_at_ms\x18\x03 \x01(\x03R\fcapturedAtMs\x12#\n" +
+	"\rgroup_version\x18\x04 \x01(\x04R\fgroupVersion\x12%\n" +
+	"\x0ereplaced_group\x18\x05 \x01(\fR\rreplacedGroup\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\x06R\trequestId\"f\n" +
 	"\fSavedUploads\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\xd5\x01\n" +

@@ -40,6 +40,7 @@ const (
 	// ProtocolVersion5 adds:
 	//
 	//   - the refusal of peers below ProtocolVersion4.
+	//   - BurstInfo.ticket_signature, and VoiceMessageRequest.group_version. Version 4 ignores both.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3
