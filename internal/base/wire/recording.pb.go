@@ -1079,9 +1079,11 @@ type JoinInterval struct {
 	// It counts only with RECEIPT_TYPE_JOIN_ENDED. Zero if the join played nothing.
 	LastToken uint64 `protobuf:"varint,4,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
 	// A token that had been granted at most MaxGrantedTokenDelay after the join began, or zero.
-	GrantedToken  uint64 `protobuf:"varint,5,opt,name=granted_token,json=grantedToken,proto3" json:"granted_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrantedToken uint64 `protobuf:"varint,5,opt,name=granted_token,json=grantedToken,proto3" json:"granted_token,omitempty"`
+	// The run has no saved receipts, so it cannot repeat those of the previous run. From protocol version 5.
+	LacksSavedReceipts bool `protobuf:"varint,6,opt,name=lacks_saved_receipts,json=lacksSavedReceipts,proto3" json:"lacks_saved_receipts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JoinInterval) Reset() {
@@ -1149,6 +1151,13 @@ func (x *JoinInterval) GetGrantedToken() uint64 {
 	return 0
 }
 
+func (x *JoinInterval) GetLacksSavedReceipts() bool {
+	if x != nil {
+		return x.LacksSavedReceipts
+	}
+	return false
+}
+
 type Receipt struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Type             ReceiptType            `protobuf:"varint,1,opt,name=type,proto3,enum=ringtalk.ReceiptType" json:"type,omitempty"`
@@ -1171,7 +1180,9 @@ type Receipt struct {
 	// Of RECEIPT_TYPE_ANSWERED: the burst that reads the order back, or zero for an acknowledgement.
 	ReadBackToken uint64 `protobuf:"varint,11,opt,name=read_back_token,json=readBackToken,proto3" json:"read_back_token,omitempty"`
 	// Of RECEIPT_TYPE_ANSWERED: a handset sends age_ms, and the server stores this.
-	AnsweredAtMs  int64 `protobuf:"varint,12,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
+	AnsweredAtMs int64 `protobuf:"varint,12,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
+	// Of a count: it replaces the handset's counts of this burst that have a lower revision. From protocol version 5.
+	Revision      uint32 `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1301,13 @@ func (x *Receipt) GetAnsweredAtMs() int64 {
 	return 0
 }
 
+func (x *Receipt) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type ReceiptsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1369,10 +1387,13 @@ func (x *ReceiptsRequest) GetIsUrgent() bool {
 }
 
 type ReceiptsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The orders whose answers are not stored, because they are no recordings of the handset's groups. From protocol
+	// version 5.
+	RefusedAnswerTokens []uint64 `protobuf:"varint,2,rep,packed,name=refused_answer_tokens,json=refusedAnswerTokens,proto3" json:"refused_answer_tokens,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReceiptsReply) Reset() {
@@ -1412,12 +1433,21 @@ func (x *ReceiptsReply) GetId() uint64 {
 	return 0
 }
 
+func (x *ReceiptsReply) GetRefusedAnswerTokens() []uint64 {
+	if x != nil {
+		return x.RefusedAnswerTokens
+	}
+	return nil
+}
+
 // OrderStatusRequest asks who has heard and answered one of the sender's own orders. From protocol version 4.
 type OrderStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Token uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	// Asks for the page of OrderStatusReply.answers that follows this name. From protocol version 5.
+	AfterHandset  *string `protobuf:"bytes,4,opt,name=after_handset,json=afterHandset,proto3,oneof" json:"after_handset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1503,13 @@ func (x *OrderStatusRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *OrderStatusRequest) GetAfterHandset() string {
+	if x != nil && x.AfterHandset != nil {
+		return *x.AfterHandset
+	}
+	return ""
+}
+
 type OrderStatusReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1485,9 +1522,12 @@ type OrderStatusReply struct {
 	// The members or some receipts could not be read, so each count is a lower bound.
 	IsPartial bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// Some of the members: first those that have not heard the order, then those that have not acknowledged it.
-	Members       []*OrderStatusReply_Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members []*OrderStatusReply_Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
+	// With after_handset: the members that have acknowledged or read back, sorted by name. Both from protocol version 5.
+	Answers        []*OrderStatusReply_Member `protobuf:"bytes,9,rep,name=answers,proto3" json:"answers,omitempty"`
+	HasMoreAnswers bool                       `protobuf:"varint,10,opt,name=has_more_answers,json=hasMoreAnswers,proto3" json:"has_more_answers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OrderStatusReply) Reset() {
@@ -1574,6 +1614,20 @@ func (x *OrderStatusReply) GetMembers() []*OrderStatusReply_Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *OrderStatusReply) GetAnswers() []*OrderStatusReply_Member {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *OrderStatusReply) GetHasMoreAnswers() bool {
+	if x != nil {
+		return x.HasMoreAnswers
+	}
+	return false
 }
 
 // BurstNotice says that a burst has changed. It travels down the group's tree.
@@ -1915,6 +1969,9 @@ type ArchiveResult struct {
 	AmbiguousDates []*DateInterval `protobuf:"bytes,21,rep,name=ambiguous_dates,json=ambiguousDates,proto3" json:"ambiguous_dates,omitempty"`
 	// Of CatchUp: the caller's earlier run may have had the only copy of a record of a server that was removed.
 	HadOnlyCopies bool `protobuf:"varint,22,opt,name=had_only_copies,json=hadOnlyCopies,proto3" json:"had_only_copies,omitempty"`
+	// Of Receipts: the periods between from_ms and to_ms in which the callee may have taken no reports. From protocol
+	// version 5.
+	Outages       []*DateInterval `protobuf:"bytes,30,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2116,13 @@ func (x *ArchiveResult) GetHadOnlyCopies() bool {
 		return x.HadOnlyCopies
 	}
 	return false
+}
+
+func (x *ArchiveResult) GetOutages() []*DateInterval {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
 }
 
 type DateInterval struct {
@@ -2620,7 +2684,7 @@ func (x *SavedReceipts) GetChecksum() uint32 {
 	return 0
 }
 
-// DeliveryReport is a set of receipts: those for one burst, or the states that began in one hour.
+// DeliveryReport is a set of receipts: one part of those for one burst, or of the states that began in one hour.
 type DeliveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2631,7 +2695,9 @@ type DeliveryReport struct {
 	ReportedAtMs int64 `protobuf:"varint,4,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
 	ExpiresAtMs  int64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// Encoded Receipt messages, framed like audio.
-	Receipts      []byte `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []byte `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// Any part can have any receipt. It is zero until all servers have protocol version 5.
+	Part          uint64 `protobuf:"varint,7,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2706,6 +2772,13 @@ func (x *DeliveryReport) GetReceipts() []byte {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *DeliveryReport) GetPart() uint64 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
 }
 
 // ArchiveRecord is the unit that is stored in two sites: a burst or a report.
@@ -3176,7 +3249,7 @@ func (x *ArchiveCall_Search) GetLimit() uint32 {
 	return 0
 }
 
-// The receipts for a burst, and the states around that time: of one handset, or without it of all.
+// The receipts for a burst, and the states before, during and after it: of one handset, or without it of all.
 type ArchiveCall_Receipts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -3666,7 +3739,7 @@ const file_recording_proto_rawDesc = "" +
 	"\vchunk_index\x18\x05 \x01(\rR\n" +
 	"chunkIndex\x12\x14\n" +
 	"\x05chunk\x18\x06 \x01(\fR\x05chunk\x12'\n" +
-	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xa2\x01\n" +
+	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xd4\x01\n" +
 	"\fJoinInterval\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1f\n" +
@@ -3674,7 +3747,8 @@ const file_recording_proto_rawDesc = "" +
 	"afterToken\x12\x1d\n" +
 	"\n" +
 	"last_token\x18\x04 \x01(\x04R\tlastToken\x12#\n" +
-	"\rgranted_token\x18\x05 \x01(\x04R\fgrantedToken\"\xbe\x03\n" +
+	"\rgranted_token\x18\x05 \x01(\x04R\fgrantedToken\x120\n" +
+	"\x14lacks_saved_receipts\x18\x06 \x01(\bR\x12lacksSavedReceipts\"\xda\x03\n" +
 	"\aReceipt\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.ringtalk.ReceiptTypeR\x04type\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
@@ -3689,19 +3763,23 @@ const file_recording_proto_rawDesc = "" +
 	"\x04join\x18\n" +
 	" \x01(\v2\x16.ringtalk.JoinIntervalR\x04join\x12&\n" +
 	"\x0fread_back_token\x18\v \x01(\x04R\rreadBackToken\x12$\n" +
-	"\x0eanswered_at_ms\x18\f \x01(\x03R\fansweredAtMs\"\x9c\x01\n" +
+	"\x0eanswered_at_ms\x18\f \x01(\x03R\fansweredAtMs\x12\x1a\n" +
+	"\brevision\x18\r \x01(\rR\brevision\"\x9c\x01\n" +
 	"\x0fReceiptsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12-\n" +
 	"\breceipts\x18\x03 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\x12\x17\n" +
 	"\asent_at\x18\x04 \x01(\x03R\x06sentAt\x12\x1b\n" +
-	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"\x1f\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"S\n" +
 	"\rReceiptsReply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"P\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
+	"\x15refused_answer_tokens\x18\x02 \x03(\x04R\x13refusedAnswerTokens\"\x8c\x01\n" +
 	"\x12OrderStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\x8b\x04\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12(\n" +
+	"\rafter_handset\x18\x04 \x01(\tH\x00R\fafterHandset\x88\x01\x01B\x10\n" +
+	"\x0e_after_handset\"\xf2\x04\n" +
 	"\x10OrderStatusReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12!\n" +
@@ -3712,7 +3790,10 @@ const file_recording_proto_rawDesc = "" +
 	"\x0fread_back_count\x18\x06 \x01(\rR\rreadBackCount\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x12;\n" +
-	"\amembers\x18\b \x03(\v2!.ringtalk.OrderStatusReply.MemberR\amembers\x1a\xb9\x01\n" +
+	"\amembers\x18\b \x03(\v2!.ringtalk.OrderStatusReply.MemberR\amembers\x12;\n" +
+	"\aanswers\x18\t \x03(\v2!.ringtalk.OrderStatusReply.MemberR\aanswers\x12(\n" +
+	"\x10has_more_answers\x18\n" +
+	" \x01(\bR\x0ehasMoreAnswers\x1a\xb9\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12,\n" +
@@ -3783,7 +3864,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
-	"\x06method\"\xd8\x05\n" +
+	"\x06method\"\x8a\x06\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -3803,7 +3884,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x13are_copies_replaced\x18\r \x01(\bR\x11areCopiesReplaced\x12)\n" +
 	"\x11is_absence_a_loss\x18\x14 \x01(\bR\x0eisAbsenceALoss\x12?\n" +
 	"\x0fambiguous_dates\x18\x15 \x03(\v2\x16.ringtalk.DateIntervalR\x0eambiguousDates\x12&\n" +
-	"\x0fhad_only_copies\x18\x16 \x01(\bR\rhadOnlyCopies\x1a:\n" +
+	"\x0fhad_only_copies\x18\x16 \x01(\bR\rhadOnlyCopies\x120\n" +
+	"\aoutages\x18\x1e \x03(\v2\x16.ringtalk.DateIntervalR\aoutages\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"B\n" +
@@ -3853,7 +3935,7 @@ const file_recording_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x1aJ\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\breceipts\x18\x02 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\"\xc0\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\"\xd4\x01\n" +
 	"\x0eDeliveryReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1c\n" +
@@ -3861,7 +3943,8 @@ const file_recording_proto_rawDesc = "" +
 	"hour_at_ms\x18\x03 \x01(\x03R\bhourAtMs\x12$\n" +
 	"\x0ereported_at_ms\x18\x04 \x01(\x03R\freportedAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x1a\n" +
-	"\breceipts\x18\x06 \x01(\fR\breceipts\"\xc6\x02\n" +
+	"\breceipts\x18\x06 \x01(\fR\breceipts\x12\x12\n" +
+	"\x04part\x18\a \x01(\x04R\x04part\"\xc6\x02\n" +
 	"\rArchiveRecord\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.ringtalk.BurstInfoR\x04info\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\fR\apartner\x12\x18\n" +
@@ -3974,38 +4057,40 @@ var file_recording_proto_depIdxs = []int32{
 	12, // 10: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
 	0,  // 11: ringtalk.OrderStatusReply.refusal:type_name -> ringtalk.RecordingRefusal
 	30, // 12: ringtalk.OrderStatusReply.members:type_name -> ringtalk.OrderStatusReply.Member
-	31, // 13: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
-	31, // 14: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
-	32, // 15: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
-	33, // 16: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
-	34, // 17: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
-	35, // 18: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
-	36, // 19: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
-	37, // 20: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
-	38, // 21: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
-	39, // 22: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
-	40, // 23: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
-	33, // 24: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
-	0,  // 25: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 26: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
-	12, // 27: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	41, // 28: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
-	20, // 29: ringtalk.ArchiveResult.ambiguous_dates:type_name -> ringtalk.DateInterval
-	21, // 30: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
-	22, // 31: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	25, // 32: ringtalk.SavedUpload.voice_message:type_name -> ringtalk.SavedVoiceMessage
-	24, // 33: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	42, // 34: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
-	2,  // 35: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	28, // 36: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 37: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	28, // 38: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	12, // 39: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 13: ringtalk.OrderStatusReply.answers:type_name -> ringtalk.OrderStatusReply.Member
+	31, // 14: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
+	31, // 15: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
+	32, // 16: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
+	33, // 17: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
+	34, // 18: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
+	35, // 19: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
+	36, // 20: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
+	37, // 21: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
+	38, // 22: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
+	39, // 23: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
+	40, // 24: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
+	33, // 25: ringtalk.ArchiveCall.handover:type_name -> ringtalk.ArchiveCall.Copy
+	0,  // 26: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 27: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
+	12, // 28: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
+	41, // 29: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	20, // 30: ringtalk.ArchiveResult.ambiguous_dates:type_name -> ringtalk.DateInterval
+	20, // 31: ringtalk.ArchiveResult.outages:type_name -> ringtalk.DateInterval
+	21, // 32: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	22, // 33: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	25, // 34: ringtalk.SavedUpload.voice_message:type_name -> ringtalk.SavedVoiceMessage
+	24, // 35: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	42, // 36: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
+	2,  // 37: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	28, // 38: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 39: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	28, // 40: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	12, // 41: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -4014,6 +4099,7 @@ func file_recording_proto_init() {
 		return
 	}
 	file_recording_proto_msgTypes[6].OneofWrappers = []any{}
+	file_recording_proto_msgTypes[13].OneofWrappers = []any{}
 	file_recording_proto_msgTypes[16].OneofWrappers = []any{
 		(*ArchiveCall_Lookup_)(nil),
 		(*ArchiveCall_Read_)(nil),

@@ -41,6 +41,7 @@ const (
 	//
 	//   - the refusal of peers below ProtocolVersion4.
 	//   - BurstInfo.ticket_signature, and VoiceMessageRequest.group_version. Version 4 ignores both.
+	//   - DeliveryReport.part, Receipt.revision, lacks_saved_receipts, ArchiveResult.outages, refused and paged answers.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion3

@@ -18,7 +18,9 @@ func FuzzIndexValues(f *testing.F) {
 		if record, err := decodeRecord(value); err == nil {
 			require.NotEqual(t, record.Info == nil, record.Report == nil)
 		}
-		if receipts, err := decodeReceipts(value); err == nil {
+		selector := receiptSelector{query: &wire.ArchiveCall_Receipts{}, senders: map[string]*senderStates{}}
+		selector.addReport(&wire.DeliveryReport{Receipts: value})
+		if receipts, err := selector.decodeSelected(); err == nil {
 			require.LessOrEqual(t, len(receipts), len(value))
 		}
 		decodeDigest(value)

@@ -11,9 +11,11 @@ import (
 )
 
 // formatVersion is the version of the keys, their values and the segments. migration.go converts version 1.
-// An index keeps unpinnedFormatVersion until it has a pin, whose segment an earlier release would delete.
+// An index keeps unpinnedFormatVersion until it has a pin, whose segment an earlier release would delete, and at most
+// pinnedFormatVersion until it has a report with a part, which an earlier release would not read.
 const (
-	formatVersion         = 3
+	formatVersion         = 4
+	pinnedFormatVersion   = 3
 	unpinnedFormatVersion = 2
 )
 
@@ -21,8 +23,8 @@ const (
 const (
 	formatPrefix = 'f' // -> formatVersion
 	burstPrefix  = 'b' // group token -> ArchiveRecord
-	reportPrefix = 'h' // group token -> ArchiveRecord
-	statesPrefix = 't' // group hour -> ArchiveRecord
+	reportPrefix = 'h' // group token [part] -> ArchiveRecord
+	statesPrefix = 't' // group hour [part] -> ArchiveRecord
 	searchPrefix = 's' // scope position
 	expiryPrefix = 'x' // time record key -> partner fingerprint
 	digestPrefix = 'd' // partner hour -> digest
@@ -54,24 +56,26 @@ const (
 )
 
 // recordKey is the key of an ArchiveRecord.
-type recordKey [1 + burstIDSize]byte
+type recordKey string
 
-func newRecordKey(prefix byte, group wire.ID, number uint64) (key recordKey) {
-	key[0] = prefix
-	copy(key[1:], group[:])
-	binary.BigEndian.PutUint64(key[1+wire.IDSize:], number)
-	return key
+func newRecordKey(prefix byte, group wire.ID, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(buildKey(prefix, group[:]), number)
 }
 
 func getRecordKey(record *wire.ArchiveRecord) recordKey {
+	var key []byte
 	switch group, report := GetGroup(record), record.Report; {
 	case report == nil:
-		return newRecordKey(burstPrefix, group, record.Info.Token)
+		key = newRecordKey(burstPrefix, group, record.Info.Token)
 	case report.Token != 0:
-		return newRecordKey(reportPrefix, group, report.Token)
+		key = newRecordKey(reportPrefix, group, report.Token)
 	default:
-		return newRecordKey(statesPrefix, group, uint64(report.HourAtMs))
+		key = newRecordKey(statesPrefix, group, uint64(report.HourAtMs))
 	}
+	if part := record.Report.GetPart(); part != 0 {
+		key = binary.BigEndian.AppendUint64(key, part)
+	}
+	return recordKey(key)
 }
 
 // GetGroup returns the group of record.
@@ -93,7 +97,7 @@ func TruncateToHour(millis int64) int64 { return millis - millis%HourMillis }
 // computeFingerprint returns a value that is equal for two copies only if neither has more than the other.
 func computeFingerprint(key recordKey, record *wire.ArchiveRecord) uint64 {
 	info := record.GetInfo()
-	content := append(make([]byte, 0, 64), key[:]...)
+	content := append(make([]byte, 0, 64), key...)
 	content = binary.BigEndian.AppendUint64(content, uint64(GetExpiry(record)))
 	content = binary.BigEndian.AppendUint32(content, info.GetPresentFrameCount())
 	content = binary.BigEndian.AppendUint32(content, wire.ComputeAudioChecksum(record.GetReport().GetReceipts()))

@@ -34,7 +34,7 @@ func upgradeFormat(index *pebble.DB) error {
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		err = nil
-	case err != nil || bytes.Equal(stored, []byte{formatVersion}) || bytes.Equal(stored, []byte{unpinnedFormatVersion}):
+	case err != nil || len(stored) == 1 && stored[0] >= unpinnedFormatVersion && stored[0] <= formatVersion:
 		return err
 	case bytes.Equal(stored, []byte{1}):
 		err = batch.Set([]byte{migrationPrefix}, []byte{expiryPrefix}, nil)

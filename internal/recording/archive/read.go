@@ -60,8 +60,8 @@ func (a *Archive) scanRecords(lower, upper []byte, order Order, visit func(*wire
 func (a *Archive) Lookup(query *wire.ArchiveCall_Lookup, limit int, now int64) (bursts []*wire.BurstInfo, err error) {
 	group := wire.ParseID(query.Group)
 	after, last := newRecordKey(burstPrefix, group, query.AfterToken), newRecordKey(burstPrefix, group, query.LastToken)
-	lower := getPrefixEnd(after[:])
-	upper := getPrefixEnd(last[:])
+	lower := getPrefixEnd(after)
+	upper := getPrefixEnd(last)
 	err = a.scanRecords(lower, upper, Descending, func(record *wire.ArchiveRecord) bool {
 		if record.Info.ExpiresAtMs > now {
 			bursts = append(bursts, record.Info)
@@ -75,7 +75,7 @@ func (a *Archive) Lookup(query *wire.ArchiveCall_Lookup, limit int, now int64) (
 // ErrDamaged it still returns the record.
 func (a *Archive) Read(group wire.ID, token uint64, now int64) (*wire.ArchiveRecord, []byte, error) {
 	key := newRecordKey(burstPrefix, group, token)
-	record, err := readRecord(a.volume, key[:])
+	record, err := readRecord(a.volume, key)
 	if GetExpiry(record) <= now {
 		return nil, nil, err
 	}
@@ -132,14 +132,16 @@ func (a *Archive) scanExpiryKeys(selection Selection, visit func(key, value []by
 // ListRecords returns one page of the selected records, and the cursor of the next page or nil.
 func (a *Archive) ListRecords(selection Selection) (records []*wire.ArchiveRecord, next []byte, err error) {
 	audioBytes := 0
-	// Both kinds of key end with that of the record.
 	visit := func(key, _ []byte) bool {
 		if len(records) == selection.MaxCount || audioBytes >= selection.MaxBytes {
 			next = bytes.Clone(key)
 			return false
 		}
 		var record *wire.ArchiveRecord
-		if record, err = readRecord(a.volume, key[len(key)-len(recordKey{}):]); record != nil {
+		if key[0] == expiryPrefix {
+			key = key[expiryKeyPrefix:]
+		}
+		if record, err = readRecord(a.volume, key); record != nil {
 			records, audioBytes = append(records, record), audioBytes+int(record.AudioSize)
 		}
 		return err == nil

@@ -5,16 +5,18 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
 )
 
+// For one burst, ListReceipts reads the states of up to maxStateHourCount hours with changes. After minStateHourCount
+// it also stops at maxStateBytes.
 const (
-	// maxReportSize bounds the receipts of one report, in bytes: ten for each of 20,000 members.
-	maxReportSize = 8 << 20
-	// maxStateReportCount bounds the hours with changes of state that ListReceipts reads for one burst.
-	maxStateReportCount = 24
+	minStateHourCount = 24
+	maxStateHourCount = 7 * 24
+	maxStateBytes     = 4 << 20
 )
 
 // mergeReport returns the union of two reports. Its receipts are sorted, so that equal sets are equal bytes.
@@ -31,7 +33,7 @@ func (t *transaction) mergeReport(current, added *wire.ArchiveRecord) (*wire.Arc
 	}
 	slices.SortFunc(t.receipts, bytes.Compare)
 	merged := &wire.DeliveryReport{
-		Group: report.Group, Token: report.Token, HourAtMs: report.HourAtMs,
+		Group: report.Group, Token: report.Token, HourAtMs: report.HourAtMs, Part: report.Part,
 		ReportedAtMs: max(report.ReportedAtMs, stored.GetReportedAtMs()),
 		ExpiresAtMs:  max(report.ExpiresAtMs, stored.GetExpiresAtMs()),
 		Receipts:     t.allocate(len(stored.GetReceipts()) + len(report.Receipts)),
@@ -41,8 +43,7 @@ func (t *transaction) mergeReport(current, added *wire.ArchiveRecord) (*wire.Arc
 	}
 	next := &wire.ArchiveRecord{Report: merged, Partner: added.Partner}
 	switch growth := len(merged.Receipts) - len(stored.GetReceipts()); {
-	case len(merged.Receipts) > maxReportSize,
-		growth == 0 && proto.Equal(merged, stored) && getPartner(current) == getPartner(next):
+	case growth == 0 && proto.Equal(merged, stored) && getPartner(current) == getPartner(next):
 		return current, nil
 	case growth > 0:
 		return next, t.reserveSpace(growth)
@@ -59,47 +60,129 @@ func GetHandset(receipt *wire.Receipt) wire.ID {
 }
 
 // ListReceipts returns the receipts for a burst, the states that began during it, and each handset's last states
-// before it, whose order wire.StateDateTolerance leaves open.
+// before it, whose order wire.StateDateTolerance leaves open. It decodes only those.
 func (a *Archive) ListReceipts(query *wire.ArchiveCall_Receipts) ([]*wire.Receipt, error) {
-	group := wire.ParseID(query.Group)
+	group, selector := wire.ParseID(query.Group), receiptSelector{query: query, senders: map[string]*senderStates{}}
 	key := newRecordKey(reportPrefix, group, query.Token)
-	record, readErr := readRecord(a.volume, key[:])
-	encoded, reportCount := record.GetReport().GetReceipts(), 0
-	first, last := newRecordKey(statesPrefix, group, 0), newRecordKey(statesPrefix, group, uint64(query.ToMs))
-	scanErr := a.scanRecords(first[:], getPrefixEnd(last[:]), Descending, func(states *wire.ArchiveRecord) bool {
-		encoded = append(encoded, states.Report.Receipts...)
-		reportCount++
-		return reportCount < maxStateReportCount
+	burstErr := a.scanRecords(key, getPrefixEnd(key), Ascending, func(record *wire.ArchiveRecord) bool {
+		return selector.addReport(record.Report)
 	})
-	receipts, decodeErr := decodeReceipts(encoded)
-	return selectReceipts(receipts, query), cmp.Or(readErr, scanErr, decodeErr)
+	hour, hourCount, byteCount := int64(-1), 0, 0
+	first, last := newRecordKey(statesPrefix, group, 0), newRecordKey(statesPrefix, group, uint64(query.ToMs))
+	statesErr := a.scanRecords(first, getPrefixEnd(last), Descending, func(record *wire.ArchiveRecord) bool {
+		if record.Report.HourAtMs != hour {
+			if hourCount == maxStateHourCount || hourCount >= minStateHourCount && byteCount > maxStateBytes {
+				return false
+			}
+			hour, hourCount = record.Report.HourAtMs, hourCount+1
+		}
+		byteCount += len(record.Report.Receipts)
+		return selector.addReport(record.Report)
+	})
+	receipts, decodeErr := selector.decodeSelected()
+	return receipts, cmp.Or(burstErr, statesErr, selector.err, decodeErr)
 }
 
-func decodeReceipts(encoded []byte) (receipts []*wire.Receipt, err error) {
-	frames, err := wire.ParseAudio(encoded)
-	for _, frame := range frames {
+// receiptSelector keeps the encoded receipts that a query selects.
+type receiptSelector struct {
+	query    *wire.ArchiveCall_Receipts
+	selected [][]byte
+	// senders is keyed by Receipt.handset or handset_id, and senderOrder has its values.
+	senders     map[string]*senderStates
+	senderOrder []*senderStates
+	err         error
+}
+
+// senderStates has the latest states of one handset before the burst.
+type senderStates struct {
+	isQueried        bool
+	lastChangeMillis int64
+	states           []encodedState
+}
+
+type encodedState struct {
+	changedAtMillis int64
+	encoded         []byte
+}
+
+// The field numbers of wire.Receipt that a selection depends on.
+const (
+	changedAtField = 5
+	handsetField   = 6
+	handsetIDField = 7
+)
+
+func parseReceiptHeader(encoded []byte) (sender []byte, isID bool, changedAtMillis int64, err error) {
+	for len(encoded) > 0 {
+		number, wireType, fieldSize := protowire.ConsumeField(encoded)
+		if fieldSize < 0 {
+			return nil, false, 0, protowire.ParseError(fieldSize)
+		}
+		switch value := encoded[protowire.SizeTag(number):fieldSize]; {
+		case number == changedAtField && wireType == protowire.VarintType:
+			millis, _ := protowire.ConsumeVarint(value)
+			changedAtMillis = int64(millis)
+		case (number == handsetField || number == handsetIDField) && wireType == protowire.BytesType:
+			sender, _ = protowire.ConsumeBytes(value)
+			isID = number == handsetIDField
+		}
+		encoded = encoded[fieldSize:]
+	}
+	return sender, isID, changedAtMillis, nil
+}
+
+// addReport returns false after an error.
+func (s *receiptSelector) addReport(report *wire.DeliveryReport) bool {
+	for rest := report.GetReceipts(); len(rest) > 0 && s.err == nil; {
+		var encoded []byte
+		if encoded, rest, s.err = wire.CutAudioFrame(rest); s.err == nil {
+			s.err = s.addReceipt(encoded, report.Token == 0)
+		}
+	}
+	return s.err == nil
+}
+
+func (s *receiptSelector) addReceipt(encoded []byte, isState bool) error {
+	name, isID, changedAt, err := parseReceiptHeader(encoded)
+	sender, tolerance := s.getSender(name, isID), wire.StateDateTolerance.Milliseconds()
+	switch {
+	case err != nil, !sender.isQueried, changedAt > s.query.ToMs:
+	case !isState || changedAt > s.query.FromMs:
+		s.selected = append(s.selected, bytes.Clone(encoded))
+	case changedAt >= sender.lastChangeMillis-tolerance:
+		sender.lastChangeMillis = max(sender.lastChangeMillis, changedAt)
+		isOutdated := func(state encodedState) bool { return state.changedAtMillis < sender.lastChangeMillis-tolerance }
+		sender.states = append(slices.DeleteFunc(sender.states, isOutdated), encodedState{changedAt, bytes.Clone(encoded)})
+	}
+	return err
+}
+
+func (s *receiptSelector) getSender(name []byte, isID bool) *senderStates {
+	sender := s.senders[string(name)]
+	if sender == nil {
+		sender = &senderStates{isQueried: len(s.query.Handset) == 0 || isID && bytes.Equal(name, s.query.Handset)}
+		if !sender.isQueried && !isID {
+			sender.isQueried = wire.HandsetID(string(name)) == wire.ParseID(s.query.Handset)
+		}
+		s.senders[string(name)], s.senderOrder = sender, append(s.senderOrder, sender)
+	}
+	return sender
+}
+
+// decodeSelected returns the receipts, newest first.
+func (s *receiptSelector) decodeSelected() (receipts []*wire.Receipt, err error) {
+	for _, sender := range s.senderOrder {
+		for _, state := range sender.states {
+			s.selected = append(s.selected, state.encoded)
+		}
+	}
+	for _, encoded := range s.selected {
 		receipt := &wire.Receipt{}
-		if err := proto.Unmarshal(frame, receipt); err != nil {
+		if err := proto.Unmarshal(encoded, receipt); err != nil {
 			return nil, err
 		}
 		receipts = append(receipts, receipt)
 	}
-	return receipts, err
-}
-
-func selectReceipts(receipts []*wire.Receipt, query *wire.ArchiveCall_Receipts) (selected []*wire.Receipt) {
 	slices.SortStableFunc(receipts, func(a, b *wire.Receipt) int { return cmp.Compare(b.ChangedAtMs, a.ChangedAtMs) })
-	lastChangeBefore := map[wire.ID]int64{}
-	for _, receipt := range receipts {
-		handset := GetHandset(receipt)
-		switch {
-		case len(query.Handset) > 0 && handset != wire.ParseID(query.Handset), receipt.ChangedAtMs > query.ToMs:
-		case receipt.Token != 0 || receipt.ChangedAtMs > query.FromMs:
-			selected = append(selected, receipt)
-		case receipt.ChangedAtMs >= lastChangeBefore[handset]-wire.StateDateTolerance.Milliseconds():
-			selected = append(selected, receipt)
-			lastChangeBefore[handset] = max(lastChangeBefore[handset], receipt.ChangedAtMs)
-		}
-	}
-	return selected
+	return receipts, nil
 }

@@ -28,9 +28,6 @@ func (t *transaction) addReference(record *wire.ArchiveRecord, sign int64) {
 }
 
 func (t *transaction) updatePins() error {
-	if len(t.pinDeltas) > 0 {
-		t.changes = append(t.changes, Change{[]byte{formatPrefix}, []byte{formatVersion}})
-	}
 	for key, delta := range t.pinDeltas {
 		if err := t.updateSum(buildKey(pinPrefix, encodeNumber(key.hour), []byte(key.segment)), delta); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -68,7 +67,7 @@ func (t *transaction) allocate(byteCount int) []byte {
 func (t *transaction) getCurrent(key recordKey) (record *wire.ArchiveRecord, err error) {
 	record, isChanged := t.changed[key]
 	if !isChanged {
-		record, err = readRecord(t.volume, key[:])
+		record, err = readRecord(t.volume, []byte(key))
 		t.stored[key] = record
 	}
 	return record, err
@@ -101,7 +100,7 @@ func (t *transaction) appendAudio(record *wire.ArchiveRecord, audio []byte) erro
 }
 
 func (t *transaction) commit() error {
-	keys := slices.SortedFunc(maps.Keys(t.changed), func(a, b recordKey) int { return bytes.Compare(a[:], b[:]) })
+	keys := slices.Sorted(maps.Keys(t.changed))
 	for _, name := range t.removedSegments {
 		t.changes = append(t.changes, Change{Key: buildLengthKey(name)})
 	}
@@ -114,10 +113,31 @@ func (t *transaction) commit() error {
 		}
 		t.replaceRecord(key, t.stored[key], t.changed[key])
 	}
-	if err := cmp.Or(t.updateDigests(), t.updatePins(), t.updateExpiredBounds()); err != nil || len(t.changes) == 0 {
+	if err := cmp.Or(t.updateDigests(), t.updatePins(), t.updateExpiredBounds(), t.raiseFormat()); err != nil || len(t.changes) == 0 {
 		return err
 	}
 	return t.volume.Commit(t.changes)
+}
+
+// raiseFormat stores the format version that the changes require, unless the index has a later one.
+func (t *transaction) raiseFormat() error {
+	var required byte
+	if len(t.pinDeltas) > 0 {
+		required = pinnedFormatVersion
+	}
+	for _, record := range t.changed {
+		if record.GetReport().GetPart() != 0 {
+			required = formatVersion
+		}
+	}
+	if required == 0 {
+		return nil
+	}
+	stored, err := t.volume.Get([]byte{formatPrefix})
+	if len(stored) != 1 || stored[0] < required {
+		t.changes = append(t.changes, Change{[]byte{formatPrefix}, []byte{required}})
+	}
+	return err
 }
 
 // writeSegment appends the new audio of those of keys that belong to a segment, and sets their offsets.
@@ -147,7 +167,7 @@ func (t *transaction) writeSegment(name string, keys []recordKey) error {
 // replaceRecord adds the changes that replace previous by next, and every key that refers to it. Either may be nil.
 func (t *transaction) replaceRecord(key recordKey, previous, next *wire.ArchiveRecord) {
 	if previous != nil {
-		t.changes = append(t.changes, Change{Key: buildExpiryKey(GetExpiry(previous), key[:])})
+		t.changes = append(t.changes, Change{Key: buildExpiryKey(GetExpiry(previous), []byte(key))})
 		t.changes = appendSearchChanges(t.changes, previous, nil)
 		t.addReference(previous, -1)
 		if previous.IsInDigest {
@@ -155,7 +175,7 @@ func (t *transaction) replaceRecord(key recordKey, previous, next *wire.ArchiveR
 		}
 	}
 	if next == nil {
-		t.changes = append(t.changes, Change{Key: key[:]})
+		t.changes = append(t.changes, Change{Key: []byte(key)})
 		return
 	}
 	next.IsPinned = next.AudioSize > 0 && next.Segment != formatSegmentName(GetExpiry(next))
@@ -165,9 +185,9 @@ func (t *transaction) replaceRecord(key recordKey, previous, next *wire.ArchiveR
 	if next.IsInDigest = next.AudioSize > 0 || next.Report != nil || !partner.IsZero(); next.IsInDigest {
 		copyValue = slices.Concat(partner[:], encodeNumber(t.addToDigest(key, next, 1)))
 	}
-	t.changes = append(t.changes, Change{buildExpiryKey(GetExpiry(next), key[:]), copyValue})
+	t.changes = append(t.changes, Change{buildExpiryKey(GetExpiry(next), []byte(key)), copyValue})
 	value := appendValue(t.allocate(proto.Size(next)), next)
-	t.changes = append(appendSearchChanges(t.changes, next, []byte{}), Change{key[:], value})
+	t.changes = append(appendSearchChanges(t.changes, next, []byte{}), Change{[]byte(key), value})
 }
 
 // appendValue encodes a message that was decoded before, so its strings are valid.

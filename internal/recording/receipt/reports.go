@@ -27,6 +27,10 @@ const (
 	urgentReportInterval = 100 * time.Millisecond
 	// maxReportBytes bounds the receipts that wait for their stores.
 	maxReportBytes = 16 << 20
+	// A server adds about maxPartBytes to one part of a report, and begins new parts every partInterval. So the size of a
+	// record is bounded by the number of servers, whatever the size and the activity of its group.
+	maxPartBytes = 8 << 10
+	partInterval = 10 * time.Minute
 )
 
 // reportQueue collects the receipts of this server's handsets into reports, until two stores have them.
@@ -40,6 +44,9 @@ type reportQueue struct {
 	receiptCounts  map[wire.ID]int
 	countsExpireAt clock.Time
 	buffer         []byte
+	// reportSizes has the bytes that this server has added to each report in the partInterval with partPeriod.
+	reportSizes map[reportKey]int
+	partPeriod  int64
 }
 
 // reportLane has the batches that are sent to their stores at one time.
@@ -159,7 +166,7 @@ func normalizeReceipt(receipt *wire.Receipt, handset string, sentAt int64) {
 		Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount,
 		IsLowerBound: receipt.IsLowerBound, ReplayedFrameCount: receipt.ReplayedFrameCount,
 		ChangedAtMs: changedAt, Handset: handset, Join: receipt.Join,
-		ReadBackToken: receipt.ReadBackToken, AnsweredAtMs: answeredAt,
+		ReadBackToken: receipt.ReadBackToken, AnsweredAtMs: answeredAt, Revision: receipt.Revision,
 	}
 	if receipt.Join != nil {
 		receipt.Join.ProtoReflect().SetUnknown(nil)
@@ -169,17 +176,31 @@ func normalizeReceipt(receipt *wire.Receipt, handset string, sentAt int64) {
 func (s *Service) addReceipt(lane *reportLane, id wire.ID, receipt *wire.Receipt, sentAt, expiresAt int64) {
 	q := &s.reports
 	key := reportKey{id, receipt.Token, archive.TruncateToHour(receipt.ChangedAtMs)}
-	report := lane.open[key]
-	if report == nil {
-		report = &wire.DeliveryReport{Group: id.Bytes(), Token: key.token, HourAtMs: key.hour}
+	q.buffer, _ = proto.MarshalOptions{}.MarshalAppend(q.buffer[:0], receipt) // The name is valid UTF-8.
+	report, part := lane.open[key], s.assignPart(key, len(q.buffer))
+	if report == nil || report.Part != part {
+		report = &wire.DeliveryReport{Group: id.Bytes(), Token: key.token, HourAtMs: key.hour, Part: part}
 		batch := s.getReportBatch(lane, id)
 		lane.open[key], batch.reports = report, append(batch.reports, report)
 	}
 	report.ReportedAtMs, report.ExpiresAtMs = sentAt, max(report.ExpiresAtMs, expiresAt)
-	q.buffer, _ = proto.MarshalOptions{}.MarshalAppend(q.buffer[:0], receipt) // The name is valid UTF-8.
 	q.byteCount -= len(report.Receipts)
 	report.Receipts = wire.AppendAudioFrame(report.Receipts, q.buffer)
 	q.byteCount += len(report.Receipts)
+}
+
+// assignPart returns the part for byteCount further bytes of a report. All servers use the same numbers, so the receipts
+// of a small group share a record.
+func (s *Service) assignPart(key reportKey, byteCount int) uint64 {
+	q := &s.reports
+	if s.Overlay.ClusterVersion() < wire.ProtocolVersion5 {
+		return 0
+	}
+	if period := s.getWallMillis() / partInterval.Milliseconds(); period != q.partPeriod || q.reportSizes == nil {
+		q.partPeriod, q.reportSizes = period, map[reportKey]int{}
+	}
+	q.reportSizes[key] += byteCount
+	return uint64(q.partPeriod)<<32 | uint64(1+q.reportSizes[key]/maxPartBytes)
 }
 
 func (s *Service) getReportBatch(lane *reportLane, id wire.ID) *reportBatch {
