@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,11 +42,7 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 		if s.command.Flags().Changed("broadcast") {
 			change.IsBroadcast = &isBroadcast
 		}
-		err := changeGroup(s, change, outcome)
-		if err != nil && strings.Contains(err.Error(), `unknown field "is_broadcast"`) {
-			return fmt.Errorf("%w; %s", err, upgradeHint)
-		}
-		return err
+		return changeGroup(s, change, outcome)
 	})
 	command.Flags().DurationVar(&maxBurst, "max-burst", 0,
 		fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))

@@ -1,17 +1,10 @@
 package main
 
 import (
-	"fmt"
-	"net/http"
-
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/network/httpapi"
 )
-
-// upgradeHint explains the refusal by a server of the previous release, which knows neither the route nor the field.
-const upgradeHint = "profiles and broadcast groups need every server to run this release"
 
 func newHandsetProfileCommand() *cobra.Command {
 	var named directory.Profile
@@ -40,9 +33,6 @@ func newHandsetProfileCommand() *cobra.Command {
 			profile.Dispatcher = named.Dispatcher
 		}
 		err = s.client.ReplaceProfile(s.ctx, args[0], profile)
-		if httpapi.GetStatus(err) == http.StatusNotFound && !handset.IsUndefined {
-			err = fmt.Errorf("%w; %s", err, upgradeHint)
-		}
 		return s.confirmChange(err, "handset", args[0], "updated")
 	})
 	flags := command.Flags()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -91,11 +90,7 @@ func printLosses(w io.Writer, losses status.Losses) {
 	printSection(w, "CONFLICT: 'recover' has replaced ranges whose other replicas had confirmed further changes",
 		losses.ListLatestConflicts(), formatConflict)
 	if len(losses.Conflicts) > 0 {
-		outcome := "are applied again"
-		if slices.ContainsFunc(losses.Conflicts, func(conflict replaced.Conflict) bool { return conflict.AwaitsUpgrade }) {
-			outcome = "are NOT IN FORCE until every server is upgraded"
-		}
-		fmt.Fprintf(w, "Their removals and revocations %s. 'ringtalk audit' lists their other changes.\n", outcome)
+		fmt.Fprintln(w, "Their removals and revocations are applied again. 'ringtalk audit' lists their other changes.")
 		fmt.Fprintln(w, "Save them with 'ringtalk backup --replaced FILE', then run 'ringtalk recover --discard-replaced'.")
 	}
 }

@@ -182,7 +182,7 @@ func initializeStore(
 	if err != nil {
 		return err
 	}
-	err = replica.InitializeDisk(disk, wire.ServerID(founder.Name), len(placements), func(id wire.RangeID) []wire.ID {
+	err = replica.InitializeDisk(disk, wire.ServerID(founder.Name), wire.CurrentProtocolVersion, len(placements), func(id wire.RangeID) []wire.ID {
 		return placements[id]
 	}, initialModules...)
 	if err == nil {

@@ -97,7 +97,7 @@ func (m *fallbackMonitor) sendQueries() {
 		}
 		// All streams of a Feed pass through its server, so what the others reach does not matter.
 		isRelevant := h.feed.Feed == nil || session.Peer().ID == h.feed.server
-		if isRelevant && session.ProtocolVersion() >= wire.ProtocolVersion4 {
+		if isRelevant {
 			session.SendProto(wire.KindFallbackQuery, query)
 		}
 	}

@@ -15,7 +15,7 @@ func (s *burstSender) sendPartialBatch(now clock.Time) {
 		return
 	}
 	targets, _ := s.selectPaths()
-	if len(targets) == 0 || targets[0].HasBacklog() || targets[0].Session().ProtocolVersion() < wire.ProtocolVersion4 {
+	if len(targets) == 0 || targets[0].HasBacklog() {
 		return
 	}
 	// With the expiry that shortenTail would give them, the frames do not prolong the wait for the next hold.

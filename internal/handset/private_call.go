@@ -136,11 +136,7 @@ func (p *privateCalls) sendRequest(request *callRequest) {
 		request.serverCount++
 		request.exchange.ResetAttempts()
 	}
-	switch session := request.session; {
-	case !request.exchange.BeginAttempt(session, callRetryPolicy):
-	case session.ProtocolVersion() < wire.ProtocolVersion4:
-		p.finishRequest(request, false, ErrUpgradePending)
-	default:
+	if session := request.session; request.exchange.BeginAttempt(session, callRetryPolicy) {
 		session.SendProto(wire.KindCallRequest, request.message)
 	}
 }

@@ -201,14 +201,16 @@ func (s *server) maintainKeys(ctx context.Context) {
 	}
 }
 
-// logRevocation tells the operator why a removed server does not join.
-func (s *server) logRevocation() {
+// logRejections tells the operator why a removed or an outdated server does not join.
+func (s *server) logRejections() {
 	limit := rate.Sometimes{Interval: time.Minute}
 	s.node.Endpoint.OnRejected(func(_ *transport.Session, err error) {
 		if errors.Is(err, identity.ErrRevoked) {
 			limit.Do(func() {
 				s.logger.Error("a server is revoked; 'ringtalk replace-server' gives it new keys", "error", err)
 			})
+		} else if errors.Is(err, transport.ErrWrongVersion) {
+			limit.Do(func() { s.logger.Error("a server runs an earlier release", "error", err) })
 		}
 	})
 }

@@ -1,22 +1,17 @@
 package operations_test
 
 import (
-	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/network/httpapi"
-	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -60,32 +55,4 @@ func TestImportRefusesAnExportThatThePreviousReleaseHasRewritten(t *testing.T) {
 
 	snapshot.FormatVersion = 1
 	require.NoError(t, operator.ImportRange(newContext(t), rangeID, rewriteAsPreviousRelease(t, snapshot)), "an export of f440436")
-}
-
-func TestRestoreChangesNothingIfAServerLacksTheBackupsProtocolVersion(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := clustertest.Start(t, localcluster.Config{ServerCount: 1}), newContext(t)
-	server := cluster.Servers()[0]
-	changeGroups(t, server.Admin, directory.GroupChange{Name: "north", Members: directory.NewMembers("ann")})
-	_, err := server.Admin.OpenIncident(ctx, directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}, 0)
-	require.NoError(t, err)
-	restricted := []directory.MemberSpec{{Name: "ann", ReceiveOnly: true}} // Only version 4 stores this input.
-	changeGroups(t, server.Admin, directory.GroupChange{Name: "storm", Members: restricted})
-	saved := saveBackup(t, server.Admin)
-	status, err := server.Admin.GetStatus(ctx)
-	require.NoError(t, err)
-	status.ClusterVersion = wire.ProtocolVersion3
-	outdated := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		assert.Equal(t, http.MethodGet, request.Method, request.URL.Path)
-		var response any = status
-		if request.URL.Path != "/v1/status" {
-			response = nil
-		}
-		assert.NoError(t, json.NewEncoder(writer).Encode(response))
-	}))
-	defer outdated.Close()
-	operator, err := admin.NewClient(httpapi.CallerConfig{URLs: []string{outdated.URL}, Credentials: cluster.Operator})
-	require.NoError(t, err)
-	_, err = saved.Restore(ctx, operator, backup.RestoreOptions{})
-	require.ErrorContains(t, err, "needs protocol version 4")
 }

@@ -50,16 +50,8 @@ func (s *Service) checkAction(dispatcher identity.Identity, key alarm.Key, actio
 		message := fmt.Sprintf("%v, %d", alarm.ErrTooManyNotes, alarm.MaxNoteCount)
 		return &apierror.Error{Code: apierror.CodeConflict, Message: message}
 	}
-	if !s.keepsResolutions() && !alarm.NeedsResolution(record) {
-		const message = "alarms accept notes once every server runs this release"
-		return &apierror.Error{Code: apierror.CodeConflict, Message: message}
-	}
 	return nil
 }
-
-// keepsResolutions reports whether every server passes on resolutions, notes and confirmations. Until then an
-// acknowledgement also resolves its alarm.
-func (s *Service) keepsResolutions() bool { return s.ring.ClusterVersion() >= wire.ProtocolVersion4 }
 
 // commitActions stores those of actions that change their alarms. HasPress must hold for each.
 func (s *Service) commitActions(dispatcher identity.Identity, actions []*wire.AlarmAction, done func(error)) {
@@ -88,7 +80,7 @@ func (s *Service) buildAmendment(
 	amendment, needsResolution := &wire.AlarmRecord{}, alarm.NeedsResolution(record)
 	if action.IsAcknowledgement && alarm.FindAcknowledgement(record, action.Sequence) == nil {
 		added := s.stampAction(dispatcher, action.Sequence, record.Acknowledgements)
-		added.NeedsResolution = action.NeedsResolution && s.keepsResolutions()
+		added.NeedsResolution = action.NeedsResolution
 		amendment.Acknowledgements, needsResolution = append(amendment.Acknowledgements, added), added.NeedsResolution
 	}
 	if action.IsResolution && needsResolution && alarm.FindResolution(record, action.Sequence) == nil {

@@ -27,7 +27,7 @@ func (s *Service) describeFirstCopy(server wire.ID) *wire.AlarmCopies {
 		return member.ID == server || member.State == overlay.StateLeft
 	})
 	switch {
-	case len(others) == 0 || !s.keepsResolutions():
+	case len(others) == 0:
 		return nil
 	case slices.ContainsFunc(others, func(other overlay.Member) bool { return other.Site != first.Site }):
 		return &wire.AlarmCopies{Site: first.Site}

@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -746,9 +747,11 @@ type RangeEnvelope struct {
 	//	*RangeEnvelope_RecoveryQuery
 	//	*RangeEnvelope_RecoveryAnswer
 	//	*RangeEnvelope_Notice
-	Body          isRangeEnvelope_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isRangeEnvelope_Body `protobuf_oneof:"body"`
+	// The sender's cluster version, from protocol version 5. The receiver stores it before the envelope's entries.
+	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeEnvelope) Reset() {
@@ -852,6 +855,13 @@ func (x *RangeEnvelope) GetNotice() RangeNotice {
 		}
 	}
 	return RangeNotice_RANGE_NOTICE_UNSPECIFIED
+}
+
+func (x *RangeEnvelope) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type isRangeEnvelope_Body interface {
@@ -1313,7 +1323,7 @@ type RangeRequest struct {
 	// origin and origin_request_id name the call that a follower forwards, so that the leader executes it once.
 	Origin          []byte `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
 	OriginRequestId uint64 `protobuf:"fixed64,11,opt,name=origin_request_id,json=originRequestId,proto3" json:"origin_request_id,omitempty"`
-	// cluster_version is the one for which a store or an import was encoded, or 0 before protocol version 3.
+	// cluster_version is the one for which a store or an import was encoded.
 	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1619,7 +1629,7 @@ const file_replica_proto_rawDesc = "" +
 	"\rpeer_lineages\x18\x06 \x03(\v2*.ringtalk.RangeHardState.PeerLineagesEntryR\fpeerLineages\x1a?\n" +
 	"\x11PeerLineagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9c\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc5\x03\n" +
 	"\rRangeEnvelope\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\rR\arangeId\x12!\n" +
 	"\ffrom_replica\x18\x02 \x01(\x04R\vfromReplica\x12\x1d\n" +
@@ -1629,7 +1639,8 @@ const file_replica_proto_rawDesc = "" +
 	"\aabsence\x18\x05 \x01(\v2\x16.ringtalk.RangeAbsenceH\x00R\aabsence\x12E\n" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1c.ringtalk.RangeRecoveryQueryH\x00R\rrecoveryQuery\x12H\n" +
 	"\x0frecovery_answer\x18\a \x01(\v2\x1d.ringtalk.RangeRecoveryAnswerH\x00R\x0erecoveryAnswer\x12/\n" +
-	"\x06notice\x18\b \x01(\x0e2\x15.ringtalk.RangeNoticeH\x00R\x06noticeB\x06\n" +
+	"\x06notice\x18\b \x01(\x0e2\x15.ringtalk.RangeNoticeH\x00R\x06notice\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersionB\x06\n" +
 	"\x04body\"\xb1\x01\n" +
 	"\x10RangeRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12/\n" +

@@ -39,12 +39,12 @@ const (
 	ProtocolVersion4 ProtocolVersion = 4
 	// ProtocolVersion5 adds:
 	//
-	//   - the refusal of peers below ProtocolVersion4.
 	//   - BurstInfo.ticket_signature, and VoiceMessageRequest.group_version. Version 4 ignores both.
 	//   - DeliveryReport.part, Receipt.revision, lacks_saved_receipts, ArchiveResult.outages, refused and paged answers.
+	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
-	MinProtocolVersion = ProtocolVersion3
+	MinProtocolVersion = ProtocolVersion4
 	// CurrentProtocolVersion is the highest version of this release.
 	CurrentProtocolVersion = ProtocolVersion5
 )

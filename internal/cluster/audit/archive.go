@@ -196,11 +196,6 @@ func (a *Archive) ReadPage(filter Filter, done func(Page, error)) {
 	runJob(a, func() (Page, error) { return a.table.readPage(filter) }, done)
 }
 
-// ReadTransfer returns the first records whose arrival numbers are above after.
-func (a *Archive) ReadTransfer(after uint64, done func(Transfer, error)) {
-	runJob(a, func() (Transfer, error) { return a.table.readTransfer(after) }, done)
-}
-
 // AcceptTransfer stores another archive's records, and returns the arrival number up to which this
 // archive has all of them. A transfer whose Through is zero only asks for that number.
 func (a *Archive) AcceptTransfer(transfer Transfer, done func(cursor uint64, err error)) {

@@ -44,9 +44,11 @@ func TestImportsThatWaitForTheDiskShareOneCommit(t *testing.T) {
 	}
 	require.Equal(t, 2, runJobs(), "job count")
 	require.Equal(t, importCount, storedCount)
-	transfer, err := archive.table.readTransfer(0)
+	transfer, err := archive.table.readPackedTransfer(0)
 	require.NoError(t, err)
-	require.Len(t, transfer.Entries, importCount/3, "equal entries arrive once")
+	records, err := transfer.decodeRecords(time.Time{})
+	require.NoError(t, err)
+	require.Len(t, records, importCount/3, "equal entries arrive once")
 }
 
 // openSteppedArchive returns an archive whose jobs wait until runJobs is called.

@@ -17,7 +17,7 @@ const maxPackedBytes = 256 << 10
 
 var errTruncatedTransfer = errors.New("a packed audit transfer ends within a record")
 
-// ReadPackedTransfer is ReadTransfer with Transfer.Packed in place of Transfer.Entries.
+// ReadPackedTransfer returns the first records whose arrival numbers are above after.
 func (a *Archive) ReadPackedTransfer(after uint64, done func(Transfer, error)) {
 	runJob(a, func() (Transfer, error) { return a.table.readPackedTransfer(after) }, done)
 }

@@ -212,18 +212,6 @@ func (t *table) scanRecords(
 	return lastKey, cmp.Or(err, scanErr)
 }
 
-func (t *table) readTransfer(after uint64) (Transfer, error) {
-	transfer := Transfer{After: after, Through: t.lastArrival}
-	lastKey, err := t.scanRecords(selectArrivalsAfter(after), func(entry Entry) (bool, bool) {
-		transfer.Entries = append(transfer.Entries, entry)
-		return true, true
-	})
-	if lastKey != nil {
-		transfer.Through = decodeArrivalKey(lastKey)
-	}
-	return transfer, err
-}
-
 func (t *table) readPage(filter Filter) (page Page, err error) {
 	page.Completeness = t.getCompleteness()
 	prefix := joinKey(recordPrefix)

@@ -36,18 +36,6 @@ func FormatNames(kind string, names []string) string {
 	return fmt.Sprintf("%s %q (and %d more)", kind, names[0], len(names)-1)
 }
 
-// SourceCheckError is the error of a change of Incident that has applied, but that a lapse in transit may undo for Handsets.
-type SourceCheckError struct {
-	Incident string
-	Handsets []string
-}
-
-func (e *SourceCheckError) Error() string {
-	return fmt.Sprintf("the change of incident %q is in effect, but the groups or tags of %s could not be read, "+
-		"so an earlier change of those may still lower or remove it; repeat the change when every range has a majority",
-		e.Incident, FormatNames("member", e.Handsets))
-}
-
 // NewRestoreWaitError refuses a change of a group or handset whose range awaits its restore.
 func NewRestoreWaitError(kind, name string) *apierror.Error {
 	return newRestoreWaitError(fmt.Sprintf("%s %q belongs to a range that", kind, name))

@@ -125,7 +125,7 @@ func (a *announcer) sendNotices() {
 		a.timer.ResetAfter(noticeInterval)
 	}
 	if a.findOfferedGroup() != "" {
-		for _, session := range a.endpoint.ListHandsetSessions(wire.ProtocolVersion4) {
+		for _, session := range a.endpoint.ListHandsetSessions() {
 			if !a.hasQueried[session] {
 				session.Send(wire.KindFallbackNotice, nil)
 			}

@@ -1,9 +1,6 @@
 package overlay
 
-import (
-	"ringtalk/internal/base/wire"
-	"ringtalk/internal/network/transport"
-)
+import "ringtalk/internal/base/wire"
 
 // DrainRequest is the latest decision to drain a server or to keep it in service.
 //
@@ -65,19 +62,7 @@ func (o *Overlay) mergeDrainRequest(entry *memberEntry, request DrainRequest) bo
 	return true
 }
 
-// reportDrainRequest answers the record in which peer has announced the request announced.
-func (o *Overlay) reportDrainRequest(session *transport.Session, peer *memberEntry, announced DrainRequest) {
-	if peer.ProtocolVersion() < wire.ProtocolVersion4 {
-		if peer.previousProcess != nil {
-			o.sendMember(session, peer.previousProcess)
-		}
-	} else if peer.DrainRequest.isAfter(announced) {
-		o.sendMember(session, peer)
-	}
-}
-
-// getDrainRequest returns the request of member. Protocol version 3 has none, and discards those that it forwards: its
-// servers follow the last record of their previous process, which peers report. Such a record counts as a request.
+// getDrainRequest returns the request of member. A record that protocol version 3 has stored has none, and counts as one.
 func (o *Overlay) getDrainRequest(member Member) DrainRequest {
 	isOwnEarlierRecord := member.ID == o.self.ID && member.BootID != o.self.BootID
 	if member.DrainRequest.Version != 0 || member.BootID == 0 || member.LossNumber != 0 ||

@@ -41,6 +41,10 @@ func newTestNetwork() *simnet.Network {
 
 // startRing starts serverCount founders in three sites, and waits until their tables agree.
 func startRing(t testing.TB, network *simnet.Network, serverCount, rangeCount int) *testRing {
+	return startRingWithVersion(t, network, serverCount, rangeCount, wire.CurrentProtocolVersion)
+}
+
+func startRingWithVersion(t testing.TB, network *simnet.Network, serverCount, rangeCount int, version wire.ProtocolVersion) *testRing {
 	authority, err := identity.NewAuthority(network.NewEntropy())
 	require.NoError(t, err)
 	ring := &testRing{t: t, network: network, authority: authority, rangeCount: rangeCount}
@@ -50,7 +54,7 @@ func startRing(t testing.TB, network *simnet.Network, serverCount, rangeCount in
 		founders = append(founders, Member{Name: config.Name, Site: config.Site, Address: config.Address})
 	}
 	for _, server := range ring.servers {
-		server.config.Members = founders
+		server.config.Members, server.protocolVersion = founders, version
 		ring.bootServer(server)
 		network.RunFor(tickInterval / time.Duration(serverCount))
 	}

@@ -225,8 +225,9 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 		} else if entry := o.mergeMember(member, record.IsReportedFailed); entry != nil && !update.IsJoinReply {
 			o.queueMember(entry)
 		}
-		if sender := o.members[session.Peer().ID]; sender != nil && record.Name == sender.Name {
-			o.reportDrainRequest(session, sender, member.DrainRequest)
+		if sender := o.members[session.Peer().ID]; sender != nil && record.Name == sender.Name &&
+			sender.DrainRequest.isAfter(member.DrainRequest) {
+			o.sendMember(session, sender)
 		}
 	}
 	for _, record := range update.Ranges {

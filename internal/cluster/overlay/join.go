@@ -135,7 +135,7 @@ func (o *Overlay) completeJoin() {
 	if o.isJoined {
 		return
 	}
-	o.isJoined, o.clusterVersion = true, 0
+	o.isJoined = true
 	o.env.Logger.Info("joined the overlay", "member_count", len(o.ring))
 	// The delay lets replies arrive that peers have addressed to the bootstrap sessions.
 	o.nextBootstrapAt = o.env.Scheduler.Now().Add(2 * inboundSessionLifetime)

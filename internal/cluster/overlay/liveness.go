@@ -276,6 +276,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, HasFastPeer: o.hasFastPeer,
 		IsReplyRequested: isReplyRequested, Rumors: o.takeRumors(link), HasDurableMarker: o.config.HasDurableMarker,
 		WallClockMs: o.env.WallClock().UnixMilli(), MonotonicMs: time.Duration(o.env.Scheduler.Now()).Milliseconds(),
+		ClusterVersion: uint32(o.clusterVersion),
 	}
 	if entry := o.members[link.id]; entry != nil {
 		ping.ReceiverVersion = entry.Version
@@ -297,6 +298,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	if !isLaterSequence(link.receivedSequence, ping.Sequence) {
 		link.receivedSequence = ping.Sequence
 	}
+	o.RaiseClusterVersion(ping.ClusterVersion)
 	link.pingReceivedAt, link.hasDurableMarker = now, ping.HasDurableMarker
 	o.observePeerClock(session, ping)
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence

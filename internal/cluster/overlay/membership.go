@@ -21,8 +21,6 @@ type memberEntry struct {
 	failureReportedAt clock.Time
 	hash              uint64
 	isQueued          bool
-	// previousProcess is the last known record with another boot ID, or nil. Only protocol version 3 needs it.
-	previousProcess *memberEntry
 	// notifiedWeight is the weight that the observers know.
 	notifiedWeight float64
 }
@@ -43,8 +41,6 @@ type membership struct {
 	conflictingVersion   uint64
 	isRefutationRequired bool
 	hasEarlierRun        bool
-	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
-	clusterVersion wire.ProtocolVersion
 	// isMassFailure caches IsMassFailure, or is nil.
 	isMassFailure *bool
 }
@@ -222,9 +218,6 @@ func (o *Overlay) mergeRecord(member Member, isReportedFailed bool) *memberEntry
 	previous := entry.Member
 	member.DrainRequest = previous.DrainRequest
 	o.storeMember(entry, member, isReportedFailed)
-	if previous.BootID != 0 && previous.BootID != member.BootID {
-		entry.previousProcess = &memberEntry{Member: previous}
-	}
 	o.updateLink(previous, entry)
 	previous.Version, previous.Capacity = member.Version, member.Capacity
 	if previous != member {
@@ -251,7 +244,7 @@ func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFaile
 		o.reweighTimer.ResetIfEarlier(o.env.Scheduler.Now().Add(reweighDelay))
 	}
 	entry.Member, entry.failureReportedAt = member, 0
-	o.areNeighborsStale, o.clusterVersion, o.isMassFailure = true, 0, nil
+	o.areNeighborsStale, o.isMassFailure = true, nil
 	if isReportedFailed {
 		entry.failureReportedAt = o.env.Scheduler.Now()
 		if !slices.Contains(o.unconfirmedFailures, entry) {

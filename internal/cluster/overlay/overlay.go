@@ -78,6 +78,7 @@ type Overlay struct {
 	rumorTable
 	joinState
 	conflictState
+	versionState
 	peerClocks
 	descriptors []RangeDescriptor
 	placements  map[wire.RangeID][]wire.ID
@@ -102,6 +103,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) (
 		descriptors: make([]RangeDescriptor, config.RangeCount),
 		placements:  map[wire.RangeID][]wire.ID{},
 
+		versionState:      versionState{clusterVersion: wire.MinProtocolVersion},
 		pinnedDescriptors: map[wire.RangeID]*RangeDescriptor{},
 	}
 	o.initializeLinks()
@@ -134,6 +136,7 @@ func (o *Overlay) handleTick() {
 	o.confirmFailures()
 	o.maintainBootstrapSessions()
 	o.continueJoin()
+	o.updateClusterVersion()
 	o.selectNeighbors()
 	o.maintainLinks()
 	o.assessOwnLink()

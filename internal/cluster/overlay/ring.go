@@ -124,16 +124,6 @@ func (o *Overlay) PlaceRange(rangeID wire.RangeID) []wire.ID {
 	return servers
 }
 
-// PlaceRangeExcluding is PlaceRange for an overlay without the servers that satisfy isExcluded.
-func (o *Overlay) PlaceRangeExcluding(rangeID wire.RangeID, isExcluded func(*Member) bool) []wire.ID {
-	servers := o.PlaceRange(rangeID)
-	if !slices.ContainsFunc(servers, func(server wire.ID) bool { return isExcluded(&o.members[server].Member) }) {
-		return servers
-	}
-	remaining := slices.DeleteFunc(slices.Clone(o.ring), func(entry *memberEntry) bool { return isExcluded(&entry.Member) })
-	return remaining.placeRange(rangeID, o.config.RangeCount)
-}
-
 // PlaceRanges returns PlaceRange of every range for an overlay of exactly members, of which it
 // reads Name, Site, Address, State and IsFailed. Overlay initialization uses it for the first replicas.
 func PlaceRanges(members []Member, rangeCount int) [][]wire.ID {

@@ -21,30 +21,46 @@ func (m *Member) ProtocolVersion() wire.ProtocolVersion {
 	return wire.ProtocolVersion(m.BootID) >> 1
 }
 
-// ClusterVersion returns the lowest protocol version of all servers that have not left, including those
-// that are down, but at least wire.MinProtocolVersion: a server with a lower one must be upgraded before it returns.
-// A server uses a format between servers only if ClusterVersion permits it, but accepts it
-// regardless, because servers learn of an upgrade at different times. It takes constant amortized time.
-func (o *Overlay) ClusterVersion() wire.ProtocolVersion {
-	if o.clusterVersion == 0 {
-		o.clusterVersion = o.computeClusterVersion()
-	}
-	return o.clusterVersion
+// The cluster version rises once all servers that have not left, reachable or not, have announced a higher protocol
+// version. It never falls. A server with a lower version gets no session from then on, so it neither votes, leads nor
+// reads a range, whatever its state and its disk.
+
+type versionState struct {
+	clusterVersion   wire.ProtocolVersion
+	versionObservers []func()
 }
 
-func (o *Overlay) computeClusterVersion() wire.ProtocolVersion {
-	lowest, isTableComplete := o.self.ProtocolVersion(), o.hasInitialMembers
+// ClusterVersion returns the protocol version whose formats this server may send to other servers. It accepts those of its
+// own version regardless, because servers learn of an upgrade at different times.
+func (o *Overlay) ClusterVersion() wire.ProtocolVersion { return o.clusterVersion }
+
+// OnClusterVersionChange adds an observer that runs inside RaiseClusterVersion.
+func (o *Overlay) OnClusterVersionChange(observer func()) {
+	o.versionObservers = append(o.versionObservers, observer)
+}
+
+// RaiseClusterVersion adopts the cluster version of a peer or of the disk, up to this server's own version.
+func (o *Overlay) RaiseClusterVersion(version uint32) {
+	if version = min(version, uint32(o.self.ProtocolVersion())); version <= uint32(o.clusterVersion) {
+		return
+	}
+	o.clusterVersion = wire.ProtocolVersion(version)
+	o.endpoint.RequireServerVersion(o.clusterVersion)
+	for _, observer := range o.versionObservers {
+		observer()
+	}
+}
+
+// updateClusterVersion uses no stored table, whose servers may since have returned to an earlier release.
+func (o *Overlay) updateClusterVersion() {
+	lowest := o.self.ProtocolVersion()
+	if !o.isJoined || lowest == o.clusterVersion {
+		return
+	}
 	for _, entry := range o.ring {
-		switch version := entry.ProtocolVersion(); {
-		case entry.State == StateLeft:
-		case version == 0:
-			isTableComplete = false
-		default:
+		if version := entry.ProtocolVersion(); entry.State != StateLeft && version != 0 {
 			lowest = min(lowest, version)
 		}
 	}
-	if !o.isJoined && !isTableComplete {
-		return wire.MinProtocolVersion
-	}
-	return max(lowest, wire.MinProtocolVersion)
+	o.RaiseClusterVersion(uint32(lowest))
 }

@@ -9,25 +9,33 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-func TestClusterVersionIsTheLowestOfAllServers(t *testing.T) {
-	ring := startRing(t, newTestNetwork(), 12, 16)
-	waitForVersion := func(expected wire.ProtocolVersion) {
+func TestClusterVersionRisesWithTheLastServerAndNeverFalls(t *testing.T) {
+	ring := startRingWithVersion(t, newTestNetwork(), 12, 16, wire.MinProtocolVersion)
+	requireVersion := func(expected wire.ProtocolVersion, servers []*testServer) {
 		t.Helper()
-		ring.waitForAll(5*time.Second, func(server *testServer) bool { return server.ClusterVersion() == expected })
+		ring.network.RunFor(5 * time.Second)
+		for _, server := range servers {
+			require.Equal(t, expected, server.ClusterVersion())
+		}
 	}
-	waitForVersion(wire.CurrentProtocolVersion)
-
-	outdated := ring.addHost()
-	outdated.protocolVersion = wire.MinProtocolVersion
-	ring.joinServer(outdated)
-	waitForVersion(wire.MinProtocolVersion)
-
-	outdated.host.Crash()
+	restartServer := func(server *testServer, version wire.ProtocolVersion) {
+		server.host.Crash()
+		server.protocolVersion = version
+		ring.bootServer(server)
+	}
+	others, last := ring.servers[:11], ring.servers[11]
+	last.host.Crash()
+	for _, server := range others {
+		server.config.Members = server.ListMembersToStore()
+		restartServer(server, wire.CurrentProtocolVersion)
+	}
 	ring.waitForAll(3*testHoldDown, func(server *testServer) bool { return server.countFailedMembers() == 1 })
-	require.Equal(t, wire.MinProtocolVersion, ring.servers[0].ClusterVersion(), "a failed server can return")
+	requireVersion(wire.MinProtocolVersion, others) // A failed server can return.
 
-	outdated.protocolVersion = wire.CurrentProtocolVersion
-	ring.joinServer(outdated)
-	require.Equal(t, wire.MinProtocolVersion, outdated.ClusterVersion(), "the other servers are not known yet")
-	waitForVersion(wire.CurrentProtocolVersion)
+	restartServer(last, wire.CurrentProtocolVersion)
+	requireVersion(wire.CurrentProtocolVersion, ring.servers)
+
+	restartServer(last, wire.MinProtocolVersion)
+	requireVersion(wire.CurrentProtocolVersion, others)
+	require.False(t, last.IsJoined())
 }

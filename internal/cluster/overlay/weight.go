@@ -30,11 +30,8 @@ type weights struct {
 	weightObservers []func(wire.ID)
 }
 
-// AnnounceCapacity sets this server's Capacity, or clears it while some server would discard the field.
+// AnnounceCapacity sets this server's Capacity.
 func (o *Overlay) AnnounceCapacity(capacity uint32) {
-	if o.ClusterVersion() < wire.ProtocolVersion4 {
-		capacity = 0
-	}
 	// A new version of the record would refute a report of the stalled disk, or supersede that of another process.
 	if member := o.self.Member; capacity != member.Capacity && o.isJoined && !o.isDiskStalled && o.conflict == nil {
 		member.Capacity = capacity

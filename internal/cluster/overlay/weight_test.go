@@ -77,17 +77,3 @@ func TestSuccessorsAddUpToTheirCountAndOtherKeysStay(t *testing.T) {
 	}
 	assert.InDeltaMapValues(t, map[uint32]float64{40_000: 3, 10_000: 1.0 / 3}, acceptedCounts, 0.03)
 }
-
-func TestWeightsAreEqualWhileAServerHasThePreviousVersion(t *testing.T) {
-	ring := startRing(t, newTestNetwork(), 3, 16)
-	ring.announceCapacities(40_000, 40_000, 2000)
-	require.Equal(t, []float64{1, 1, 0}, ring.listWeights(ring.servers[0]))
-	outdated := ring.addHost()
-	outdated.protocolVersion = wire.ProtocolVersion3
-	ring.joinServer(outdated)
-	ring.network.RunFor(2 * time.Second)
-	ring.announceCapacities(40_000, 40_000, 2000)
-	for _, server := range ring.servers {
-		require.Equal(t, []float64{1, 1, 1, 1}, ring.listWeights(server))
-	}
-}

@@ -65,10 +65,6 @@ func (h *Host) ImportRange(rangeID wire.RangeID, exported []byte, done func(erro
 // ImportRangeIf is ImportRange with a condition for an ImportGuard, which may be nil.
 func (h *Host) ImportRangeIf(rangeID wire.RangeID, exported []byte, condition *wire.RangeModuleState, done func(error)) {
 	state, err := h.decodeSnapshot(rangeID, exported)
-	if state.formatVersion == Version4ExportVersion && h.overlay.ClusterVersion() < wire.ProtocolVersion4 {
-		err = fmt.Errorf("the snapshot needs protocol version %d; upgrade or remove every earlier server first",
-			wire.ProtocolVersion4)
-	}
 	if len(exported) > MaxImportSize {
 		err = fmt.Errorf("the snapshot has %d bytes, the limit is %d", len(exported), MaxImportSize)
 	}

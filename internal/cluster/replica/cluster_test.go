@@ -61,7 +61,7 @@ func startCluster(t testing.TB, seed uint64, serverCount, rangeCount int) *testC
 	}
 	placement := overlay.PlaceRanges(c.founders, rangeCount)
 	for _, server := range c.servers {
-		require.NoError(t, InitializeDisk(server.memoryDisk, server.id, rangeCount, func(rangeID wire.RangeID) []wire.ID { return placement[rangeID] }))
+		require.NoError(t, InitializeDisk(server.memoryDisk, server.id, wire.CurrentProtocolVersion, rangeCount, func(rangeID wire.RangeID) []wire.ID { return placement[rangeID] }))
 	}
 	c.bootServers(c.servers...)
 	c.waitForConvergence(10 * time.Second)

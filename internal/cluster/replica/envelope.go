@@ -20,6 +20,9 @@ func (r *Range) sendEnvelope(receiver member, envelope *wire.RangeEnvelope) {
 
 func (r *Range) sendEnvelopeWithOptions(receiver member, envelope *wire.RangeEnvelope, options transport.SendOptions) {
 	envelope.RangeId, envelope.FromReplica, envelope.ToReplica = uint32(r.id), r.replicaID, receiver.id
+	if envelope.GetRaft() != nil {
+		envelope.ClusterVersion = uint32(r.host.overlay.ClusterVersion())
+	}
 	r.host.stats.MessagesSent++
 	r.host.overlay.SendProtoWithOptions(receiver.server, wire.KindRangeEnvelope, envelope, options)
 }
@@ -46,6 +49,7 @@ func (h *Host) handleEnvelope(server wire.ID, envelope *wire.RangeEnvelope) {
 		h.endpoint.CountDrop(transport.DropOverloaded)
 		return
 	}
+	h.overlay.RaiseClusterVersion(envelope.ClusterVersion)
 	r := h.GetRange(rangeID)
 	isForAny := to == anyReplica && envelope.GetRecoveryQuery() != nil
 	if r == nil || (r.replicaID != to && !isForAny) {

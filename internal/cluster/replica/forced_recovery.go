@@ -188,7 +188,6 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 		return
 	}
 	state := snapshot{last: position{term: max(order.Term, 1), index: 1}}
-	recordsRebuild := h.overlay.ClusterVersion() >= wire.ProtocolVersion4
 	if old := h.GetRange(rangeID); old != nil {
 		if old.Generation() >= order.Generation {
 			old.runWhenDurable(func() { done(nil) })
@@ -197,7 +196,7 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 		old.applyWholeLog()
 		order.Generation = max(order.Generation, old.Generation()+1)
 		for _, stateMachine := range old.stateMachines {
-			if rebuilder, isRebuilder := stateMachine.(Rebuilder); isRebuilder && recordsRebuild && !rangeID.IsPinned() {
+			if rebuilder, isRebuilder := stateMachine.(Rebuilder); isRebuilder && !rangeID.IsPinned() {
 				rebuilder.PrepareRebuild(order.Generation)
 			}
 		}
@@ -214,7 +213,7 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 			done(err)
 			return
 		}
-	} else if h.encodeLostState != nil && recordsRebuild {
+	} else if h.encodeLostState != nil {
 		state.modules = []*wire.RangeModuleState{h.encodeLostState(order.Generation)}
 	}
 	state.configuration = newConfiguration(order.Generation, state.last, []wire.ID{h.selfID})

@@ -125,7 +125,7 @@ func (r *Range) markLostMembers(next configuration) configuration {
 }
 
 func (r *Range) planConfiguration() (next configuration, isChanged bool) {
-	current, placement := r.configuration, r.getCompatiblePlacement()
+	current, placement := r.configuration, r.host.overlay.PlaceRange(r.id)
 	if current.isJoint() {
 		// An outgoing leader transfers its leadership first.
 		self, _ := current.findMember(r.replicaID)

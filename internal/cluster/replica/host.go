@@ -113,6 +113,7 @@ func (h *Host) Start() error {
 	if err := h.loadReplicas(); err != nil {
 		return fmt.Errorf("load replicas: %w", err)
 	}
+	h.overlay.OnClusterVersionChange(func() { h.putHeader(&h.writer.openGroup().batch) })
 	h.startedAt = h.env.Scheduler.Now()
 	transport.HandleProto(h.endpoint, wire.KindRangeEnvelope, transport.FromServers,
 		func(session *transport.Session, envelope *wire.RangeEnvelope) {

@@ -23,14 +23,14 @@ var ErrDiskNotEmpty = errors.New("replica: the store is already initialized")
 // Nothing else creates a range of the ring. In particular, a founder that later starts on an empty disk joins
 // like a new server.
 func InitializeDisk(
-	disk storage.Disk, self wire.ID, rangeCount int, place func(wire.RangeID) []wire.ID,
-	initialModules ...*wire.RangeModuleState,
+	disk storage.Disk, self wire.ID, clusterVersion wire.ProtocolVersion, rangeCount int,
+	place func(wire.RangeID) []wire.ID, initialModules ...*wire.RangeModuleState,
 ) error {
 	if err := disk.Load(func(_, _ []byte) error { return ErrDiskNotEmpty }); err != nil {
 		return err
 	}
 	batch := &storage.Batch{Sync: true}
-	batch.Put([]byte(headerKey), encodeHeader(self, rangeCount))
+	batch.Put([]byte(headerKey), encodeHeader(self, rangeCount, getStoreVersion(clusterVersion)))
 	first := position{term: 1, index: 1}
 	for rangeID := range wire.RangeID(rangeCount) {
 		voters := place(rangeID)
@@ -71,8 +71,8 @@ func (h *Host) loadReplicas() error {
 	if l.hasHeader {
 		return l.finishRange()
 	}
-	batch := &storage.Batch{Sync: true}
-	batch.Put([]byte(headerKey), encodeHeader(h.selfID, len(h.ranges)))
+	batch := &storage.Batch{}
+	h.putHeader(batch)
 	return h.disk.Commit(batch)
 }
 
@@ -97,17 +97,21 @@ func (l *loader) loadRecord(key, value []byte) error {
 }
 
 func (l *loader) checkHeader(header []byte) error {
-	expected := encodeHeader(l.host.selfID, len(l.host.ranges))
-	switch {
-	case bytes.Equal(header, expected):
-		return nil
-	case len(header) < len(expected):
+	h := l.host
+	highest := getStoreVersion(h.endpoint.ProtocolVersion())
+	expected := encodeHeader(h.selfID, len(h.ranges), highest)
+	if len(header) < len(expected) {
 		return fmt.Errorf("the store's header has %d bytes, expected %d", len(header), len(expected))
-	case binary.BigEndian.Uint32(header) != formatVersion:
-		return fmt.Errorf("the store has format version %d, expected %d", binary.BigEndian.Uint32(header), formatVersion)
-	default:
+	}
+	switch version := binary.BigEndian.Uint32(header); {
+	case version == 0 || version > highest:
+		return fmt.Errorf("the store has format version %d, and this release opens 1 to %d", version, highest)
+	case !bytes.Equal(header[4:], expected[4:]):
 		return fmt.Errorf("the store belongs to server %x with %d ranges, expected server %s with %d ranges",
-			header[8:], binary.BigEndian.Uint32(header[4:]), l.host.selfID, len(l.host.ranges))
+			header[8:], binary.BigEndian.Uint32(header[4:]), h.selfID, len(h.ranges))
+	default:
+		h.overlay.RaiseClusterVersion(version)
+		return nil
 	}
 }
 

@@ -76,9 +76,6 @@ func (h *Host) PinRange(site string, done func(error)) {
 	switch {
 	case h.overlay.HasPinnedRange(group):
 		done(nil)
-	case h.overlay.ClusterVersion() < wire.ProtocolVersion4:
-		done(fmt.Errorf("a fallback group needs protocol version %d on every server, but one has version %d; "+
-			"finish the upgrade first: %w", wire.ProtocolVersion4, h.overlay.ClusterVersion(), ErrPinningRefused))
 	case founderIndex < 0:
 		done(fmt.Errorf("site %q has no active server that answers: %w", site, ErrPinningRefused))
 	default:

@@ -12,8 +12,17 @@ import (
 // formatVersion is the version of the keys, records and snapshots that this package stores.
 const formatVersion = 1
 
-// headerKey holds formatVersion, the range count and the server's Node-ID. It sorts first.
+// headerKey holds the store's format version, the range count and the server's Node-ID. It sorts first.
 const headerKey = "header"
+
+// From wire.ProtocolVersion5 on, the store's format version is the cluster version, and before that formatVersion. So a
+// release does not open a store that may have entries of a later one.
+func getStoreVersion(clusterVersion wire.ProtocolVersion) uint32 {
+	if clusterVersion < wire.ProtocolVersion5 {
+		return formatVersion
+	}
+	return uint32(clusterVersion)
+}
 
 // A range's keys are rangeKeyPrefix, the range ID, one of the tags and, for an entry, its index or,
 // for a ReplacedState, its RebuildGeneration.
@@ -27,9 +36,15 @@ const (
 	replacedTag  = 4
 )
 
-func encodeHeader(server wire.ID, rangeCount int) []byte {
-	header := binary.BigEndian.AppendUint32(nil, formatVersion)
+func encodeHeader(server wire.ID, rangeCount int, storeVersion uint32) []byte {
+	header := binary.BigEndian.AppendUint32(nil, storeVersion)
 	return append(binary.BigEndian.AppendUint32(header, uint32(rangeCount)), server[:]...)
+}
+
+// putHeader precedes every entry of the present cluster version in the order of writes.
+func (h *Host) putHeader(batch *storage.Batch) {
+	batch.Put([]byte(headerKey), encodeHeader(h.selfID, len(h.ranges), getStoreVersion(h.overlay.ClusterVersion())))
+	batch.Sync = true
 }
 
 func encodeKey(rangeID wire.RangeID, tag byte) []byte {

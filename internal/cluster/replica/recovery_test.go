@@ -140,11 +140,12 @@ func TestSoleFounderOnOldDiskDoesNotLeadAlone(t *testing.T) {
 func TestUnusableStoresAreRefused(t *testing.T) {
 	c, server, other, _ := startRange(t)
 	intact := server.memoryDisk
-	require.ErrorIs(t, InitializeDisk(intact, server.id, 1, server.overlay.PlaceRange), ErrDiskNotEmpty)
+	require.ErrorIs(t, InitializeDisk(intact, server.id, wire.CurrentProtocolVersion, 1, server.overlay.PlaceRange), ErrDiskNotEmpty)
 	for expectedError, corrupt := range map[string]func(*storage.Batch){
-		"belongs to server": func(batch *storage.Batch) { batch.Put([]byte(headerKey), encodeHeader(other.id, 1)) },
-		"with 2 ranges":     func(batch *storage.Batch) { batch.Put([]byte(headerKey), encodeHeader(server.id, 2)) },
+		"belongs to server": func(batch *storage.Batch) { batch.Put([]byte(headerKey), encodeHeader(other.id, 1, 1)) },
+		"with 2 ranges":     func(batch *storage.Batch) { batch.Put([]byte(headerKey), encodeHeader(server.id, 2, 1)) },
 		"format version 0":  func(batch *storage.Batch) { batch.Put([]byte(headerKey), make([]byte, 24)) },
+		"format version 99": func(batch *storage.Batch) { batch.Put([]byte(headerKey), encodeHeader(server.id, 1, 99)) },
 		"unexpected key":    func(batch *storage.Batch) { batch.Delete([]byte(headerKey)) },
 		"decode snapshot":   func(batch *storage.Batch) { batch.Put(encodeKey(0, snapshotTag), []byte{0xff}) },
 		"or inconsistent":   func(batch *storage.Batch) { batch.Delete(encodeKey(0, snapshotTag)) },

@@ -33,6 +33,7 @@ func (h *Host) serveRequest(
 	if deadline == clock.Never {
 		deadline = h.env.Scheduler.Now().Add(RequestTimeout)
 	}
+	h.overlay.RaiseClusterVersion(request.ClusterVersion)
 	request.Origin = session.Peer().ID.Bytes()
 	h.executeRequest(request, deadline, func(result []byte, err error) {
 		response := &wire.RangeResponse{}
@@ -68,8 +69,6 @@ func (h *Host) executeRequest(request *wire.RangeRequest, deadline clock.Time, r
 		h.rebuildRange(rangeID, request.Payload, func(err error) { respond(nil, err) })
 	case r == nil:
 		respond(nil, ErrNotLeader)
-	case r.hasOutdatedReplica(request):
-		respond(nil, errOutdatedReplica)
 	default:
 		if request.IsRetry {
 			r.SuspectLeader()

@@ -141,7 +141,7 @@ func (r *router) SelectServer() wire.ID {
 	if !r.fixedServer.IsZero() {
 		return r.fixedServer
 	}
-	isUnusable := func(server wire.ID) bool { return !h.overlay.IsAlive(server) || h.isOutdatedFor(r.request, server) }
+	isUnusable := func(server wire.ID) bool { return !h.overlay.IsAlive(server) }
 	if !isUnusable(preferred) {
 		return preferred
 	}

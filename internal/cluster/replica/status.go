@@ -136,7 +136,7 @@ func (h *Host) CheckRemoval() error {
 			after.members[index].isVoter = m.isVoter || r.isSuspended(m)
 		}
 		voters := after.listVoters()
-		isSuccessor := func(server overlay.Member) bool { return !r.hasReplicaOn(voters, server.ID) && !r.isOutdated(&server) }
+		isSuccessor := func(server overlay.Member) bool { return !r.hasReplicaOn(voters, server.ID) }
 		if index := slices.IndexFunc(activeServers, isSuccessor); index >= 0 {
 			after = after.addMember(member{server: activeServers[index].ID, isVoter: true})
 		}

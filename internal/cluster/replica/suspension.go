@@ -28,7 +28,7 @@ func (r *Range) findSuspensionCandidate() (candidate member, isFound bool) {
 	index := slices.IndexFunc(r.configuration.members, func(m member) bool {
 		return m.isVoter && ring.MeasureFailure(m.server) >= consentDelay
 	})
-	if index < 0 || r.configuration.isJoint() || ring.ClusterVersion() < wire.ProtocolVersion4 {
+	if index < 0 || r.configuration.isJoint() {
 		return member{}, false
 	}
 	candidate = r.configuration.members[index]

@@ -113,14 +113,6 @@ func TestVoterThatOnePeerReachesIsNotSuspended(t *testing.T) {
 	}
 }
 
-func TestNoVoterIsSuspendedBesideAnEarlierRelease(t *testing.T) {
-	c, _, _, failed := startRange(t)
-	c.reconfigureServers(func(server *testServer) { server.protocolVersion = wire.ProtocolVersion3 }, failed)
-	c.killServers(failed)
-	c.network.RunFor(testHoldDown - time.Second)
-	require.Zero(t, c.countConfigurationChanges())
-}
-
 func TestMassFailureSuspendsNoVoter(t *testing.T) {
 	c := startCluster(t, 1, 9, 64)
 	failed := []*testServer{c.servers[0], c.servers[3], c.servers[6], c.servers[1], c.servers[2]}

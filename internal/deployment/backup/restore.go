@@ -140,11 +140,6 @@ func (b *Backup) checkTarget(
 		return fmt.Errorf("the clock of %s reads %s, before the backup's time %s; new tokens derive from it, so correct it first",
 			clusterStatus.ReportedBy, clusterStatus.Time.Format(time.RFC3339), b.CreatedAt.Format(time.RFC3339))
 	}
-	if clusterStatus.ClusterVersion < wire.ProtocolVersion4 {
-		if err := b.checkRangesPredateVersion4(options.Ranges); err != nil {
-			return err
-		}
-	}
 	if err := b.checkEmptiedRanges(clusterStatus.EmptiedAtMillis, options.Ranges); err != nil {
 		return err
 	}
@@ -158,23 +153,6 @@ func (b *Backup) checkTarget(
 		return nil
 	}
 	return b.checkRangesAreEmpty(ctx, client, unawaited)
-}
-
-// checkRangesPredateVersion4 refuses a restore that would stop halfway, at a range that needs a later protocol version
-// than one of the servers has.
-func (b *Backup) checkRangesPredateVersion4(ranges []wire.RangeID) error {
-	for _, rangeID := range ranges {
-		exported, readErr := b.readEntry(formatSnapshotName(rangeID))
-		requiresVersion4, decodeErr := restore.RequiresVersion4(exported)
-		if err := cmp.Or(readErr, decodeErr); err != nil {
-			return fmt.Errorf("range %d: %w", rangeID, err)
-		}
-		if requiresVersion4 {
-			return fmt.Errorf("range %d of the backup needs protocol version %d; "+
-				"upgrade or remove every server of an earlier release first", rangeID, wire.ProtocolVersion4)
-		}
-	}
-	return nil
 }
 
 // checkEmptiedRanges refuses a restore that would stop halfway, at a range that has continued without this backup.

@@ -110,7 +110,7 @@ func sumRates(costs []Cost) (datagramRate float64) {
 // canRedistribute reports whether the other fan-out servers in costs have room for the listeners of the lacking ones
 // besides their own. During a general overload they have none, so no listener moves then.
 func (s *Service) canRedistribute(demand Demand, costs, lacking []Cost) bool {
-	if len(lacking) == 0 || len(demand.Replicas) > 0 || s.ring.ClusterVersion() < wire.ProtocolVersion4 {
+	if len(lacking) == 0 || len(demand.Replicas) > 0 {
 		return false
 	}
 	var spareRate float64

@@ -224,8 +224,8 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: state.Queue[0], Reason: reason}
 	}
-	if poll := a.getHeadTransmission().GetEntry(); poll != nil && floor.NeedsLongerFrameLifetime(state, poll) &&
-		a.floors.service.ring.ClusterVersion() >= wire.ProtocolVersion4 { // The link has become slower since the press.
+	if poll := a.getHeadTransmission().GetEntry(); poll != nil && floor.NeedsLongerFrameLifetime(state, poll) {
+		// The link has become slower since the press.
 		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_EXTEND_FRAME_LIFETIME, Entry: poll}
 	}
 	if !a.tryStartQueuedBurst(state.Queue[0]) {

@@ -42,8 +42,7 @@ func (f *rangeFloors) handleSeal(group wire.ID, request *wire.FloorRequest) {
 	seal := request.Seal
 	a := f.service.findGranteeArbiter(group, seal.Token, request.Entry.Handset)
 	if a == nil || a.getState().Grantee.Instance != request.Entry.Instance || a.inquiry.token == seal.Token ||
-		a.isGrantWithheld || len(seal.Servers) > maxSealedServerCount ||
-		f.service.ring.ClusterVersion() < wire.ProtocolVersion4 {
+		a.isGrantWithheld || len(seal.Servers) > maxSealedServerCount {
 		return
 	}
 	a.inquiry = endInquiry{token: seal.Token, hasReported: map[wire.ID]bool{}, endsAt: a.getTime()}

@@ -83,11 +83,6 @@ func (f *rangeFloors) Query(request []byte) []byte {
 // Snapshot implements replica.StateMachine.
 func (f *rangeFloors) Snapshot() []byte { return mustMarshal(f.table.Snapshot()) }
 
-// IsCompatibleWith implements replica.VersionedStateMachine.
-func (f *rangeFloors) IsCompatibleWith(version wire.ProtocolVersion) bool {
-	return version >= wire.ProtocolVersion4 || !f.table.RequiresVersion4()
-}
-
 // Restore implements replica.StateMachine.
 func (f *rangeFloors) Restore(encoded []byte) error {
 	snapshot := &wire.FloorSnapshot{}

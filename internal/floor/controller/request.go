@@ -238,8 +238,7 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	requestedPriority := request.Entry.Priority
 	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
 	// A member that may not queue ahead of others may not outrank their selection either.
-	request.Entry.IsOrder = request.RequestsOrder && request.Entry.Priority == floor.OrderPriority &&
-		a.floors.service.ring.ClusterVersion() >= wire.ProtocolVersion4
+	request.Entry.IsOrder = request.RequestsOrder && request.Entry.Priority == floor.OrderPriority
 	// Counting the proposals in progress keeps a flood of presses out of the log.
 	waitingCount := floor.CountOtherQueued(state, request.Entry) + a.pendingQueueCount - min(sender.pendingEnqueueCount, 1)
 	if a.pendingGrantCount > 0 && !state.GetHeld() {

@@ -35,7 +35,7 @@ func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
 	}
 	s, groupID := f.service, wire.ParseID(command.Group)
 	command.GrantedAtMs = s.ring.GetRingTime().UnixMilli()
-	command.TracksRecordings = s.ring.ClusterVersion() >= wire.ProtocolVersion4
+	command.TracksRecordings = true
 	if group := s.directory.GetGroup(groupID); group != nil {
 		command.RetentionS = int64(s.directory.ResolveRetention(group.Retention) / time.Second)
 	}

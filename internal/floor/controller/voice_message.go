@@ -22,13 +22,8 @@ const (
 	lostGroupTimeout = 7 * clock.Day
 )
 
-// acceptsVoiceMessage answers or drops request unless it may go to the controller. One of protocol version 3 would take
-// it for a press.
+// acceptsVoiceMessage reports whether request may go to the controller.
 func (s *Service) acceptsVoiceMessage(request transmission) bool {
-	if s.ring.ClusterVersion() < wire.ProtocolVersion4 {
-		s.refuseVoiceMessage(request, wire.Reason_REASON_OVERLOADED)
-		return false
-	}
 	frameCount := int(request.VoiceMessage.FrameCount)
 	// A release is exempt from the check of a forwarded request's certificate.
 	return !request.Release && frameCount > 0 && frameCount <= wire.MaxVoiceMessageFrames

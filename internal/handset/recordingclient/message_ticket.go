@@ -43,8 +43,7 @@ type MessageTicket struct {
 func (c *Client) RequestMessageTicket(getTerms func() MessageTerms, done func(MessageTicket)) (cancel func()) {
 	query := &request{group: c.findGroup(getTerms().Group)}
 	query.Exchange = c.config.Exchanges.NewExchange(func() {
-		// A server of protocol version 3 would take the request for a press.
-		if session := query.beginAttempt(replyPolicy); session != nil && session.ProtocolVersion() >= wire.ProtocolVersion4 {
+		if session := query.beginAttempt(replyPolicy); session != nil {
 			session.SendProto(wire.KindFloorRequest, c.buildTicketRequest(query, getTerms()))
 		}
 	})

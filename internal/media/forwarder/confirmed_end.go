@@ -194,8 +194,7 @@ func (t *stream) pollListeners() {
 	query := &wire.EndQuery{Group: t.end.query.Group, Token: t.end.query.Token}
 	for _, child := range t.subscribers {
 		isOverdue := now.Sub(t.buffer.LastArrival()) > child.roundTrip+confirmationAllowance
-		canAnswer := !child.isLocal() && child.session.ProtocolVersion() >= wire.ProtocolVersion4
-		if isOverdue && canAnswer && t.isAwaited(now, child) {
+		if isOverdue && !child.isLocal() && t.isAwaited(now, child) {
 			child.session.SendProto(wire.KindEndQuery, query)
 		}
 	}

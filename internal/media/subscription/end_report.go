@@ -12,7 +12,7 @@ func (r *Receiver) SendEndReport(report *wire.EndReport) {
 		hasDelivered := len(r.parents) == 1 || r.env.Scheduler.Since(parent.deliveredAt) < PlayoutDeadline
 		// A gateway's user has sent its confirmation already, so omitting the report would save a loaded parent little.
 		isAffordable, session := r.config.Link.IsReliable || !parent.IsLoaded(), parent.Session()
-		if hasDelivered && isAffordable && session != nil && session.ProtocolVersion() >= wire.ProtocolVersion4 {
+		if hasDelivered && isAffordable && session != nil {
 			session.SendProto(wire.KindEndReport, report)
 		}
 	}

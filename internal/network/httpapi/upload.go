@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 // A body above MaxBodySize is sent in parts to UploadsPath. The request itself then has UploadHeader, and the list
@@ -43,8 +41,7 @@ func (c *Caller) buildRequest(
 	return request, err
 }
 
-// uploadParts sends a body above MaxBodySize in parts, and returns their encoded list. It returns nil if the request
-// must carry the body itself: the body is small, or a server of protocol version 3 is running.
+// uploadParts sends a body above MaxBodySize in parts, and returns their encoded list. It returns nil for a smaller body.
 func (c *Caller) uploadParts(ctx context.Context, baseURL, operationID string, body []byte) ([]byte, error) {
 	if len(body) <= MaxBodySize {
 		return nil, nil
@@ -52,12 +49,7 @@ func (c *Caller) uploadParts(ctx context.Context, baseURL, operationID string, b
 	var parts []UploadPart
 	for data := range slices.Chunk(body, MaxBodySize) {
 		var part UploadPart
-		err := c.callServer(ctx, http.MethodPost, baseURL, UploadsPath, operationID, data, &part)
-		// A server of protocol version 3 may reset the connection before the client has read its status 404.
-		status, isReset := GetStatus(err), errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-		if status == http.StatusNotFound || status == http.StatusConflict || isReset && len(parts) == 0 {
-			return nil, nil
-		} else if err != nil {
+		if err := c.callServer(ctx, http.MethodPost, baseURL, UploadsPath, operationID, data, &part); err != nil {
 			return nil, err
 		}
 		parts = append(parts, part)

@@ -187,7 +187,7 @@ func (a *acceptor) confirmHandshake(h *inboundHandshake, message []byte) {
 	}
 	keys := e.newSessionKeys(h.localIndex, h.remote.index, send, receive)
 	peer, err := e.verifyPeer(payload[confirmationFieldsSize:], state.PeerStatic())
-	if versionErr := checkProtocolVersion(h.peerVersion); err == nil && versionErr != nil {
+	if versionErr := e.checkProtocolVersion(peer, h.peerVersion); err == nil && versionErr != nil {
 		err = fmt.Errorf("%w: %w", ErrUnauthorized, versionErr) // A cause that the peer's release can report.
 	}
 	if err != nil {

@@ -282,7 +282,7 @@ func (d *dialer) handleResponse(message []byte) {
 	queueTime, certificate, _ := cutQueueTime(rest, peerVersion) // Without one, the certificate is invalid too.
 	peer, err := d.verifyAcceptor(certificate)
 	if err == nil {
-		err = checkProtocolVersion(peerVersion)
+		err = e.checkProtocolVersion(peer, peerVersion)
 	}
 	if err != nil {
 		// Anyone on the path can send such a response, so it discards no keys.

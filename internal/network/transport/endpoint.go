@@ -38,6 +38,8 @@ type Endpoint struct {
 	env      machine.Environment
 	config   Config
 	isServer bool
+	// minServerVersion is the argument of RequireServerVersion, or zero.
+	minServerVersion wire.ProtocolVersion
 	// encryptingSender is env.Sender, or nil if that cannot encrypt.
 	encryptingSender machine.EncryptingSender
 	// instanceID tells peers whether this endpoint, and so its clock, is the one they knew.

@@ -1,10 +1,8 @@
 package transport
 
-import "ringtalk/internal/base/wire"
-
-// ListHandsetSessions returns the established sessions of handsets with at least minVersion, in creation order.
-func (e *Endpoint) ListHandsetSessions(minVersion wire.ProtocolVersion) []*Session {
+// ListHandsetSessions returns the established sessions of handsets, in creation order.
+func (e *Endpoint) ListHandsetSessions() []*Session {
 	return e.listSessions(func(s *Session) bool {
-		return s.IsEstablished() && !s.peer.ID.IsZero() && !s.peer.IsServer() && s.protocolVersion >= minVersion
+		return s.IsEstablished() && !s.peer.ID.IsZero() && !s.peer.IsServer()
 	})
 }

@@ -15,7 +15,7 @@ var (
 	// ErrUnauthorized means that Config.Authorize of either side returned an error other than
 	// identity.ErrRevoked.
 	ErrUnauthorized = errors.New("not authorized")
-	// ErrWrongVersion means that the peer uses another wire.HandshakeVersion, or is below wire.MinProtocolVersion.
+	// ErrWrongVersion means that the peer uses another wire.HandshakeVersion, or too low a protocol version.
 	ErrWrongVersion = errors.New("wrong protocol version")
 	// ErrUnexpectedPeer means that the node at the dialed address is not the one passed to Dial.
 	ErrUnexpectedPeer = errors.New("unexpected peer")

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 )
 
@@ -34,11 +35,23 @@ func (e *Endpoint) ProtocolVersion() wire.ProtocolVersion { return e.config.Prot
 // It is set before the OnEstablished observers run, and can change when the peer restarts.
 func (s *Session) ProtocolVersion() wire.ProtocolVersion { return s.protocolVersion }
 
-// checkProtocolVersion returns an error that wraps ErrWrongVersion if peerVersion is below wire.MinProtocolVersion.
-func checkProtocolVersion(peerVersion wire.ProtocolVersion) error {
-	if peerVersion < wire.MinProtocolVersion {
-		return fmt.Errorf("%w: version %d is below the minimum of %d; upgrade that node",
-			ErrWrongVersion, peerVersion, wire.MinProtocolVersion)
+// RequireServerVersion closes the sessions of the servers below version, and rejects their handshakes from now on.
+func (e *Endpoint) RequireServerVersion(version wire.ProtocolVersion) {
+	e.minServerVersion = version
+	for _, session := range e.listSessions(func(s *Session) bool { return s.isPeerServer && s.protocolVersion < version }) {
+		session.Close()
+	}
+}
+
+// checkProtocolVersion returns an error that wraps ErrWrongVersion if peerVersion is too low for peer.
+func (e *Endpoint) checkProtocolVersion(peer identity.Identity, peerVersion wire.ProtocolVersion) error {
+	required := wire.MinProtocolVersion
+	if peer.IsServer() {
+		required = max(required, e.minServerVersion)
+	}
+	if peerVersion < required {
+		return fmt.Errorf("%w: version %d is below the minimum of %d; upgrade %s %q",
+			ErrWrongVersion, peerVersion, required, peer.Kind, peer.Name)
 	}
 	return nil
 }

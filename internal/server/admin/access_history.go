@@ -60,9 +60,7 @@ func (c *Client) LoadAccessCorrector(
 		a.history.AddHandset(handset.HandsetInfo)
 	}
 	a.options = restore.Import{Time: clusterStatus.Time, IsHistoryComplete: a.auditErr == nil && a.handsetErr == nil}
-	if clusterStatus.ClusterVersion >= wire.ProtocolVersion4 {
-		a.options.Ranges = rangeIDs
-	}
+	a.options.Ranges = rangeIDs
 	return a
 }
 

@@ -21,9 +21,13 @@ func TestBatchRepeatsOnlyUnansweredChanges(t *testing.T) {
 		"carol": {{EnrollmentCode: "C"}},
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var changes []directory.HandsetChange
-		assert.NoError(t, json.NewDecoder(request.Body).Decode(&changes))
-		assert.NoError(t, json.NewEncoder(writer).Encode(resultsByFirstName[changes[0].Name]))
+		var response any = preparedRequest{Base: &directory.Base{}}
+		if request.URL.Query().Get(stepParameter) == stepCommit {
+			var commit struct{ Body []directory.HandsetChange }
+			assert.NoError(t, json.NewDecoder(request.Body).Decode(&commit))
+			response = resultsByFirstName[commit.Body[0].Name]
+		}
+		assert.NoError(t, json.NewEncoder(writer).Encode(response))
 	}))
 	defer server.Close()
 	client, err := NewClient(ClientConfig{URLs: []string{server.URL}})

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"slices"
 
@@ -83,14 +82,10 @@ func (h *Handler) applyLargeChange(r *request, change directory.GroupChange) err
 	})
 }
 
-// applyParts stops at the first of parts that may not have applied. It merges the failed source checks of all parts into one error.
+// applyParts stops at the first of parts that may not have applied.
 func applyParts(parts []directory.GroupChange, applyPart func(directory.GroupChange) error) error {
-	var uncheckedHandsets []string
 	for index, part := range parts {
-		err := applyPart(part)
-		if checkErr, isApplied := errors.AsType[*directory.SourceCheckError](err); isApplied {
-			uncheckedHandsets = append(uncheckedHandsets, checkErr.Handsets...)
-		} else if err != nil && index > 0 {
+		if err := applyPart(part); err != nil && index > 0 {
 			failure := httpapi.NewError(http.StatusServiceUnavailable,
 				"group %q has only %d of the %d parts of the change; repeat it, with mode merge instead of create: %v", part.Name, index, len(parts), err)
 			failure.Reason = convertError(err).Reason
@@ -98,9 +93,6 @@ func applyParts(parts []directory.GroupChange, applyPart func(directory.GroupCha
 		} else if err != nil {
 			return err
 		}
-	}
-	if len(uncheckedHandsets) > 0 {
-		return &directory.SourceCheckError{Incident: parts[0].Name, Handsets: uncheckedHandsets}
 	}
 	return nil
 }

@@ -12,10 +12,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 )
 
-func TestLargeChangeContinuesAfterAFailedSourceCheck(t *testing.T) {
-	newCheckError := func(handsets ...string) error {
-		return &directory.SourceCheckError{Incident: "storm", Handsets: handsets}
-	}
+func TestLargeChangeStopsAtItsFirstFailedPart(t *testing.T) {
 	applyWithErrors := func(partErrs ...error) (submittedCount int, err error) {
 		err = applyParts(slices.Repeat([]directory.GroupChange{{Name: "storm"}}, len(partErrs)), func(directory.GroupChange) error {
 			submittedCount++
@@ -24,15 +21,10 @@ func TestLargeChangeContinuesAfterAFailedSourceCheck(t *testing.T) {
 		return submittedCount, err
 	}
 
-	submittedCount, err := applyWithErrors(nil, newCheckError("ann"), newCheckError("bob"), nil)
-	assert.Equal(t, 4, submittedCount)
-	require.Equal(t, newCheckError("ann", "bob"), err)
-	assert.Equal(t, http.StatusServiceUnavailable, convertError(err).Status)
-
-	submittedCount, err = applyWithErrors(nil, newCheckError("ann"), errors.New("no majority"), nil)
+	submittedCount, err := applyWithErrors(nil, nil, errors.New("no majority"), nil)
 	assert.Equal(t, 3, submittedCount)
 	require.ErrorContains(t, err, "only 2 of the 4 parts")
-	assert.NotContains(t, err.Error(), "is in effect")
+	assert.Equal(t, http.StatusServiceUnavailable, convertError(err).Status)
 }
 
 func TestPartsOfAReplacementResetOmittedPermissions(t *testing.T) {

@@ -63,14 +63,12 @@ func (c *Client) prepareAndCommit(
 		if body != nil {
 			input = body
 		}
-		response, err := callForResult[json.RawMessage](ctx, c, method, addStep(path, stepPrepare), input)
+		prepared, err := callForResult[preparedRequest](ctx, c, method, addStep(path, stepPrepare), input)
 		if err != nil {
 			return err
 		}
-		var prepared preparedRequest
-		if json.Unmarshal(response, &prepared) != nil || prepared.Base == nil {
-			// An overlay with a server of wire.ProtocolVersion3 has executed the request.
-			return json.Unmarshal(response, cmp.Or[any](output, &json.RawMessage{}))
+		if prepared.Base == nil {
+			return fmt.Errorf("the response to %s lacks a base; upgrade the servers", addStep(path, stepPrepare))
 		}
 		held.base = new(cmp.Or(held.base, prepared.Base).Complete(*prepared.Base))
 	}

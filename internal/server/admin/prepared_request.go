@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/network/httpapi"
@@ -50,7 +49,7 @@ func (h *Handler) routeChange(pattern string, requiredRole identity.Role, getSco
 		case "":
 			return serve(r)
 		case stepPrepare:
-			return h.prepareChange(r, getScope, serve)
+			return h.prepareChange(r, getScope)
 		case stepCommit:
 			if err := r.unwrapCommit(); err != nil {
 				return nil, err
@@ -63,15 +62,7 @@ func (h *Handler) routeChange(pattern string, requiredRole identity.Role, getSco
 	})
 }
 
-// prepareChange executes the request while a server of wire.ProtocolVersion3 remains, as that server would. The
-// client might send the commit to it.
-func (h *Handler) prepareChange(r *request, getScope scopeFunc, serve serveFunc) (any, error) {
-	version, err := awaitValue(r, func(done func(wire.ProtocolVersion)) { done(h.config.Node.Overlay.ClusterVersion()) })
-	if err != nil {
-		return nil, err
-	} else if version < wire.ProtocolVersion4 {
-		return serve(r)
-	}
+func (h *Handler) prepareChange(r *request, getScope scopeFunc) (any, error) {
 	scope, err := getScope(r)
 	if err != nil {
 		return nil, err

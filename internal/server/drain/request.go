@@ -10,7 +10,7 @@ import (
 
 const (
 	conditionalDrainMethod method.Name[Request, status.Server] = "conditional_drain"
-	// drainMethod takes Request.IsDraining. Protocol version 3 has only this method.
+	// drainMethod takes Request.IsDraining.
 	drainMethod method.Name[bool, status.Server] = "drain"
 
 	// probeDuration is how long a drain request waits for the failure detector.
@@ -34,17 +34,10 @@ func (s *Service) SetDraining(name string, request Request, done func(status.Ser
 		done(status.Server{}, err)
 		return
 	}
-	sendRequest := func() {
-		if request.BaseVersion == 0 {
-			drainMethod.Call(s.Methods, member.ID, request.IsDraining, done)
-		} else {
-			conditionalDrainMethod.Call(s.Methods, member.ID, request, done)
-		}
-	}
-	if !request.IsDraining && member.ProtocolVersion() < s.Overlay.ClusterVersion() {
-		s.cancelDrainIfUpgraded(member, sendRequest, done)
+	if request.BaseVersion == 0 {
+		drainMethod.Call(s.Methods, member.ID, request.IsDraining, done)
 	} else {
-		sendRequest()
+		conditionalDrainMethod.Call(s.Methods, member.ID, request, done)
 	}
 }
 

@@ -54,8 +54,6 @@ type Conflict struct {
 	HandsetCount int      `json:"handset_count"`
 	Groups       []string `json:"groups,omitempty"`
 	Handsets     []string `json:"handsets,omitempty"`
-	// AwaitsUpgrade means that the state's removals are applied again only once every server runs this release.
-	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 }
 
 type readRequest struct {
@@ -98,18 +96,13 @@ func New(env machine.Environment, layers Layers) *Service {
 // checkStates waits until the archivists have this server's audit records, from which a range learns the removals.
 func (s *Service) checkStates() {
 	unchecked := slices.DeleteFunc(s.Host.ListReplacedStates(), func(state *replica.ReplacedState) bool {
-		conflict, isChecked := s.conflicts[state]
-		return isChecked && !conflict.AwaitsUpgrade
+		_, isChecked := s.conflicts[state]
+		return isChecked
 	})
 	if len(unchecked) == 0 {
 		return
 	}
 	s.timer.ResetAfter(checkInterval)
-	if s.Directory.Overlay.ClusterVersion() < wire.ProtocolVersion4 {
-		unchecked = slices.DeleteFunc(unchecked, func(state *replica.ReplacedState) bool {
-			return s.conflicts[state].AwaitsUpgrade
-		})
-	}
 	if s.arrival = cmp.Or(s.arrival, s.Audit.Archive.LastArrival()); s.isChecking || !s.Audit.IsHandedOver(s.arrival) {
 		return
 	}
@@ -131,8 +124,7 @@ func (s *Service) checkState(state *replica.ReplacedState, done func()) {
 			RecoveredAt: time.Unix(int64(changes.Fork.Generation), 0).UTC(),
 			ForkVersion: changes.Fork.Version, Version: changes.Fork.ReplacedVersion,
 			GroupCount: len(changes.Groups), Groups: changes.Groups[:min(len(changes.Groups), maxListedNames)],
-			AwaitsUpgrade: changes.AwaitsUpgrade,
-			HandsetCount:  len(changes.Handsets), Handsets: changes.Handsets[:min(len(changes.Handsets), maxListedNames)],
+			HandsetCount: len(changes.Handsets), Handsets: changes.Handsets[:min(len(changes.Handsets), maxListedNames)],
 		}
 		s.Directory.Env.Logger.Warn("a forced recovery has replaced a state with confirmed changes",
 			"range", state.RangeID, "group_count", len(changes.Groups), "handset_count", len(changes.Handsets))

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
@@ -51,10 +50,6 @@ func New(env machine.Environment, ring *overlay.Overlay, methods *method.Table) 
 
 // StorePart keeps data, which the caller must not modify.
 func (s *Service) StorePart(data []byte) (httpapi.UploadPart, error) {
-	if version := s.overlay.ClusterVersion(); version < wire.ProtocolVersion4 {
-		return httpapi.UploadPart{}, apierror.New(apierror.CodeConflict,
-			"an upload in parts needs cluster version %d, which is %d", wire.ProtocolVersion4, version)
-	}
 	if len(s.parts) == maxPartCount {
 		s.discardPart(s.parts[0])
 	}

@@ -134,27 +134,14 @@ func TestResolutionOfARevokedDispatcherIsVoid(t *testing.T) {
 }
 
 func TestAcknowledgementOfAnEarlierReleaseCountsAsResolved(t *testing.T) {
-	t.Run("console", func(t *testing.T) {
-		f := startSmallGroup(t)
-		console := f.addConsole(0)
-		f.members[0].RaiseAlarm("north")
-		f.requireOpenCount(time.Second, console, 1)
-		_, err := f.applyAlarmAction(f.Servers[0], console.Credentials.Identity, listAlarms(console)[0],
-			&wire.AlarmAction{IsAcknowledgement: true})
-		require.NoError(t, err)
-		f.requireWithin(time.Second, func() bool { return listAlarms(console)[0].IsResolved() })
-	})
-	t.Run("server", func(t *testing.T) {
-		f := startSmallGroup(t)
-		f.Servers[1].ProtocolVersion = wire.ProtocolVersion3
-		f.InjectServerFault(workload.ActionKill, f.Servers[1]).End()
-		f.RunFor(10 * time.Second)
-		console := f.addConsole(0)
-		acknowledged := f.raiseAndAcknowledge(console)
-		require.True(t, acknowledged.IsResolved())
-		_, err := f.applyAlarmAction(f.Servers[0], console.Credentials.Identity, acknowledged, newNote("1", "text"))
-		require.ErrorContains(t, err, "once every server runs this release")
-	})
+	f := startSmallGroup(t)
+	console := f.addConsole(0)
+	f.members[0].RaiseAlarm("north")
+	f.requireOpenCount(time.Second, console, 1)
+	_, err := f.applyAlarmAction(f.Servers[0], console.Credentials.Identity, listAlarms(console)[0],
+		&wire.AlarmAction{IsAcknowledgement: true})
+	require.NoError(t, err)
+	f.requireWithin(time.Second, func() bool { return listAlarms(console)[0].IsResolved() })
 }
 
 func TestAcknowledgementIsUnconfirmedUntilItWouldSurviveTheLossOfItsSite(t *testing.T) {

@@ -201,15 +201,6 @@ func TestPageKeepsTheTimerUnlessItConfirms(t *testing.T) {
 	f.requireEveryFrame()
 }
 
-func TestServerOfThePreviousReleaseKeepsTheTimer(t *testing.T) {
-	f := startSmallGroup(t)
-	f.Servers[0].ProtocolVersion = wire.ProtocolVersion3
-	f.InjectServerFault(workload.ActionKill, f.Servers[0]).EndAfter(time.Second)
-	f.RunFor(20 * time.Second)
-	require.Greater(t, f.measureTurnover(nil), minTimedTurnover)
-	f.requireEveryFrame()
-}
-
 // The grant of an emergency commits before the listeners have confirmed, and only its leader knows their confirmations.
 func TestServerCrashDuringAPreemptionSupersedesNoFrame(t *testing.T) {
 	runSeeds(t, 24, func(t *testing.T, seed uint64) {

@@ -322,15 +322,6 @@ func TestRunningOverlayFoundsAFallbackGroupOnce(t *testing.T) {
 	f.requireBurst(time.Second)
 }
 
-func TestServerOfThePreviousReleasePreventsPinning(t *testing.T) {
-	f := startFallbackFixture(t, sim.Config{ServerCount: 3})
-	f.Servers[2].ProtocolVersion = wire.ProtocolVersion3
-	f.InjectServerFault(workload.ActionKill, f.Servers[2]).End()
-	f.RunFor(5 * time.Second)
-	require.ErrorContains(t, f.pinRange(f.Servers[0]), "finish the upgrade first")
-	require.Empty(t, f.listVoters())
-}
-
 func TestFallbackGroupFollowsTheServersOfItsSite(t *testing.T) {
 	f := startFallbackFixture(t, sim.Config{ServerCount: 7, RangeCount: 16, HasFallbackGroups: true})
 	for _, server := range f.ListSiteServers(0) {

@@ -173,22 +173,6 @@ func TestCallToAHandsetWithoutCoverageIsReportedAsMissed(t *testing.T) {
 	f.requireDownload(callee, missed)
 }
 
-func TestCallIsRefusedUntilEveryServerIsUpgraded(t *testing.T) {
-	f := startCallFixture(t, sim.Config{ServerCount: 3})
-	restartServer := func(version wire.ProtocolVersion) {
-		f.Servers[2].ProtocolVersion = version
-		f.InjectServerFault(workload.ActionKill, f.Servers[2]).End()
-		f.RunFor(10 * time.Second)
-	}
-	restartServer(wire.ProtocolVersion3)
-	for _, caller := range f.members[1:] {
-		_, err := f.startCall(caller, f.members[0].Name())
-		require.ErrorIs(t, err, handset.ErrUpgradePending)
-	}
-	restartServer(wire.ProtocolVersion4)
-	f.storeCallBurst(f.members[0], f.members[1])
-}
-
 func (f *fixture) exportFirstRange() []byte {
 	f.t.Helper()
 	server := f.Servers[0]

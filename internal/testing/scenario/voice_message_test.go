@@ -200,28 +200,6 @@ func TestVoiceMessageNeedsThePermissionAtItsUpload(t *testing.T) {
 	}
 }
 
-func TestVoiceMessageStaysOnTheHandsetUntilEveryServerIsUpgraded(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-	restartServer := func(version wire.ProtocolVersion) {
-		f.Servers[2].ProtocolVersion = version
-		f.InjectServerFault(workload.ActionKill, f.Servers[2]).End()
-		f.RunFor(10 * time.Second)
-	}
-	restartServer(wire.ProtocolVersion3)
-	var spoken []spokenMessage
-	for _, talker := range f.members[1:] {
-		spoken = append(spoken, f.speakMessage(talker, handset.PriorityEmergency, 50))
-	}
-	f.RunFor(time.Minute)
-	for _, talker := range f.members[1:] {
-		require.Equal(t, 1, countWaitingMessages(talker))
-	}
-	require.Nil(t, f.Servers[0].Node.Controller.GetFloor(wire.GroupID(f.group.Name)), "a floor command is in the log")
-	restartServer(wire.ProtocolVersion4)
-	f.waitUntilSent(time.Minute, f.members...)
-	f.requireDelivered(spoken, f.members[0])
-}
-
 func TestVoiceMessageIsShedBeforeAPressUnlessAnEmergencyFollowsIt(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	ordinary, urgent := f.members[0], f.members[1]

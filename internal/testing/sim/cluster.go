@@ -63,6 +63,8 @@ type Config struct {
 	RangeCount  int // Default 4.
 	// ServersPerHost, if not zero, gives that many consecutive servers the name of one host.
 	ServersPerHost int
+	// ProtocolVersion is the first Server.ProtocolVersion of each server. No server can return to a version below the cluster's.
+	ProtocolVersion wire.ProtocolVersion
 
 	HandsetLink, ServerLink netem.Profile
 	SiteDelay               time.Duration
@@ -184,7 +186,8 @@ func (c *Cluster) startFounders() error {
 	pinnedStates := map[string][]*wire.RangeModuleState{}
 	placeRange := func(rangeID wire.RangeID) []wire.ID { return placement[rangeID] }
 	for _, server := range c.Servers {
-		if err := replica.InitializeDisk(server.Disk, server.ID, c.config.RangeCount, placeRange); err != nil {
+		version := cmp.Or(server.ProtocolVersion, wire.CurrentProtocolVersion)
+		if err := replica.InitializeDisk(server.Disk, server.ID, version, c.config.RangeCount, placeRange); err != nil {
 			return fmt.Errorf("initialize the disk of %s: %w", server.Name(), err)
 		}
 		if err := c.initializePinnedRange(server, founders, pinnedStates); err != nil {

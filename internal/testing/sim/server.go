@@ -71,8 +71,9 @@ func (c *Cluster) createServer(site int) *Server {
 		credentials: c.issueCredentials(identity.Request{Name: name, Kind: identity.KindServer}),
 		diskCopy:    storage.NewMemoryDisk(),
 
-		Recordings:     archive.NewMemoryVolume(),
-		recordingsCopy: archive.NewMemoryVolume(),
+		ProtocolVersion: c.config.ProtocolVersion,
+		Recordings:      archive.NewMemoryVolume(),
+		recordingsCopy:  archive.NewMemoryVolume(),
 
 		HasDurableMarker: len(c.Servers) < c.config.DurableMarkerCount,
 	}

@@ -82,7 +82,6 @@ export interface Conflict {
   handset_count: number;
   groups?: string[];
   handsets?: string[];
-  awaits_upgrade?: boolean;
 }
 
 export interface Connection {

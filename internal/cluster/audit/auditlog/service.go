@@ -224,8 +224,6 @@ func (s *Service) continueCopy(archivist wire.ID, progress *copyProgress) {
 	switch progress.isInProgress = true; {
 	case !progress.isCursorKnown:
 		step.sendTransfer(audit.Transfer{}, nil)
-	case s.Overlay.ClusterVersion() < wire.ProtocolVersion4:
-		s.Archive.ReadTransfer(progress.cursor, step.sendTransfer)
 	case progress.offeredCount > 0:
 		s.Archive.ReadOffer(progress.cursor, progress.offeredCount, step.sendOffer)
 	default:

@@ -58,7 +58,7 @@ func (s *Service) expireCalls() {
 	maps.DeleteFunc(s.calls.budgetFullAt, func(_ wire.ID, fullAt clock.Time) bool { return fullAt <= now })
 	for _, rangeID := range slices.Sorted(maps.Keys(s.Shards)) {
 		local := s.Shards[rangeID]
-		if local.Replica.IsLeader() && local.HasCallsBefore(cutoff) && s.Overlay.ClusterVersion() >= wire.ProtocolVersion4 {
+		if local.Replica.IsLeader() && local.HasCallsBefore(cutoff) {
 			change := wrapCallChange(&wire.CallChange{Change: &wire.CallChange_ExpiredBeforeMs{ExpiredBeforeMs: cutoff}})
 			// The next pass repeats a command that fails.
 			s.StoreCommand(rangeID, &wire.DirectoryCommand{Changes: []*wire.DirectoryChange{change}},

@@ -48,9 +48,7 @@ func (s *Service) forwardCallNotice(origin *transport.Session, notice *wire.Call
 	}
 	notice.Origin, notice.Callee, notice.Group = origin.Peer().ID.Bytes(), nil, nil
 	for _, session := range sessions {
-		if session.ProtocolVersion() >= wire.ProtocolVersion4 {
-			session.SendProto(wire.KindCallNotice, notice)
-		}
+		session.SendProto(wire.KindCallNotice, notice)
 	}
 }
 

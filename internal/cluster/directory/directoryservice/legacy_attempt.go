@@ -8,7 +8,7 @@ import (
 	"ringtalk/internal/cluster/directory/shard"
 )
 
-// The clients of wire.ProtocolVersion3 send no directory.Base. For them the server chooses a base from the age of the
+// A request without a step has no directory.Base. For it the server chooses a base from the age of the
 // request, which a proxy's delay and a stopped clock do not show, and each attempt has other enrollment codes.
 
 // maxCurrentBaseAge is how long after the arrival of a request its commands may take a range's current revision as

@@ -99,10 +99,6 @@ func (s *Service) handleCallRequest(session *transport.Session, request *wire.Ca
 	}
 	setup := &callSetup{callRequestKey: key, peer: request.Peer, awaitsPeer: request.AwaitsPeer}
 	switch {
-	case s.Overlay.ClusterVersion() < wire.ProtocolVersion4 && !s.Overlay.IsJoined(): // It may not know the versions.
-		setup.finish(wire.CallReply_REFUSAL_NO_QUORUM)
-	case s.Overlay.ClusterVersion() < wire.ProtocolVersion4:
-		setup.finish(wire.CallReply_REFUSAL_UPGRADE_PENDING)
 	case s.GetCallPolicy() == directory.CallsOff:
 		setup.finish(wire.CallReply_REFUSAL_NOT_PERMITTED)
 	case request.Peer != "" && identity.ValidateName(request.Peer) != nil:
@@ -198,7 +194,7 @@ func (s *Service) IsClosedCall(group wire.ID) bool {
 
 // SetCallPolicy needs a majority of range 0.
 func (s *Service) SetCallPolicy(actor string, policy directory.CallPolicy, done func(error)) {
-	if err := cmp.Or(policy.Validate(), s.requireVersion4(true, "the policy of private calls")); err != nil {
+	if err := policy.Validate(); err != nil {
 		done(err)
 		return
 	}

@@ -5,22 +5,12 @@ import (
 	"maps"
 	"slices"
 
-	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/shard"
 	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/cluster/rpc"
 )
-
-// requireVersion4 refuses feature if it is used while a replica of the previous release would ignore it.
-func (s *Service) requireVersion4(isUsed bool, feature string) error {
-	if version := s.Overlay.ClusterVersion(); isUsed && version < wire.ProtocolVersion4 {
-		return apierror.New(apierror.CodeConflict, "%s needs cluster version %d, which is %d; upgrade every server first",
-			feature, wire.ProtocolVersion4, version)
-	}
-	return nil
-}
 
 // FetchStandingMemberships returns at least those of groups that are standing groups of handset. It reads the groups
 // themselves, because the copy in the handset's record lags behind them.

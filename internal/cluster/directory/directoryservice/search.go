@@ -17,10 +17,6 @@ func (s *Service) Search(query directory.SearchQuery, done func(directory.Search
 		done(directory.SearchResult{}, err)
 		return
 	}
-	if s.Overlay.ClusterVersion() < wire.ProtocolVersion4 {
-		s.searchRanges(request, query.Limit, done)
-		return
-	}
 	ranking := &wire.SearchQuery_Ranking{Text: strings.ToValidUTF8(query.Text, ""), IncludesFormer: query.IncludesFormer}
 	request.GetSearch().Ranking = ranking
 	if query.Kind != directory.SearchHandsets || query.After == "" {

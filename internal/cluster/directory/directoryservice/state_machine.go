@@ -60,11 +60,6 @@ func (s *stateMachine) Query(request []byte) []byte {
 
 func (s *stateMachine) Snapshot() []byte { return s.EncodeSnapshot() }
 
-// IsCompatibleWith implements replica.VersionedStateMachine.
-func (s *stateMachine) IsCompatibleWith(version wire.ProtocolVersion) bool {
-	return version >= wire.ProtocolVersion4 || s.RestoreState == nil && !s.RequiresVersion4()
-}
-
 func (s *stateMachine) Restore(snapshot []byte) error {
 	// Only an import starts a generation in the entry that is being applied.
 	descriptor := s.Replica.Descriptor()

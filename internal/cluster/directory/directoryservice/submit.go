@@ -20,25 +20,16 @@ import (
 // one Outcome for each. Changes of the same group apply in order.
 func (s *Service) ChangeGroups(actor string, changes []directory.GroupChange, done func([]directory.Outcome)) {
 	b := s.newBatch(actor, len(changes))
-	var validChanges []*wire.DirectoryChange
 	for index, change := range changes {
-		b.outcomes[index].Err = cmp.Or(change.Validate(), s.requireVersion4(change.IsBroadcast != nil, "is_broadcast"))
+		b.outcomes[index].Err = change.Validate()
 		if b.outcomes[index].Err == nil {
-			encoded := change.EncodeForActor(actor)
-			validChanges = append(validChanges, encoded)
-			b.add(index, s.FindRange(wire.GroupID(change.Name)), encoded)
+			b.add(index, s.FindRange(wire.GroupID(change.Name)), change.EncodeForActor(actor))
 			for _, observer := range s.submitObservers {
 				observer(change)
 			}
 		}
 	}
-	s.awaitLapses(validChanges, isRestrictionByName, func(checks []*wire.SourceCheck) {
-		for _, check := range checks {
-			part := b.parts[s.FindRange(wire.GroupID(check.Incident))]
-			part.sourceChecks = append(part.sourceChecks, check)
-		}
-		b.submit(done)
-	})
+	b.submit(done)
 }
 
 // ChangeHandsets is like ChangeGroups for handsets. A handset is deleted only after it has been removed
@@ -85,7 +76,7 @@ func (s *Service) submitHandsetChanges(
 			change.Mode = directory.ModeRevoke
 		}
 		outcome, encoded := &b.outcomes[index], change.Encode()
-		outcome.Err = cmp.Or(change.Validate(), s.requireVersion4(change.Profile != nil, "a profile"))
+		outcome.Err = change.Validate()
 		if outcome.Err == nil && change.IssueCode {
 			*outcome = s.attachCode(s.FindRange(wire.HandsetID(change.Name)), encoded.GetHandset())
 		}
@@ -160,7 +151,6 @@ type batchPart struct {
 	changes          []*wire.DirectoryChange
 	outcomes         []*directory.Outcome
 	knownRevocations []*wire.Revocation
-	sourceChecks     []*wire.SourceCheck
 }
 
 func (s *Service) newBatch(actor string, changeCount int) *batch {
@@ -201,9 +191,9 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 	part := b.parts[rangeID]
 	command := &wire.DirectoryCommand{
 		OperationId: b.service.chooseOperationID(b.actor, part.changes), Actor: b.actor, Changes: part.changes,
-		KnownRevocations: part.knownRevocations, SourceChecks: part.sourceChecks,
+		KnownRevocations: part.knownRevocations,
 	}
-	b.service.storeAfterLapses(rangeID, command, func(result *wire.DirectoryResult, err error) {
+	b.service.storeInOrder(rangeID, command, func(result *wire.DirectoryResult, err error) {
 		for _, outcome := range part.outcomes {
 			outcome.Approval = result.Approval
 			if err != nil {
@@ -218,7 +208,6 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 				*part.outcomes[failure.Index] = directory.Outcome{Err: refusal}
 			}
 		}
-		part.reportFailedChecks(result.FailedChecks)
 		confirm := func() { b.confirmRevocations(part, result.Revocations, done) }
 		switch isRepeated := result.RequestId != command.RequestId; {
 		case err != nil || !isRepeated || !slices.ContainsFunc(part.changes, hasCode):

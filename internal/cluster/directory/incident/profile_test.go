@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/testing/directorytest"
@@ -17,19 +16,6 @@ func changeGroup(s *directorytest.Simulation, change directory.GroupChange) erro
 	return directorytest.CallDirectory(s, func(d *directoryservice.Service, done func([]directory.Outcome)) {
 		d.ChangeGroups("olivia", []directory.GroupChange{change}, done)
 	})[0].Err
-}
-
-func TestProfilesAndBroadcastGroupsNeedEveryServerUpgraded(t *testing.T) {
-	s := startPartlyUpgradedIncident(t)
-	profile := directory.HandsetChange{Name: "bob", Profile: &directory.Profile{HomeGroup: "north"}}
-	broadcast := directory.GroupChange{Name: "north", IsBroadcast: new(true)}
-	require.ErrorContains(t, s.ChangeHandsets(profile), "a profile needs cluster version 4")
-	require.ErrorContains(t, changeGroup(s, broadcast), "is_broadcast needs cluster version 4")
-	setLowestVersion(s, wire.ProtocolVersion4)
-	require.NoError(t, s.ChangeHandsets(profile))
-	require.NoError(t, changeGroup(s, broadcast))
-	broadcast.Name = "storm"
-	require.ErrorContains(t, changeGroup(s, broadcast), "cannot be a broadcast group")
 }
 
 func TestBroadcastSettingReachesEveryMemberThroughACrashAndARestore(t *testing.T) {

@@ -1,13 +1,11 @@
 package registrar
 
 import (
-	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/presence"
-	"ringtalk/internal/cluster/rpc"
 )
 
 // maxRefreshAge covers the longest interval between two refreshes of a registration, and the repetition of a lost one.
@@ -15,22 +13,10 @@ const maxRefreshAge = 23 * time.Second
 
 // FetchMemberPresence asks every server what it knows of the members of group.
 func (r *Registrar) FetchMemberPresence(group directory.GroupInfo, done func(presence.Report)) {
-	requests := []*wire.PresenceRequest{{Group: group.Name, RequestsEvidence: true}}
-	if r.Overlay.ClusterVersion() < wire.ProtocolVersion4 {
-		requests = []*wire.PresenceRequest{{Group: group.Name}, {Group: group.Name, SelectsListeners: true}}
-	}
 	table, report := presence.Table{}, presence.Report{Presence: make([]presence.Member, len(group.Members))}
-	rpc.VisitAll(requests, func(request *wire.PresenceRequest, finish func()) {
-		r.askServers(request, func(response *wire.PresenceResponse) {
-			report.IsPresencePartial = report.IsPresencePartial || response == nil
-			evidence := presence.DecodeEvidence(response.GetEvidence())
-			for id := range slices.Chunk(response.GetHandsetIds(), wire.IDSize) {
-				evidence = append(evidence, presence.Evidence{
-					Handset: wire.ParseID(id), Age: presence.UnknownAge, IsSubscription: request.SelectsListeners,
-				})
-			}
-			table.Add(evidence)
-		}, finish)
+	r.askServers(&wire.PresenceRequest{Group: group.Name, RequestsEvidence: true}, func(response *wire.PresenceResponse) {
+		report.IsPresencePartial = report.IsPresencePartial || response == nil
+		table.Add(presence.DecodeEvidence(response.GetEvidence()))
 	}, func() {
 		for index, member := range group.Members {
 			report.Presence[index] = table.DescribeMember(member.Name)

@@ -18,8 +18,7 @@ func (r *Registrar) selectSiteServer(session *transport.Session, site string) *w
 	assignments := r.Shards[r.FindRange(handset.ID)].Handsets[handset.ID].GetAssignments()
 	isCurrent := func(assignment *wire.Assignment) bool { return assignment.RemovedAtMs == 0 }
 	isCovered := len(ring.Sites()) <= overlay.ReplicaCount && slices.ContainsFunc(assignments, isCurrent)
-	if isCovered || site == "" || site == ring.Self().Site || handset.IsDelegated ||
-		session.ProtocolVersion() < wire.ProtocolVersion4 || len(ring.ListPinnedRanges()) == 0 {
+	if isCovered || site == "" || site == ring.Self().Site || handset.IsDelegated || len(ring.ListPinnedRanges()) == 0 {
 		return nil
 	}
 	var candidates []overlay.Member

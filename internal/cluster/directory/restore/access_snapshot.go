@@ -22,7 +22,7 @@ type Import struct {
 	Time time.Time
 	// IsHistoryComplete means that every source was read, so the range's repair needs only the changes after Time.
 	IsHistoryComplete bool
-	// Ranges lists all ranges of the restore. It must be empty below wire.ProtocolVersion4.
+	// Ranges lists all ranges of the restore.
 	Ranges []wire.RangeID
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/restore"
 	"ringtalk/internal/server/node"
@@ -169,41 +168,4 @@ func TestLostServersThatReturnWithoutFurtherChangesAreNoConflict(t *testing.T) {
 	for _, server := range s.Servers {
 		assert.Empty(t, server.Node.Host.ListReplacedStates())
 	}
-}
-
-func TestRecoveryDuringAnUpgradeDiscardsNoChangeSilently(t *testing.T) {
-	t.Parallel()
-	s := directorytest.StartSimulation(t, 1, 0)
-	restartWithVersion := func(server *sim.Server, version wire.ProtocolVersion) {
-		server.ProtocolVersion = version
-		s.InjectServerFault(workload.ActionKill, server).End()
-		s.RunFor(20 * time.Second)
-	}
-	inside, outside := listSite(s)
-	restartWithVersion(outside[1], wire.ProtocolVersion3)
-	s.PutGroup("north", directory.NewMembers("ann", "bob")...)
-	s.PutGroup("south", directory.NewMembers("ann")...)
-	s.RunFor(2 * time.Second)
-	outage := s.InjectServerFault(workload.ActionKill, inside...)
-	s.RunFor(3 * time.Second)
-	require.NoError(t, tryGroupChange(s, outside[0], directory.GroupChange{Name: "north", RemovedMembers: []string{"bob"}}))
-	s.RunFor(time.Second)
-	loss := s.InjectServerFault(workload.ActionKill, outside...)
-	outage.End()
-	s.RunFor(5 * time.Second)
-	recoverRanges(s, inside[0])
-	loss.End()
-	requireConflict := func(awaitsUpgrade bool) {
-		s.RunFor(30 * time.Second)
-		var groups []string
-		for _, conflict := range fetchLosses(s).ListLatestConflicts() {
-			groups = append(groups, conflict.Groups...)
-			require.Equal(t, awaitsUpgrade, conflict.AwaitsUpgrade)
-		}
-		require.Equal(t, []string{"north"}, groups)
-	}
-	requireConflict(true)
-	restartWithVersion(outside[1], wire.ProtocolVersion4)
-	requireConflict(false)
-	requireGroups(s, map[string][]string{"north": {"ann"}, "south": {"ann"}}, []string{"north", "south"})
 }

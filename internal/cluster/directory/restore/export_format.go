@@ -20,13 +20,6 @@ import (
 var errRewrittenExport = errors.New("the restore command of an earlier release has discarded a part of the snapshot; " +
 	"use the ringtalk command of the servers' release")
 
-// RequiresVersion4 reports whether an overlay with a server of wire.ProtocolVersion3 refuses to import exported.
-func RequiresVersion4(exported []byte) (bool, error) {
-	snapshot := &wire.RangeSnapshot{}
-	err := proto.Unmarshal(exported, snapshot)
-	return snapshot.FormatVersion == replica.Version4ExportVersion, err
-}
-
 // SetExportVersion gives an exported range replica.ExtendedExportVersion if it has state of AccessMinorVersion,
 // and replica.Version4ExportVersion if it has state of InputsMinorVersion, or floors after their first format version.
 func SetExportVersion(exported []byte) ([]byte, error) {

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory/restore"
+	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor"
 )
 
@@ -17,9 +19,9 @@ func TestExportWithAVoiceMessageRequiresVersion4(t *testing.T) {
 			{Module: uint32(wire.ModuleDirectory)}, {Module: uint32(wire.ModuleFloor), State: wire.MustMarshal(table.Snapshot())},
 		}}))
 		require.NoError(t, err)
-		actual, err := restore.RequiresVersion4(exported)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
+		snapshot := &wire.RangeSnapshot{}
+		require.NoError(t, proto.Unmarshal(exported, snapshot))
+		require.Equal(t, expected, snapshot.FormatVersion == replica.Version4ExportVersion)
 		table.Apply(&wire.FloorCommand{
 			Operation: wire.FloorCommand_OPERATION_ADD_VOICE_MESSAGE, Group: wire.GroupID("north").Bytes(),
 			Entry: &wire.FloorEntry{Instance: 1}, VoiceMessage: &wire.BurstInfo{Talker: "ann"},

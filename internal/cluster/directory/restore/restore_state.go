@@ -45,8 +45,6 @@ type ReplacedChanges struct {
 	Fork *wire.RestoreState_Fork
 	// Groups and Handsets name those that have changed since, sorted.
 	Groups, Handsets []string
-	// AwaitsUpgrade means that the range has not been told of them, because a server has protocol version 3.
-	AwaitsUpgrade bool
 }
 
 // ReportReplacedState makes a range repeat the removals of a state that a forced recovery has replaced. The audit log
@@ -64,10 +62,6 @@ func (r *Repairer) ReportReplacedState(kept *replica.ReplacedState, done func(*R
 		}
 		fork.ReplacedVersion = replaced.Version
 		changes, command := listChangesSince(replaced, fork), &wire.RestoreCommand{Conflict: fork}
-		if changes.AwaitsUpgrade = r.Overlay.ClusterVersion() < wire.ProtocolVersion4; changes.AwaitsUpgrade {
-			done(changes, nil)
-			return
-		}
 		r.StoreCommand(kept.RangeID, &wire.DirectoryCommand{Restore: command}, func(_ *wire.DirectoryResult, err error) {
 			done(changes, err)
 		})

@@ -169,7 +169,7 @@ func (l *List) sendDifference(session *transport.Session, status *wire.Revocatio
 	list := encodeDifference(l.entries, l.revision, status.Revision)
 	if len(status.BucketDigests) > 0 {
 		l.omitEqualBuckets(list, status.BucketDigests)
-	} else if status.Revision != nil && l.isLongDifference(list) && session.ProtocolVersion() >= wire.ProtocolVersion4 {
+	} else if status.Revision != nil && l.isLongDifference(list) {
 		request := l.newStatus(true)
 		request.RequestedBucketCount = l.chooseBucketCount()
 		session.SendProto(wire.KindRevocationStatus, request)

@@ -87,10 +87,7 @@ func (c *Client) StoreRevocations(revocations []*wire.Revocation, done func(erro
 }
 
 func (c *Client) encodeCommand(command *wire.DirectoryCommand) []byte {
-	command.FormatVersion, command.MinorVersion = state.FormatVersion, state.AccessMinorVersion
-	if c.Overlay.ClusterVersion() >= wire.ProtocolVersion4 {
-		command.MinorVersion = state.InputsMinorVersion
-	}
+	command.FormatVersion, command.MinorVersion = state.FormatVersion, state.InputsMinorVersion
 	command.TimeMs = c.Overlay.GetRingTime().UnixMilli()
 	c.AddSettings(command)
 	return wire.MustMarshal(command)
