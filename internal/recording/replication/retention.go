@@ -48,6 +48,8 @@ type expiry struct {
 	raiseSettlesAt clock.Time
 	// verifiedUntil is the Unix time up to which a pass has read the retention of the records that expire.
 	verifiedUntil int64
+	// unreadGroups has an earlier verifiedUntil for each group whose range has not answered since.
+	unreadGroups map[wire.ID]int64
 	// mayLackRaise says that no pass has visited every record since the store opened.
 	mayLackRaise bool
 	// unconfirmedRaises has the groups for which ExtendRetention is being repeated.
@@ -72,14 +74,15 @@ type retentionPass struct {
 	removesBefore int64
 	// retentions has the groups that were read. It has nil after an error.
 	retentions map[wire.ID]*directory.RecordingAccess
-	hasFailed  bool
+	// hasFailed says that the disk has refused a write.
+	hasFailed bool
 }
 
 func (s *Store) initializeExpiry() {
 	s.expiry = expiry{
 		startedAt: s.getTime(), startedAtMillis: s.getWallMillis(), unconfirmedRaises: map[string]*clock.Timer{},
 	}
-	s.expiry.unwrittenRaises = map[wire.ID][]unwrittenRaise{}
+	s.expiry.unwrittenRaises, s.expiry.unreadGroups = map[wire.ID][]unwrittenRaise{}, map[wire.ID]int64{}
 	s.expiry.timer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.runExpiryPass)
 	s.Directory.OnDefaultRetentionRaise(func() {
 		s.expiry.defaultRaisedAt, s.expiry.raiseSettlesAt = s.getTime(), s.getTime().Add(raiseDelay)
@@ -96,17 +99,37 @@ func (s *Store) verifyRetention() {
 	}
 }
 
-// handleFailedRaise makes the expiries unverified that the raise may concern.
-func (s *Store) handleFailedRaise() {
-	e := &s.expiry
-	e.verifiedUntil = min(e.verifiedUntil, s.getWallMillis()-expiryLookahead.Milliseconds())
+// handleFailedRaise makes the expiries of group, or of all groups if it is zero, unverified that the raise may concern.
+func (s *Store) handleFailedRaise(group wire.ID) {
+	e, limit := &s.expiry, s.getWallMillis()-expiryLookahead.Milliseconds()
+	if group.IsZero() {
+		e.verifiedUntil = min(e.verifiedUntil, limit)
+	} else {
+		e.unreadGroups[group] = min(e.getVerifiedUntil(group), limit)
+	}
 	if e.failedRaiseCount++; e.timer.IsArmed() {
 		e.timer.ResetIfEarlier(s.getTime().Add(reopenInterval))
 	}
 }
 
 // getExpiredBefore returns the Unix time before which a stored expiry is known to be final.
-func (s *Store) getExpiredBefore() int64 { return min(s.getWallMillis(), s.expiry.verifiedUntil) }
+func (s *Store) getExpiredBefore() int64 {
+	return min(s.getWallMillis(), s.expiry.getVerifiedUntil(wire.ID{}))
+}
+
+// getVerifiedUntil returns verifiedUntil for group, or the earliest of all groups if group is zero.
+func (e *expiry) getVerifiedUntil(group wire.ID) int64 {
+	verifiedUntil := e.verifiedUntil
+	if groupVerifiedUntil, isUnread := e.unreadGroups[group]; isUnread {
+		return min(verifiedUntil, groupVerifiedUntil)
+	}
+	if group.IsZero() {
+		for _, groupVerifiedUntil := range e.unreadGroups {
+			verifiedUntil = min(verifiedUntil, groupVerifiedUntil)
+		}
+	}
+	return verifiedUntil
+}
 
 // selectUnexpired passes the records that have not expired to done, with their present retention. isComplete is false
 // if it has omitted one whose retention is unknown.
@@ -116,7 +139,8 @@ func (s *Store) selectUnexpired(
 	// The store that gets a copy reads the retention of a later expiry itself.
 	verifiesBefore := s.getWallMillis() + expiryLookahead.Milliseconds()
 	unverified := slices.DeleteFunc(slices.Clone(records), func(record *wire.ArchiveRecord) bool {
-		return archive.GetExpiry(record) < s.expiry.verifiedUntil || archive.GetExpiry(record) >= verifiesBefore
+		expiresAt := archive.GetExpiry(record)
+		return expiresAt < s.expiry.getVerifiedUntil(archive.GetGroup(record)) || expiresAt >= verifiesBefore
 	})
 	pass := s.newRetentionPass(0)
 	pass.readRetentions(unverified, func() {
@@ -128,10 +152,10 @@ func (s *Store) selectUnexpired(
 	})
 }
 
-// readUnexpired is readArchive for a read of bursts. It does not deny one that seems to have expired, unless a pass
-// has confirmed its retention.
-func (s *Store) readUnexpired(read func(result *wire.ArchiveResult, now int64) error, done ReplyFunc) {
-	verifiedUntil := s.expiry.verifiedUntil
+// readUnexpired is readArchive for a read of the bursts of group, or of all groups if it is zero. It does not deny one
+// that seems to have expired, unless a pass has confirmed its retention.
+func (s *Store) readUnexpired(group wire.ID, read func(result *wire.ArchiveResult, now int64) error, done ReplyFunc) {
+	verifiedUntil := s.expiry.getVerifiedUntil(group)
 	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
 		return read(result, min(now, verifiedUntil))
 	}, func(result *wire.ArchiveResult) {
@@ -155,16 +179,23 @@ func (s *Store) runExpiryPass() {
 	hour, raisedAt := archive.TruncateToHour(now), e.defaultRaisedAt
 	var selection archive.Selection
 	verifiedUntil := s.getWallMillis() + expiryLookahead.Milliseconds()
-	isExhaustive := raisedAt != 0 || e.mayLackRaise && e.verifiedUntil != 0
+	isExhaustive := raisedAt != 0 || e.mayLackRaise && e.getVerifiedUntil(wire.ID{}) != 0
 	if selection.ToMs = verifiedUntil; isExhaustive {
 		selection.ToMs = math.MaxInt64
 	} else if e.removedBefore == hour {
-		selection.FromMs = min(now, e.verifiedUntil) - expiryLookahead.Milliseconds()
+		selection.FromMs = min(now, e.getVerifiedUntil(wire.ID{})) - expiryLookahead.Milliseconds()
 	}
 	failedRaiseCount := e.failedRaiseCount
-	s.applyRetention(selection, hour, func(isComplete bool) {
+	s.applyRetention(selection, hour, func(unread []wire.ID, isComplete bool) {
 		if isComplete = isComplete && failedRaiseCount == e.failedRaiseCount; isComplete {
-			e.verifiedUntil, e.mayLackRaise = verifiedUntil, e.mayLackRaise && !isExhaustive
+			unreadGroups := map[wire.ID]int64{}
+			for _, group := range unread {
+				unreadGroups[group] = e.getVerifiedUntil(group)
+			}
+			e.verifiedUntil, e.unreadGroups = verifiedUntil, unreadGroups
+		}
+		if isComplete = isComplete && len(unread) == 0; isComplete && isExhaustive {
+			e.mayLackRaise = false
 		}
 		if !e.mayLackRaise {
 			clear(e.unwrittenRaises)
@@ -195,7 +226,7 @@ func (s *Store) removeSegments(now int64) {
 			if raisedAt := s.expiry.defaultRaisedAt; raisedAt != 0 { // The delay doubles with each failure.
 				delay = min(delay, retentionPause+s.env.Scheduler.Since(raisedAt))
 			}
-			if e := &s.expiry; e.verifiedUntil < s.getWallMillis() && s.writer.isOpen {
+			if e := &s.expiry; e.getVerifiedUntil(wire.ID{}) < s.getWallMillis() && s.writer.isOpen {
 				delay = min(delay, reopenInterval, retentionPause+s.env.Scheduler.Since(e.startedAt)/4)
 			}
 			s.expiry.timer.ResetAfter(delay)
@@ -234,10 +265,13 @@ func (s *Store) serveExtend(request *wire.ArchiveCall_Extend, reply ReplyFunc) {
 	replyOnce := sync.OnceFunc(func() { reply(result) })
 	s.env.Scheduler.AfterFunc(maxExtensionWait, replyOnce)
 	s.expiry.raiseSettlesAt = s.getTime().Add(raiseDelay)
-	s.applyRetention(archive.Selection{Group: id, ToMs: math.MaxInt64}, 0, func(isComplete bool) {
+	s.applyRetention(archive.Selection{Group: id, ToMs: math.MaxInt64}, 0, func(unread []wire.ID, isComplete bool) {
 		if !isComplete {
+			unread = []wire.ID{id}
+		}
+		for _, group := range unread {
 			result.Refusal = unavailable
-			s.handleFailedRaise()
+			s.handleFailedRaise(group)
 		}
 		s.cache.EvictSettled(id)
 		replyOnce()
@@ -280,14 +314,20 @@ func (s *Store) newRetentionPass(removesBefore int64) *retentionPass {
 	}
 }
 
-func (s *Store) applyRetention(selection archive.Selection, removesBefore int64, done func(isComplete bool)) {
+// applyRetention passes the groups whose retention it could not read to done. isComplete is false after a disk error.
+func (s *Store) applyRetention(
+	selection archive.Selection, removesBefore int64, done func(unread []wire.ID, isComplete bool),
+) {
 	if !s.writer.isMigrated {
-		done(false)
+		done(nil, false)
 		return
 	}
 	pass := s.newRetentionPass(removesBefore)
 	selection.MaxCount, selection.MaxBytes = retentionPageSize, retentionPageBytes
-	s.visitRecords(selection, pass.readRetentions, func(isComplete bool) { done(isComplete && !pass.hasFailed) })
+	s.visitRecords(selection, pass.readRetentions, func(isComplete bool) {
+		isRead := func(group wire.ID) bool { return pass.retentions[group] != nil }
+		done(slices.DeleteFunc(wire.SortedIDs(pass.retentions), isRead), isComplete && !pass.hasFailed)
+	})
 }
 
 func (p *retentionPass) readRetentions(records []*wire.ArchiveRecord, next func()) {
@@ -300,7 +340,7 @@ func (p *retentionPass) readRetentions(records []*wire.ArchiveRecord, next func(
 	}
 	rpc.VisitAll(unread, func(id wire.ID, finish func()) {
 		p.store.Directory.FetchAccessHistory(id, nil, func(access directory.RecordingAccess, err error) {
-			if p.hasFailed = p.hasFailed || err != nil; err == nil {
+			if err == nil {
 				p.retentions[id] = &access
 			}
 			finish()
@@ -341,7 +381,7 @@ func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()
 				e.unwrittenRaises[id] = append(e.unwrittenRaises[id], raise)
 			}
 			e.mayLackRaise = true
-			p.store.handleFailedRaise()
+			p.store.handleFailedRaise(wire.ID{})
 		}
 		p.store.env.Scheduler.AfterFunc(retentionPause, next)
 	})

@@ -95,7 +95,7 @@ func (s *Store) readArchive(read func(result *wire.ArchiveResult, now int64) err
 // ReadStoredBurst reads the disk. It discards a damaged copy.
 func (s *Store) ReadStoredBurst(id wire.ID, token uint64, done ReplyFunc) {
 	var damaged *wire.ArchiveRecord
-	s.readUnexpired(func(result *wire.ArchiveResult, now int64) error {
+	s.readUnexpired(id, func(result *wire.ArchiveResult, now int64) error {
 		record, audio, err := s.archive.Read(id, token, now)
 		if errors.Is(err, archive.ErrDamaged) {
 			damaged = record
@@ -159,7 +159,11 @@ func (s *Store) reportDiskError(err error) {
 
 func (s *Store) serveSearch(search *wire.ArchiveCall_Search, reply ReplyFunc) {
 	search.Limit = min(search.Limit, MaxSearchCount)
-	s.readUnexpired(func(result *wire.ArchiveResult, now int64) (err error) {
+	var group wire.ID
+	if search.Group != "" {
+		group = wire.GroupID(search.Group)
+	}
+	s.readUnexpired(group, func(result *wire.ArchiveResult, now int64) (err error) {
 		result.Bursts, result.LatestExpiryMs, err = s.archive.Search(search, now)
 		return err
 	}, reply)
@@ -179,7 +183,7 @@ func (s *Store) serveReceipts(query *wire.ArchiveCall_Receipts, reply ReplyFunc)
 
 // LookUpBursts passes up to limit stored bursts that query selects to done.
 func (s *Store) LookUpBursts(query *wire.ArchiveCall_Lookup, limit int, done ReplyFunc) {
-	s.readUnexpired(func(result *wire.ArchiveResult, now int64) (err error) {
+	s.readUnexpired(wire.ParseID(query.Group), func(result *wire.ArchiveResult, now int64) (err error) {
 		result.Bursts, err = s.archive.Lookup(query, limit, now)
 		return err
 	}, done)

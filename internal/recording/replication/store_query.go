@@ -135,7 +135,9 @@ func (q *Query) advance() {
 	if q.pendingCount == 0 && q.Request.Locate != nil && !q.isBroadcasting {
 		s := q.store
 		hasMajority := 2*q.locatedCount > len(s.Locations.LocateRange(q.Group).ListVoters())
-		isIndexUnusable := s.Locations.IsRebuilding(q.Group) || q.Scope == AskStoresOrEveryone && !hasMajority
+		// The range of a fallback group can be lost for good, while its recordings remain.
+		mayAskEveryone := q.Scope == AskStoresOrEveryone || q.Group.IsFallbackGroup()
+		isIndexUnusable := s.Locations.IsRebuilding(q.Group) || mayAskEveryone && !hasMajority
 		if isIndexUnusable && (q.IsSufficient == nil || !q.IsSufficient()) {
 			q.broadcast()
 		} else if !isIndexUnusable && q.locatedCount == 0 {
@@ -190,7 +192,8 @@ func (q *Query) listUnrestoredStores() []wire.ID {
 func (s *Store) RunIfIndexed(group wire.ID, stores []wire.ID, run func()) {
 	replicas := s.Locations.ListReplicas(group)
 	isStore := func(server wire.ID) bool { return slices.Contains(stores, server) }
-	if slices.ContainsFunc(replicas, isStore) {
+	asksEveryone := group.IsFallbackGroup() && !s.Directory.IsMajorityAlive(s.Locations.LocateRange(group).ListVoters())
+	if asksEveryone || slices.ContainsFunc(replicas, isStore) {
 		run()
 		return
 	}

@@ -3,7 +3,9 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
@@ -103,4 +105,10 @@ func (c *Cluster) RevokeHandset(server *Server, user *Handset, done func(directo
 			done(outcomes[1])
 		})
 	})
+}
+
+// ReplaceCredentials gives a stopped server new keys for its next start, as replace-server does.
+func (s *Server) ReplaceCredentials(validFrom time.Time) {
+	request := identity.Request{Name: s.Name(), Kind: identity.KindServer}
+	s.credentials = requireValue(s.cluster.authority.Issue(s.cluster.entropy, validFrom, request))
 }

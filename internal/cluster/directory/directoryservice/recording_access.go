@@ -102,10 +102,32 @@ func (s *Service) FetchMembersAt(group wire.ID, groupVersion uint64, done func(n
 
 func (s *Service) fetchAccessAnswer(query *wire.RecordingAccessQuery, done func(*wire.RecordingAccessAnswer, error)) {
 	wrapped := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_RecordingAccess{RecordingAccess: query}}
+	if wire.ParseID(query.Group).IsFallbackGroup() {
+		s.fetchFallbackAccess(wrapped, done)
+		return
+	}
 	s.FetchAnswer(s.FindRange(wire.ParseID(query.Group)), wrapped, func(answer *wire.DirectoryAnswer, err error) {
 		if err == nil && answer.RecordingAccess == nil {
 			err = errAccessUnavailable
 		}
 		done(answer.RecordingAccess, err)
 	})
+}
+
+// fetchFallbackAccess answers from the constant definition of a fallback group, whose range may be lost. The read only
+// shows that this server is connected: to the range of the overlay's retention, or for access also to the group's own.
+func (s *Service) fetchFallbackAccess(query *wire.DirectoryQuery, done func(*wire.RecordingAccessAnswer, error)) {
+	access, rangeIDs := query.GetRecordingAccess(), []wire.RangeID{state.RevocationRange}
+	if len(access.Handsets) > 0 || access.MembersAtVersion != 0 {
+		rangeIDs = append(rangeIDs, s.FindRange(wire.ParseID(access.Group)))
+	}
+	pendingCount := len(rangeIDs)
+	for _, rangeID := range rangeIDs {
+		s.FetchAnswer(rangeID, query, func(_ *wire.DirectoryAnswer, err error) {
+			if pendingCount--; pendingCount == 0 || pendingCount > 0 && err == nil {
+				pendingCount = 0
+				done(state.AnswerFallbackAccess(access), err)
+			}
+		})
+	}
 }

@@ -14,12 +14,22 @@ const fallbackGroupVersion = 1
 
 // EncodeFallbackState returns the state with which the range of the fallback group name starts.
 func EncodeFallbackState(name string) *wire.RangeModuleState {
+	initial := newFallbackState(wire.GroupID(name), name)
+	return &wire.RangeModuleState{Module: uint32(wire.ModuleDirectory), State: initial.EncodeSnapshot()}
+}
+
+// AnswerFallbackAccess returns what the range of every fallback group answers to query.
+func AnswerFallbackAccess(query *wire.RecordingAccessQuery) *wire.RecordingAccessAnswer {
+	return newFallbackState(wire.ParseID(query.Group), wire.FormatFallbackGroup("")).answerRecordingAccess(query)
+}
+
+func newFallbackState(id wire.ID, name string) *State {
 	initial := New(1)
-	initial.Groups[wire.GroupID(name)] = DecodeGroup(&wire.GroupRecord{
+	initial.Groups[id] = DecodeGroup(&wire.GroupRecord{
 		Name: name, Version: fallbackGroupVersion,
 		MaxBurstMs: uint32(directory.DefaultMaxBurst.Milliseconds()), QueueLimit: directory.DefaultQueueLimit,
 	})
-	return &wire.RangeModuleState{Module: uint32(wire.ModuleDirectory), State: initial.EncodeSnapshot()}
+	return initial
 }
 
 // IsFallback reports whether g is a fallback group.
