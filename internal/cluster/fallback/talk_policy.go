@@ -15,15 +15,16 @@ import (
 const receiveOnlyMethod method.Name[string, bool] = "is_receive_only"
 
 const (
-	// lookupTimeout bounds how long a press waits for a replica in its own site.
-	lookupTimeout = 200 * time.Millisecond
-	// verdictLifetime is how long a change of a handset's memberships may take to apply.
+	// A press waits for a replica of its handset's record for lookupTimeout, and an emergency for emergencyLookupTimeout.
+	lookupTimeout          = time.Second
+	emergencyLookupTimeout = 200 * time.Millisecond
+	// verdictLifetime is the maximum age of the verdict that decides a new request.
 	verdictLifetime = 5 * time.Second
 	maxVerdictCount = 1 << 16
 )
 
 // TalkPolicy keeps a handset that is receive-only in all of its groups from talking in a fallback group. A handset may
-// talk if no replica of its record in this site answers, because the group exists for such outages.
+// talk if no replica of its record answers, because the group exists for such outages.
 type TalkPolicy struct {
 	env      machine.Environment
 	ring     *overlay.Overlay
@@ -31,10 +32,13 @@ type TalkPolicy struct {
 	verdicts map[string]*verdict
 }
 
+// verdict is the result of one lookup.
 type verdict struct {
-	isReceiveOnly, isKnown bool
-	requestedAt            clock.Time
-	// retry repeats the latest request that waits for the first lookup.
+	isReceiveOnly bool
+	requestedAt   clock.Time
+	// timer is armed until the verdict is known.
+	timer *clock.Timer
+	// retry repeats the latest request that waits for the verdict.
 	retry func()
 }
 
@@ -59,48 +63,56 @@ func (p *TalkPolicy) IsReceiveOnly(handset string) bool {
 	return p.verdicts[handset] != nil && p.verdicts[handset].isReceiveOnly
 }
 
-// EnsureVerdict reports whether handset has a verdict. Otherwise it calls the retry of the latest call once there is one.
-func (p *TalkPolicy) EnsureVerdict(handset string, retry func()) bool {
+// EnsureVerdict reports whether handset has a verdict within verdictLifetime. Otherwise it calls the retry of the latest
+// call once there is one.
+func (p *TalkPolicy) EnsureVerdict(handset string, isEmergency bool, retry func()) bool {
 	v := p.verdicts[handset]
-	if v == nil {
-		if len(p.verdicts) >= maxVerdictCount {
-			clear(p.verdicts)
-		}
-		v = &verdict{}
-		p.verdicts[handset] = v
+	if v == nil || p.env.Scheduler.Since(v.requestedAt) > verdictLifetime {
+		v = p.startLookup(handset)
 	}
-	if v.requestedAt == 0 || p.env.Scheduler.Since(v.requestedAt) > verdictLifetime {
-		p.startLookup(handset, v)
+	if !v.timer.IsArmed() {
+		return true
 	}
-	if !v.isKnown {
-		v.retry = retry
+	if v.retry = retry; isEmergency {
+		v.timer.ResetIfEarlier(p.env.Scheduler.Now().Add(emergencyLookupTimeout))
 	}
-	return v.isKnown
+	return false
 }
 
-func (p *TalkPolicy) startLookup(handset string, v *verdict) {
+func (p *TalkPolicy) startLookup(handset string) *verdict {
+	if len(p.verdicts) >= maxVerdictCount {
+		clear(p.verdicts)
+	}
+	v := &verdict{requestedAt: p.env.Scheduler.Now()}
 	finish := func() {
+		v.timer.Stop()
 		if retry := v.retry; retry != nil {
-			v.isKnown, v.retry = true, nil
+			v.retry = nil
 			retry()
 		}
 	}
-	v.requestedAt = p.env.Scheduler.Now()
-	servers := p.ring.LocateRange(wire.HandsetID(handset).Range(p.ring.RangeCount())).ListServers()
-	index := slices.IndexFunc(servers, func(server wire.ID) bool {
-		member, _ := p.ring.GetMember(server)
-		return member.Site == p.ring.Self().Site && p.ring.IsAlive(server)
-	})
-	if index < 0 {
-		v.isKnown = true
-		return
+	p.verdicts[handset], v.timer = v, p.env.Scheduler.NewTimer(finish)
+	if server := p.selectReplica(handset); !server.IsZero() {
+		v.timer.ResetAfter(lookupTimeout)
+		receiveOnlyMethod.Call(p.methods, server, handset, func(isReceiveOnly bool, err error) {
+			v.isReceiveOnly = isReceiveOnly && err == nil
+			finish()
+		})
 	}
-	timer := p.env.Scheduler.AfterFunc(lookupTimeout, finish)
-	receiveOnlyMethod.Call(p.methods, servers[index], handset, func(isReceiveOnly bool, err error) {
-		if timer.Stop(); err == nil {
-			v.isReceiveOnly = isReceiveOnly
+	return v
+}
+
+// selectReplica returns a live replica of the record of handset, in this site if possible, or zero.
+func (p *TalkPolicy) selectReplica(handset string) (selected wire.ID) {
+	reachableSites, _ := p.ring.AssessSites()
+	for _, server := range p.ring.LocateRange(wire.HandsetID(handset).Range(p.ring.RangeCount())).ListServers() {
+		switch member, _ := p.ring.GetMember(server); {
+		case !p.ring.IsAlive(server):
+		case member.Site == p.ring.Self().Site:
+			return server
+		case slices.Contains(reachableSites, member.Site):
+			selected = server
 		}
-		v.isKnown = true
-		finish()
-	})
+	}
+	return selected
 }
