@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,7 @@ type stateSaver struct {
 	// When lifetime ends, a failed write is repeated for the last time.
 	lifetime context.Context
 	stop     context.CancelFunc
-	// writers and writerCount count the saver's goroutines, and loopWriters those of all savers of its loop.
+	// writers counts the saver's goroutines, writerCount those that use its store, and loopWriters those of all savers of its loop.
 	writers     sync.WaitGroup
 	writerCount atomic.Int32
 	loopWriters *sync.WaitGroup
@@ -68,7 +69,7 @@ func (l *Loop) loadStates(config Config) stateSavers {
 	defer cancel()
 	return stateSavers{
 		loadState(ctx, config.AlarmStore, "alarms"),
-		loadState(ctx, selectStore(config.BurstStore, config.AlarmStore, ".bursts"), "bursts"),
+		&stateSaver{slots: loadSlots(ctx, selectStore(config.BurstStore, config.AlarmStore, ".bursts"), true), content: "bursts"},
 		loadState(ctx, selectStore(config.ReceiptStore, config.AlarmStore, ".receipts"), "receipts"),
 	}
 }
@@ -83,7 +84,7 @@ func (c *Config) createReadContext() (context.Context, context.CancelFunc) {
 
 // loadState returns the saver of store. If that is nil, the saver must not be given a state.
 func loadState(ctx context.Context, store AlarmStore, content string) *stateSaver {
-	return &stateSaver{slots: loadSlots(ctx, store), content: content}
+	return &stateSaver{slots: loadSlots(ctx, store, false), content: content}
 }
 
 // start makes the saver report errors as events of type failure, unless that is empty. post runs a function on the
@@ -111,8 +112,7 @@ func (s *stateSaver) restoreStates(restore func(state []byte, isChange bool), po
 			slot.loaded = nil
 			continue
 		}
-		loadErr = cmp.Or(loadErr, slot.loadErr)
-		s.startWriter(func() {
+		adopt := func() {
 			if loaded, isLoaded := s.repeatLoad(slot); isLoaded {
 				_ = post(func() { // It fails only after Close.
 					if s.lifetime.Err() == nil {
@@ -121,7 +121,13 @@ func (s *stateSaver) restoreStates(restore func(state []byte, isChange bool), po
 					}
 				})
 			}
-		})
+		}
+		if errors.Is(slot.loadErr, errOwnedState) { // That is no failure, and no work for which a gateway must wait.
+			s.startGoroutine(adopt)
+		} else {
+			loadErr = cmp.Or(loadErr, slot.loadErr)
+			s.startWriter(adopt)
+		}
 	}
 	if loadErr != nil {
 		s.reportError(fmt.Errorf("load the %s: %w", s.content, loadErr))
@@ -141,11 +147,17 @@ func (s *stateSaver) repeatLoad(slot *stateSlot) (loaded []byte, isLoaded bool) 
 }
 
 func (s *stateSaver) startWriter(run func()) {
-	s.writers.Add(1)
 	s.writerCount.Add(1)
+	s.startGoroutine(func() {
+		defer s.writerCount.Add(-1)
+		run()
+	})
+}
+
+func (s *stateSaver) startGoroutine(run func()) {
+	s.writers.Add(1)
 	s.loopWriters.Go(func() {
 		defer s.writers.Done()
-		defer s.writerCount.Add(-1)
 		run()
 	})
 }
@@ -197,6 +209,7 @@ func (s *stateSaver) saveState(state *handsetState) error {
 func (s *stateSaver) close() {
 	s.stop()
 	s.writers.Wait()
+	s.slots.close()
 }
 
 // IsUsingStores reports whether a read or a write of a store of Config is in progress, or is being repeated.

@@ -31,6 +31,8 @@ type handsetState struct {
 
 type stateSlot struct {
 	store AlarmStore
+	// owner is nil if running instances share the slot.
+	owner *fileOwner
 	// loaded and loadErr are the result of the first read.
 	loaded  []byte
 	loadErr error
@@ -45,11 +47,15 @@ type stateSlot struct {
 type stateSlots []*stateSlot
 
 // loadSlots waits for an AlarmFile only until ctx ends. The calls of other stores must not overlap.
-func loadSlots(ctx context.Context, store AlarmStore) (slots stateSlots) {
+// With isExclusive, each file has one owner until close.
+func loadSlots(ctx context.Context, store AlarmStore, isExclusive bool) (slots stateSlots) {
 	if file, isFile := store.(AlarmFile); isFile {
 		for _, suffix := range slotSuffixes {
 			slot := &stateSlot{store: file + suffix}
-			slot.loaded, slot.loadErr = slot.observeContent(clock.RunUntilDone(ctx, slot.store.Load))
+			if isExclusive {
+				slot.owner = &fileOwner{file: file + suffix}
+			}
+			slot.loaded, slot.loadErr = slot.observeContent(clock.RunUntilDone(ctx, slot.read))
 			slots = append(slots, slot)
 		}
 	} else if store != nil {
@@ -60,7 +66,14 @@ func loadSlots(ctx context.Context, store AlarmStore) (slots stateSlots) {
 	return slots
 }
 
-func (s *stateSlot) load() ([]byte, error) { return s.observeContent(s.store.Load()) }
+func (s *stateSlot) load() ([]byte, error) { return s.observeContent(s.read()) }
+
+func (s *stateSlot) read() ([]byte, error) {
+	if s.owner != nil {
+		return s.owner.load()
+	}
+	return s.store.Load()
+}
 
 func (s *stateSlot) observeContent(state []byte, err error) ([]byte, error) {
 	if err == nil {
@@ -103,7 +116,12 @@ func (s *stateSlot) lockIfReplaceable(isRestored bool) (unlock func(), err error
 	if !isFile {
 		return func() {}, nil
 	}
-	if unlock, err = file.tryLock(); err != nil {
+	if s.owner != nil {
+		unlock, err = func() {}, s.owner.acquire()
+	} else {
+		unlock, err = file.tryLock()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := s.checkReplaceable(isRestored); err != nil {
@@ -145,7 +163,18 @@ func (s stateSlots) removeSpares(firstIndex int, state *handsetState) error {
 		if unlock(); !errors.Is(err, fs.ErrNotExist) && err != nil {
 			return err
 		}
-		spare.isEmpty = true
+		if spare.isEmpty = true; spare.owner != nil {
+			spare.owner.release(false)
+		}
 	}
 	return nil
+}
+
+// close lets other instances adopt the files.
+func (s stateSlots) close() {
+	for _, slot := range s {
+		if slot.owner != nil {
+			slot.owner.release(true)
+		}
+	}
 }

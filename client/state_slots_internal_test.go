@@ -11,7 +11,7 @@ import (
 func TestSaveThatFailsAfterReplacingItsFileUsesUpNoSlot(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "state")
 	file := AlarmFile(filepath.Join(directory, "alarms"))
-	slots := loadSlots(t.Context(), file)
+	slots := loadSlots(t.Context(), file, false)
 	for index := range 2 * len(slots) {
 		state := &handsetState{encoded: []byte{byte(index)}, restoredSlots: slotSet{mainSlot: true}}
 		// A directory at the file's path fails the save. Its content then appears, as after a failed fsync of the directory.
