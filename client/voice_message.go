@@ -74,9 +74,12 @@ func (r Reason) PermitsVoiceMessage() bool { return handset.Reason(r).PermitsVoi
 
 // StartVoiceMessage begins to capture speech that the members of group get later, as a recording, and returns its ID.
 // The application must show that the speech is not live. It needs no connection, and raises no alarm.
+// A message for a fallback group goes to the user's own talk group if it is sent only after the cut.
 func (h *Handset) StartVoiceMessage(group string, priority Priority) (id uint64, err error) {
 	err = h.callInline(func() (err error) {
-		id, err = h.inline.core.StartVoiceMessage(group, handset.Priority(priority))
+		ownSelection := h.scanner.selection
+		ownSelection.Fallback = Fallback{}
+		id, err = h.inline.core.StartRedirectedVoiceMessage(group, ownSelection.GetTalkGroup(), handset.Priority(priority))
 		return err
 	})
 	return id, err

@@ -231,6 +231,9 @@ func (h *Handset) emitEvent(event Event) {
 	if event.Type == EventJoined {
 		h.privateCalls.confirmNotice(event.Group)
 	}
+	if event.Type == EventFallbackChanged {
+		h.recordings.SendMessages()
+	}
 	if h.config.OnEvent != nil {
 		h.pendingEvents = append(h.pendingEvents, pendingEvent{event, h.env.Scheduler.Now()})
 		h.eventTimer.ResetIfEarlier(0)

@@ -29,6 +29,7 @@ func (h *Handset) startRecordingClient() {
 		// The handsets of a gateway's user share its instance.
 		SaveReceipts: h.config.SaveReceipts, RunID: h.config.Instance ^ uint64(h.env.WallClock().UnixNano()),
 		OnMessageEnded: h.reportVoiceMessage,
+		IsInFallback:   func(group string) bool { return h.Fallback().IsActive && h.Fallback().Group == group },
 		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {
 			event := Event{
 				Type: EventBurstStored, Group: outcome.Group, Token: outcome.Token, FrameCount: outcome.FrameCount,

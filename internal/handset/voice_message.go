@@ -24,6 +24,12 @@ func (r Reason) PermitsVoiceMessage() bool {
 
 // StartVoiceMessage begins the capture of a voice message for group, which need not be joined, and returns its ID.
 func (h *Handset) StartVoiceMessage(group string, priority Priority) (uint64, error) {
+	return h.StartRedirectedVoiceMessage(group, "", priority)
+}
+
+// StartRedirectedVoiceMessage is StartVoiceMessage with recordingclient.Audience.ReplacedGroup, which applies only if
+// group is a fallback group.
+func (h *Handset) StartRedirectedVoiceMessage(group, replacedGroup string, priority Priority) (uint64, error) {
 	switch err := directory.ValidateReference("group", group); {
 	case h.isClosed:
 		return 0, ErrClosed
@@ -34,7 +40,11 @@ func (h *Handset) StartVoiceMessage(group string, priority Priority) (uint64, er
 	case priority < PriorityNormal || priority > PriorityEmergency:
 		return 0, ErrInvalidPriority
 	}
-	return h.recordings.StartVoiceMessage(group, uint32(priority))
+	audience := recordingclient.Audience{Group: group, GroupVersion: h.profile.GroupVersions[group]}
+	if wire.GroupID(group).IsFallbackGroup() && directory.ValidateName("group", replacedGroup) == nil {
+		audience.ReplacedGroup, audience.GroupVersion = replacedGroup, h.profile.GroupVersions[replacedGroup]
+	}
+	return h.recordings.StartVoiceMessage(audience, uint32(priority))
 }
 
 // AddVoiceMessageFrame adds 20 ms of audio to the open voice message. It does not retain payload.

@@ -78,6 +78,8 @@ type Config struct {
 	MayHaveQueue func() bool
 	// IsLinkBlocked, if not nil, reports whether that queue does not move at present.
 	IsLinkBlocked func() bool
+	// IsInFallback reports whether the fallback group with the given name replaces the handset's own groups.
+	IsInFallback func(group string) bool
 	// Prefetch asks for the audio of a missed burst together with its description.
 	Prefetch bool
 	// ReportsPlayout counts frames as played only by ReportPlayed.

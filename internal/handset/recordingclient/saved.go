@@ -116,7 +116,10 @@ func (u *upload) encode() *wire.SavedUpload {
 	}
 	if message := u.message; message != nil {
 		saved.IsTruncated = u.isTruncated || !u.isFinal
-		saved.VoiceMessage = &wire.SavedVoiceMessage{Id: message.id, Priority: message.priority, CapturedAtMs: message.capturedAtMillis}
+		saved.Group, saved.VoiceMessage = []byte(message.audience.Group), &wire.SavedVoiceMessage{
+			Id: message.id, RequestId: message.requestID, Priority: message.priority, CapturedAtMs: message.capturedAtMillis,
+			ReplacedGroup: []byte(message.audience.ReplacedGroup), GroupVersion: message.audience.GroupVersion,
+		}
 	}
 	saved.Frames = append(u.listFrames(), u.backlog...)
 	saved.Checksum = new(computeChecksum(saved))
@@ -172,6 +175,6 @@ func (c *Client) RestoreUploads(state []byte) error {
 		c.savedVersions = append(c.savedVersions, restored.getSavedVersion())
 		restored.start()
 	}
-	c.sendMessages()
+	c.SendMessages()
 	return err
 }

@@ -53,3 +53,13 @@ func TestRestoredBurstIncludesTheBacklogOfItsHold(t *testing.T) {
 	require.NoError(t, restored.RestoreUploads(state))
 	require.Equal(t, frames, restored.uploads[0].encode().Frames)
 }
+
+func TestUploadLimitRefusesTheNewBurstAndKeepsTheOld(t *testing.T) {
+	var outcomes []UploadOutcome
+	f := newFixture(t, Config{OnUploadEnded: func(outcome UploadOutcome) { outcomes = append(outcomes, outcome) }})
+	for token := uint64(1); token <= maxUploadCount+1; token++ {
+		f.Upload("north", token, nil, 0, [][]byte{{1}})
+	}
+	require.Equal(t, []UploadOutcome{{Group: "north", Token: maxUploadCount + 1, FrameCount: 1, Reason: ReasonOffline}}, outcomes)
+	require.Len(t, f.uploads, maxUploadCount)
+}

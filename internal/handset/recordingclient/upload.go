@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The handset keeps unconfirmed bursts up to these limits, and then gives up the oldest.
+	// The handset keeps unconfirmed bursts up to these limits, and then refuses further ones.
 	maxUploadCount = 1024
 	maxUploadBytes = 2 * wire.MaxAudioSize
 	// uploadDatagramSize bounds the encoded frames of one UploadFrames, in bytes.
@@ -185,16 +185,16 @@ func (u *upload) start() {
 		u.finish(ReasonTooLarge)
 		return
 	}
-	u.request.startRound(0)
-	c.uploads = append(c.uploads, u)
-	byteCount := 0
+	byteCount := len(u.audio)
 	for _, pending := range c.uploads {
 		byteCount += len(pending.audio)
 	}
-	for byteCount > maxUploadBytes || len(c.uploads) > maxUploadCount {
-		byteCount -= len(c.uploads[0].audio)
-		c.uploads[0].finish(ReasonOffline)
+	if !u.isRestored && (byteCount > maxUploadBytes || len(c.uploads) >= maxUploadCount) {
+		u.finish(ReasonOffline)
+		return
 	}
+	u.request.startRound(0)
+	c.uploads = append(c.uploads, u)
 }
 
 func (u *upload) transmit() {
@@ -264,6 +264,8 @@ func (u *upload) handleReply(reply *wire.UploadReply) {
 		u.postpone(reason) // The user of a gateway keeps its own copy.
 	case isKnownRefusal:
 		u.finish(reason)
+	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED && u.mayReplaceTicket():
+		u.discardTicket()
 	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 		u.finish(ReasonUploadRefused)
 	case reply.Stored.IsComplete():

@@ -1,6 +1,7 @@
 package recordingclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,9 @@ import (
 // MaxVoiceMessageCount bounds the voice messages that wait on one handset.
 const MaxVoiceMessageCount = 32
 
+// minReplacedTicketAge keeps a message whose every ticket is refused from requesting further ones in a loop.
+const minReplacedTicketAge = 10 * time.Second
+
 // ReasonVoiceMessage is the reason for which every listener misses a voice message.
 const ReasonVoiceMessage Reason = "voice_message"
 
@@ -28,13 +32,28 @@ var (
 	ErrNoVoiceMessage       = errors.New("no voice message is being captured")
 )
 
+// Audience says for whom a voice message is captured.
+type Audience struct {
+	Group string
+	// ReplacedGroup is the handset's own group if Group is a fallback group. Nobody listens to that after the cut, so the
+	// message then goes to ReplacedGroup, whose members are a part of its audience.
+	ReplacedGroup string
+	// GroupVersion is MessageTerms.GroupVersion for ReplacedGroup if that is set, and otherwise for Group.
+	GroupVersion uint64
+}
+
 // voiceMessage is what an upload has besides that of a hold.
 type voiceMessage struct {
-	id         uint64
+	id uint64
+	// requestID is id, or replaces it after discardTicket.
+	requestID  uint64
+	audience   Audience
 	priority   uint32
 	capturedAt clock.Time
 	// capturedAtMillis is by the handset's wall clock.
 	capturedAtMillis int64
+	// ticketAt is when this run got the ticket, or zero.
+	ticketAt clock.Time
 	// cancelRequest is nil until the message is the oldest of its group and finished.
 	cancelRequest func()
 }
@@ -53,16 +72,17 @@ type VoiceMessage struct {
 }
 
 // StartVoiceMessage begins the capture of a voice message, and returns its ID.
-func (c *Client) StartVoiceMessage(group string, priority uint32) (uint64, error) {
+func (c *Client) StartVoiceMessage(audience Audience, priority uint32) (uint64, error) {
 	switch {
 	case c.findOpenMessage() != nil:
 		return 0, ErrVoiceMessageOpen
 	case len(c.messages) >= MaxVoiceMessageCount:
 		return 0, ErrTooManyVoiceMessages
 	}
-	started := c.newUpload(group, 0, nil, 0, nil)
+	started, id := c.newUpload(audience.Group, 0, nil, 0, nil), c.env.Random.Uint64()
 	started.isSaved, started.message = true, &voiceMessage{
-		id: c.env.Random.Uint64(), priority: priority, capturedAt: c.getTime(), capturedAtMillis: c.env.WallClock().UnixMilli(),
+		id: id, requestID: id, audience: audience, priority: priority,
+		capturedAt: c.getTime(), capturedAtMillis: c.env.WallClock().UnixMilli(),
 	}
 	c.messages = append(c.messages, started)
 	return started.message.id, nil
@@ -89,7 +109,7 @@ func (c *Client) FinishVoiceMessage() {
 		open.isFinal = true
 		c.messages = slices.DeleteFunc(c.messages, func(u *upload) bool { return len(u.frameEnds) == 0 })
 		c.saveUploads()
-		c.sendMessages()
+		c.SendMessages()
 	}
 }
 
@@ -108,12 +128,19 @@ func (c *Client) findOpenMessage() *upload {
 	return nil
 }
 
-// sendMessages starts to send the oldest message of each group.
-func (c *Client) sendMessages() {
+// SendMessages starts to send the oldest message of each group. It must run when Config.IsInFallback has changed.
+func (c *Client) SendMessages() {
 	for index, u := range c.messages {
 		isEarlier := func(other *upload) bool { return other.groupID == u.groupID }
-		switch {
-		case !u.isFinal || u.message.cancelRequest != nil || slices.ContainsFunc(c.messages[:index], isEarlier):
+		if group := u.selectMessageGroup(); group != u.group.name {
+			u.cancelMessageRequest()
+			u.group = c.findGroup(group)
+			u.groupID, u.request.group = u.group.id, u.group
+		}
+		switch isOldest := !slices.ContainsFunc(c.messages[:index], isEarlier); {
+		case !isOldest && u.token == 0:
+			u.cancelMessageRequest() // An earlier message may have moved to its group.
+		case !isOldest || !u.isFinal || u.message.cancelRequest != nil:
 		case u.token != 0:
 			u.message.cancelRequest = u.request.close
 			u.request.startRound(0)
@@ -123,12 +150,31 @@ func (c *Client) sendMessages() {
 	}
 }
 
+// selectMessageGroup returns the group in which the message gets or has its token.
+func (u *upload) selectMessageGroup() string {
+	switch audience := u.message.audience; {
+	case u.token != 0 || audience.ReplacedGroup == "":
+		return u.group.name
+	case u.group.client.config.IsInFallback(audience.Group):
+		return audience.Group
+	default:
+		return audience.ReplacedGroup
+	}
+}
+
+func (u *upload) cancelMessageRequest() {
+	if cancel := u.message.cancelRequest; cancel != nil {
+		u.message.cancelRequest = nil
+		cancel()
+	}
+}
+
 func (u *upload) getMessageTerms() MessageTerms {
 	isEmergency := func(other *upload) bool {
 		return other.groupID == u.groupID && other.message.priority >= floor.EmergencyPriority
 	}
 	return MessageTerms{
-		Group: u.group.name, ID: u.message.id, Priority: u.message.priority, FrameCount: len(u.frameEnds),
+		Group: u.group.name, ID: u.message.requestID, Priority: u.message.priority, FrameCount: len(u.frameEnds),
 		CapturedAt: u.message.capturedAt, PrecedesEmergency: slices.ContainsFunc(u.group.client.messages, isEmergency),
 	}
 }
@@ -138,16 +184,34 @@ func (u *upload) applyTicket(answer MessageTicket) {
 		u.finish(Reason(answer.Refusal.GetName()))
 		return
 	}
-	u.token, u.ticket = answer.Token, answer.Ticket
+	u.token, u.ticket, u.message.ticketAt = answer.Token, answer.Ticket, u.group.client.getTime()
+	if audience := &u.message.audience; u.group.name == audience.ReplacedGroup {
+		audience.Group, audience.ReplacedGroup = audience.ReplacedGroup, ""
+	}
 	u.group.client.saveUploads()
 	u.request.startRound(0)
+}
+
+func (u *upload) mayReplaceTicket() bool {
+	return u.message != nil &&
+		(u.message.ticketAt == 0 || u.group.client.env.Scheduler.Since(u.message.ticketAt) >= minReplacedTicketAge)
+}
+
+// discardTicket sends the message again as a new one, because the servers no longer accept its ticket.
+func (u *upload) discardTicket() {
+	c := u.group.client
+	u.request.close()
+	u.token, u.ticket, u.missing, u.hasReachedServer, u.waitCount = 0, nil, nil, false, 0
+	u.message.requestID, u.message.cancelRequest = c.env.Random.Uint64(), nil
+	c.saveUploads()
+	c.SendMessages()
 }
 
 // finishMessage runs when the message is stored or refused, and has left Client.messages.
 func (u *upload) finishMessage(reason Reason) {
 	c := u.group.client
 	c.config.OnMessageEnded(u.describeMessage(), u.token, reason)
-	c.sendMessages()
+	c.SendMessages()
 }
 
 func (u *upload) describeMessage() VoiceMessage {
@@ -166,7 +230,8 @@ func (c *Client) restoreMessage(record *wire.SavedUpload) {
 	restored := c.newUpload(string(record.Group), record.Token, record.Ticket, 0, record.Frames)
 	restored.isFinal, restored.isTruncated, restored.isRestored, restored.isSaved = true, record.IsTruncated, true, true
 	restored.message = &voiceMessage{
-		id: saved.Id, priority: saved.Priority, capturedAtMillis: saved.CapturedAtMs,
+		audience: Audience{string(record.Group), string(saved.ReplacedGroup), saved.GroupVersion},
+		id:       saved.Id, requestID: cmp.Or(saved.RequestId, saved.Id), priority: saved.Priority, capturedAtMillis: saved.CapturedAtMs,
 		capturedAt: c.getTime().Add(-max(c.env.WallClock().Sub(time.UnixMilli(saved.CapturedAtMs)), 0)),
 	}
 	index := slices.IndexFunc(c.messages, func(u *upload) bool { return !u.isRestored })

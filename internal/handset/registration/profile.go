@@ -17,6 +17,8 @@ type Profile struct {
 	Groups []Membership
 	// Incidents lists the open incidents, oldest first.
 	Incidents []Membership
+	// GroupVersions has a version of each of Groups and Incidents, which tells it from other groups of its name.
+	GroupVersions map[string]uint64
 	// Selection is nil if the handset has no SelectionProfile.
 	Selection *wire.SelectionProfile
 	// Calls lists the latest private calls, oldest first.
@@ -51,12 +53,14 @@ func decodeProfile(message *wire.HandsetProfile) Profile {
 	profile := Profile{
 		Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion(),
 		Ended: message.EndedAssignments, SentAtMillis: message.SentAtMs, Selection: message.SelectionProfile,
+		GroupVersions: map[string]uint64{},
 	}
 	for _, call := range message.Calls {
 		age := time.Duration(call.AgeMs) * time.Millisecond
 		profile.Calls = append(profile.Calls, RecentCall{call.Peer, time.UnixMilli(call.OpenedAtMs).UTC(), age})
 	}
 	for _, assignment := range message.Assignments {
+		profile.GroupVersions[assignment.Group] = assignment.Version
 		membership := Membership{
 			Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly, IsBroadcast: assignment.IsBroadcast,
 		}
