@@ -84,7 +84,7 @@ func TestRandomProfilesAndChoicesKeepTheAssignment(t *testing.T) {
 				selection.Selected = pickGroup()
 				require.NoError(t, f.setSelection(selection))
 			case 4:
-				group := f.selectTalkGroup()
+				group := f.startEmergency()
 				require.Contains(t, f.profile.ListTalkGroups(), group, "seed %d", seed)
 				if membership, isMember := findMembership(stored.EmergencyGroup); isMember && !membership.ReceiveOnly {
 					require.Equal(t, stored.EmergencyGroup, group, "seed %d", seed)

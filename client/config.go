@@ -31,6 +31,9 @@ type Config struct {
 	// Selection is the initial Selection of a Handset. With the zero value, it joins and selects
 	// each incident that a dispatcher assigns it to. An InlineHandset has no Selection.
 	Selection Selection
+	// Profile, unless it is nil, is a result of Handset.Profile that an earlier run has stored. It applies until the
+	// servers send one, so that an emergency after a start without coverage has its group.
+	Profile *Profile
 	// Reception is the initial value for Handset.SetReception.
 	Reception Reception
 	// Instance identifies one run of a gateway's user; see Handset.Resume. Zero selects a random value.
@@ -50,6 +53,10 @@ type Config struct {
 	// ReportsPlayout makes frames count as played only by Handset.ReportPlayed. It is off because OnFrame
 	// normally plays them. Turn it on for a gateway, whose user may not receive what OnFrame delivers.
 	ReportsPlayout bool
+	// ReportsTalk is for an application that buffers audio in either direction, such as a gateway. It calls NoteOutput,
+	// BeginTransmission, EndTransmission, ReportReadBack and ConfirmTalkGroup, and ReportReplayed after Replay. Without
+	// it the handset infers those from its frames, presses and events.
+	ReportsTalk bool
 	// Relay offers uplink capacity for forwarding frames to other handsets.
 	Relay RelayConfig
 	// OnEvent and OnFrame are called one at a time, in the order of occurrence. They may call any

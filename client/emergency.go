@@ -12,26 +12,30 @@ func (h *Handset) PressEmergency() (group string, request RequestID, err error) 
 
 // SelectEmergencyGroup selects and returns the emergency group of the handset's profile. Without one it keeps the
 // selected group if the handset may talk in it, and otherwise selects one in which it may. The previous group stays
-// scanned. While a Fallback replaces that group, it returns the fallback group.
+// scanned. While a Fallback replaces that group, it returns the fallback group. Neither an order nor an incident moves
+// Talk from there before the alarm is acknowledged or withdrawn.
 func (h *Handset) SelectEmergencyGroup() (group string) {
-	h.runOnLoop(func() { group = h.scanner.fallback.redirect(h.scanner.selectTalkGroup()) })
+	h.runOnLoop(func() { group = h.scanner.startEmergency() })
 	return group
 }
 
-func (s *scanner) selectTalkGroup() string {
-	s.endCall()
-	s.endReadBack()
+func (s *scanner) startEmergency() string {
+	group := s.findEmergencyGroup()
+	s.talk.StartEmergency(group)
+	s.talk.hasEmergency = true
+	s.selectEmergencyGroup(group)
+	return s.talk.GetGroup()
+}
+
+func (s *scanner) selectEmergencyGroup(group string) {
 	selection := s.selection.clone()
 	previous := selection.Selected
-	if selection.Selected = s.findEmergencyGroup(); selection.Selected == previous {
-		return previous
-	}
+	selection.Selected = group
 	isKept := previous == "" || slices.Contains(selection.listGroups(), previous)
 	if !isKept && len(selection.Scanned) < MaxScannedGroups {
 		selection.Scanned = append(selection.Scanned, previous)
 	}
-	_ = s.setSelection(selection) // With ErrTooManyGroups it applies too, and EventJoinRefused reports that.
-	return selection.Selected
+	_ = s.applySelection(selection, !s.defersIncidents, false) // EventJoinRefused reports ErrTooManyGroups.
 }
 
 // findEmergencyGroup prefers the groups of the selection, except the broadcast groups.

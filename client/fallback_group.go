@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/talkgroup"
 )
 
 // EventFallbackChanged reports a change of Selection.Fallback. An application should tell its user when that changes
@@ -17,34 +18,29 @@ type Fallback struct {
 	Group string `json:"group,omitempty"`
 	// IsActive means that every server that the handset reaches is cut off.
 	IsActive bool `json:"isActive,omitempty"`
-	// AvailableGroups are the joined groups that have a majority nevertheless.
-	AvailableGroups []string `json:"availableGroups,omitempty"`
+	// AvailableGroups have a majority nevertheless, and UnavailableGroups have none. A group that the handset has just
+	// joined can be in neither.
+	AvailableGroups   []string `json:"availableGroups,omitempty"`
+	UnavailableGroups []string `json:"unavailableGroups"`
 }
 
 // Replaces reports whether speech for group should go to f.Group.
-func (f Fallback) Replaces(group string) bool {
-	return f.IsActive && !slices.Contains(f.AvailableGroups, group)
-}
+func (f Fallback) Replaces(group string) bool { return f.convert().Replaces(group) }
 
-func (f Fallback) redirect(group string) string {
-	if f.Replaces(group) {
-		return f.Group
+func (f Fallback) convert() talkgroup.Fallback {
+	if !f.IsActive {
+		return talkgroup.Fallback{}
 	}
-	return group
+	return talkgroup.Fallback{Group: f.Group, UnavailableGroups: f.UnavailableGroups}
 }
 
 // Fallback returns what a Handset has in Selection.Fallback. An InlineHandset must join the group itself.
-func (h *InlineHandset) Fallback() Fallback { return Fallback(h.core.Fallback()).clone() }
-
-func (f Fallback) clone() Fallback {
-	f.AvailableGroups = slices.Clone(f.AvailableGroups)
-	return f
+func (h *InlineHandset) Fallback() Fallback {
+	state := h.core.Fallback()
+	return Fallback{state.Group, state.IsActive, state.AvailableGroups, h.core.ListUnavailableGroups()}.clone()
 }
 
-// followFallback joins and leaves the fallback group. Selected stays as it is, so there is nothing to restore.
-func (s *scanner) followFallback() {
-	s.fallback = s.getFallback()
-	if err := s.applySelection(s.selection, !s.defersIncidents); err != nil {
-		s.reportUnjoinedGroups(err)
-	}
+func (f Fallback) clone() Fallback {
+	f.AvailableGroups, f.UnavailableGroups = slices.Clone(f.AvailableGroups), slices.Clone(f.UnavailableGroups)
+	return f
 }

@@ -71,11 +71,9 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 			return err
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
-		if !config.ReportsPlayout { // Otherwise only the gateway's user knows what it has heard.
-			h.trackReadBacks()
-			h.trackCallAnswers()
-		}
-		h.scanner.getFallback, h.scanner.calls.listActive = h.inline.Fallback, h.inline.ListActiveCalls
+		h.scanner.resumeCall, h.scanner.watchGroups = h.inline.core.ResumeCall, h.inline.core.SetFallbackCandidates
+		h.inline.savedProfile = config.Profile
+		h.startTalkTracker(config)
 		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
 		h.inline.core.SetOutputQueue(func(group string, token uint64) { h.callbacks.pushEnd(h.inline.Now(), group, token) })
 		h.callbacks.confirmEnd = h.confirmEnd
@@ -87,6 +85,11 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 			// Incidents can have taken a stored selection above the limit. EventJoinRefused names the groups.
 			if err = h.scanner.setSelection(config.Selection); errors.Is(err, ErrTooManyGroups) {
 				err = nil
+			}
+			if config.Profile != nil && err == nil {
+				h.scanner.followProfile()
+				h.scanner.talk.Select(h.scanner.selection.Selected)
+				h.scanner.refreshSelection()
 			}
 		})
 		return err
@@ -143,23 +146,24 @@ func (h *Handset) Press(group string, priority Priority) (request RequestID, err
 	if priority == PriorityEmergency {
 		defer h.finishAlarmChange()
 	}
-	return h.startPress(group, func() (RequestID, error) { return h.inline.Press(group, priority) })
+	return h.startPress(group, priority, func() (RequestID, error) { return h.inline.Press(group, priority) })
 }
 
 // PressForAlarm is Press with PriorityEmergency after RaiseAlarm. It raises an alarm only if the handset has none, open or acknowledged.
 func (h *Handset) PressForAlarm(group string) (RequestID, error) {
 	defer h.finishAlarmChange()
-	return h.startPress(group, func() (RequestID, error) {
+	return h.startPress(group, PriorityEmergency, func() (RequestID, error) {
 		request, err := h.inline.core.PressForAlarm(group)
 		return RequestID(request), err
 	})
 }
 
-func (h *Handset) startPress(group string, press func() (RequestID, error)) (request RequestID, err error) {
+func (h *Handset) startPress(group string, priority Priority, press func() (RequestID, error)) (request RequestID, err error) {
 	err = h.callInline(func() (err error) {
 		request, err = press()
 		if err == nil {
 			h.scanner.setPressOpen(group, true)
+			h.scanner.beginPress(group, request, priority)
 		}
 		return err
 	})

@@ -20,6 +20,8 @@ type InlineHandset struct {
 	stateSavers
 	// fallback is nil with Config.DisableFallback.
 	fallback *fallback
+	// savedProfile is Config.Profile of a Handset.
+	savedProfile *Profile
 }
 
 // Invoke brings the handset's clock up to date, runs operation and sends the resulting datagrams.
@@ -92,6 +94,9 @@ func (h *InlineHandset) NotifyNetworkChange() {
 
 // Profile is like Handset.Profile.
 func (h *InlineHandset) Profile() Profile {
+	if h.savedProfile != nil && !h.core.HasProfile() {
+		return *h.savedProfile
+	}
 	return convertProfile(h.core.Credentials().Name, h.core.Profile())
 }
 

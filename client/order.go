@@ -2,16 +2,16 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset/recordingclient"
+	"ringtalk/internal/handset/talkgroup"
 )
 
 // ReadBackTimeout is how long after hearing an order the user's next burst in its group counts as the read-back.
 // It leaves time to write a switching order down.
-const ReadBackTimeout = 2 * time.Minute
+const ReadBackTimeout = talkgroup.ReadBackTimeout
 
 // OrderStatus says who has heard and answered an order so far.
 type OrderStatus struct {
@@ -44,7 +44,7 @@ type OrderMember struct {
 // groups, and whose receipts are stored at once. EventGranted lacks IsOrder, and the burst is ordinary speech, if the
 // member's priority is limited to normal or a server still runs the previous release.
 func (h *Handset) PressOrder(group string) (RequestID, error) {
-	return h.startPress(group, func() (RequestID, error) { return h.inline.PressOrder(group) })
+	return h.startPress(group, PriorityHigh, func() (RequestID, error) { return h.inline.PressOrder(group) })
 }
 
 // PressOrder is like Handset.PressOrder.
@@ -100,7 +100,7 @@ func (h *Handset) AcknowledgeOrder(ctx context.Context, group string, token uint
 
 // GetLatestOrder returns the order that the handset has played last, live or with Replay. token is zero without one.
 func (h *Handset) GetLatestOrder() (group string, token uint64) {
-	h.runOnLoop(func() { group, token = h.scanner.latestOrder.Group, h.scanner.latestOrder.Token })
+	h.runOnLoop(func() { group, token = h.scanner.talk.latestOrder.Group, h.scanner.talk.latestOrder.Token })
 	return group, token
 }
 
@@ -126,78 +126,4 @@ func (h *Handset) AnswerOrder(ctx context.Context, answer OrderAnswer) error {
 // AnswerOrder is like Handset.AnswerOrder. It passes the result to done.
 func (h *InlineHandset) AnswerOrder(answer OrderAnswer, done func(error)) {
 	h.core.Recordings().AnswerOrder(recordingclient.Answer(answer), done)
-}
-
-// readBack is the latest order that the user has heard, until it replies or ReadBackTimeout has passed.
-type readBack struct {
-	// group is empty while no order awaits a reply.
-	group string
-	token uint64
-	// restartTimeout and report are nil if the handset tracks no read-backs.
-	restartTimeout func()
-	report         func(OrderAnswer)
-}
-
-func (h *Handset) trackReadBacks() {
-	timer := h.inline.NewTimer(h.scanner.endReadBack)
-	h.scanner.readBack.restartTimeout = func() { timer.ResetAfter(ReadBackTimeout) }
-	h.scanner.readBack.report = func(answer OrderAnswer) { h.inline.AnswerOrder(answer, func(error) {}) }
-}
-
-// noteHeardFrame starts the wait at the first frame of an order, so that an incident during it does not move Talk.
-func (s *scanner) noteHeardFrame(frame Frame) {
-	group := s.groups[frame.Group]
-	switch {
-	case group == nil || group.burst == nil || !group.burst.IsOrder:
-	case group.heardOrderToken != frame.Token:
-		s.awaitReadBack(frame.Group, frame.Token)
-		// The profile that permits the reply can arrive after the first frame.
-		if s.readBack.group == frame.Group && s.readBack.token == frame.Token {
-			group.heardOrderToken = frame.Token
-		}
-	case s.readBack.group == frame.Group:
-		s.readBack.restartTimeout()
-	}
-}
-
-// awaitReadBack keeps Talk in the group of an order that the user hears. A broadcast never moves Talk, and
-// nothing moves that of a console.
-func (s *scanner) awaitReadBack(group string, token uint64) {
-	s.latestOrder = OrderAnswer{Group: group, Token: token}
-	isBroadcast := slices.Contains(s.selection.Assigned.BroadcastGroups, group)
-	if s.readBack.report == nil || isBroadcast || s.selection.MixesAudio {
-		return
-	}
-	if slices.Contains(s.subscriber.Profile().ListTalkGroups(), group) {
-		s.readBack.restartTimeout()
-		s.readBack.group, s.readBack.token, s.calls.talkGroup = group, token, ""
-		s.refreshSelection()
-	}
-}
-
-// followOrder reports the user's first reply to an order, and ends the wait if there can be none.
-func (s *scanner) followOrder(event Event) {
-	switch awaited := s.readBack; {
-	case awaited.group == "":
-	case event.Type == EventGranted && event.Group == awaited.group:
-		awaited.restartTimeout()
-	case event.Type == EventFloorEnded && event.Group == awaited.group && event.FrameCount > 0 &&
-		event.Token > awaited.token:
-		awaited.report(OrderAnswer{Group: awaited.group, Token: awaited.token, ReadBackToken: event.Token})
-		s.endReadBack()
-	case event.Type == EventProfileChanged && !slices.Contains(s.subscriber.Profile().ListTalkGroups(), awaited.group):
-		s.readBack.group = "" // The profile's own change of the selection follows.
-	}
-}
-
-func (s *scanner) endReadBack() {
-	if s.readBack.group != "" {
-		s.readBack.group = ""
-		s.refreshSelection()
-	}
-}
-
-// refreshSelection applies a change of s.readBack.
-func (s *scanner) refreshSelection() {
-	_ = s.applySelection(s.selection, !s.defersIncidents) // The groups are the same, so any error has been reported.
 }

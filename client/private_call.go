@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/talkgroup"
 )
 
 // EventCallsChanged reports a change of Selection.Calls, or of the result of InlineHandset.ListActiveCalls.
@@ -13,9 +14,9 @@ const EventCallsChanged = EventType(handset.EventCallsChanged)
 
 const (
 	// CallAnswerTimeout is how long after a burst of a private call the talk button stays in that call.
-	CallAnswerTimeout = 10 * time.Second
+	CallAnswerTimeout = talkgroup.CallAnswerTimeout
 	// CallStartTimeout is how long it stays there after StartCall.
-	CallStartTimeout = 20 * time.Second
+	CallStartTimeout = talkgroup.CallStartTimeout
 )
 
 // The errors of StartCall.
@@ -55,9 +56,9 @@ func (h *Handset) StartCall(ctx context.Context, peer string) (StartedCall, erro
 	return awaitResult(ctx, h, func(done func(StartedCall, error)) func() {
 		isCancelled := false
 		h.inline.StartCall(peer, func(call StartedCall, err error) {
-			if err == nil && !isCancelled {
-				h.scanner.followCalls()
-				h.scanner.enterCall(call.Group, CallStartTimeout)
+			if s := h.scanner; err == nil && !isCancelled && s.talk.tracksUser && !s.selection.IgnoresAssignment {
+				s.talk.StartCall(s.getElapsedTime(), call.Group)
+				s.followCalls()
 			}
 			done(call, err)
 		})
@@ -66,7 +67,12 @@ func (h *Handset) StartCall(ctx context.Context, peer string) (StartedCall, erro
 }
 
 // EndCall returns the talk button from a private call at once. A further burst of the peer moves it there again.
-func (h *Handset) EndCall() { h.runOnLoop(h.scanner.endCall) }
+func (h *Handset) EndCall() {
+	h.runOnLoop(func() {
+		h.scanner.talk.EndCall()
+		h.scanner.refreshSelection()
+	})
+}
 
 // StartCall is like Handset.StartCall, but passes the result to done and joins no group.
 func (h *InlineHandset) StartCall(peer string, done func(StartedCall, error)) {
@@ -83,87 +89,13 @@ func (h *InlineHandset) ListActiveCalls() (calls []Call) {
 	return calls
 }
 
-// callState is a scanner's state of the private calls.
-type callState struct {
-	active     []Call
-	listActive func() []Call
-	// talkGroup is Selection.CallGroup. heardToken is that of the latest burst that has moved the talk button there.
-	talkGroup  string
-	heardGroup string
-	heardToken uint64
-	// restartTimeout is nil if only a gateway's user knows where its talk button goes.
-	restartTimeout func(time.Duration)
-}
-
-func (h *Handset) trackCallAnswers() {
-	s := h.scanner
-	var timer *Timer
-	timer = h.inline.NewTimer(func() {
-		if group := s.groups[s.calls.talkGroup]; group != nil && group.hasOpenPress {
-			timer.ResetAfter(CallAnswerTimeout)
-		} else {
-			s.endCall()
-		}
-	})
-	s.calls.restartTimeout = timer.ResetAfter
-}
-
-// applyTo sets the fields of selection that the handset maintains.
-func (c *callState) applyTo(selection *Selection) {
-	if selection.Calls, selection.CallGroup = nil, ""; !selection.IgnoresAssignment {
-		selection.Calls, selection.CallGroup = c.active, c.talkGroup
-	}
-}
-
 // followCalls joins and leaves the groups of the active calls.
 func (s *scanner) followCalls() {
-	if s.calls.active = s.calls.listActive(); !s.isCall(s.calls.talkGroup) {
-		s.calls.talkGroup = ""
-	}
-	if err := s.applySelection(s.selection, !s.defersIncidents); err != nil {
-		s.reportUnjoinedGroups(err)
-	}
+	s.calls = s.subscriber.ListActiveCalls()
+	s.removeUnusableGroups()
+	s.refreshSelection()
 }
 
 func (s *scanner) isCall(group string) bool {
-	return slices.ContainsFunc(s.calls.active, func(call Call) bool { return call.Group == group })
-}
-
-// enterCall moves the talk button to group for timeout.
-func (s *scanner) enterCall(group string, timeout time.Duration) {
-	if s.calls.restartTimeout == nil {
-		return
-	}
-	if s.calls.restartTimeout(timeout); s.calls.talkGroup != group {
-		s.calls.talkGroup = group
-		s.refreshSelection()
-	}
-}
-
-func (s *scanner) endCall() {
-	if s.calls.talkGroup != "" {
-		s.calls.talkGroup = ""
-		s.refreshSelection()
-	}
-}
-
-// noteHeardCall lets the user answer a call that it hears. Neither a second caller nor the rest of a burst after EndCall
-// takes the talk button, and nothing moves that of a console.
-func (s *scanner) noteHeardCall(frame Frame) {
-	c := &s.calls
-	if len(c.active) == 0 || !s.isCall(frame.Group) {
-		return
-	}
-	isNewBurst := frame.Group != c.heardGroup || frame.Token != c.heardToken
-	if c.talkGroup == frame.Group || c.talkGroup == "" && isNewBurst && !s.selection.MixesAudio {
-		c.heardGroup, c.heardToken = frame.Group, frame.Token
-		s.enterCall(frame.Group, CallAnswerTimeout)
-	}
-}
-
-// notePressChange gives the peer the time to answer.
-func (s *scanner) notePressChange(group string) {
-	if group == s.calls.talkGroup {
-		s.enterCall(group, CallAnswerTimeout)
-	}
+	return slices.ContainsFunc(s.calls, func(call Call) bool { return call.Group == group })
 }

@@ -2,8 +2,11 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
 )
 
 func (f *scanFixture) hearOrder(group string, token uint64) {
@@ -11,13 +14,36 @@ func (f *scanFixture) hearOrder(group string, token uint64) {
 	f.handleFrame(Frame{Group: group, Token: token})
 }
 
+func (f *scanFixture) hearCall(peer string, token uint64) (group string) {
+	group = "_call-" + peer
+	if !f.isCall(group) {
+		f.activeCalls = append(f.activeCalls, Call{group, peer})
+		f.handleEvent(Event{Type: EventCallsChanged})
+	}
+	f.handleFrame(Frame{Group: group, Token: token})
+	return group
+}
+
+// openPress presses in the talk group, and returns the function that ends the hold.
+func (f *scanFixture) openPress(priority Priority) (endHold func(token uint64, frameCount int)) {
+	group, request := f.selection.GetTalkGroup(), f.talk.lastEndedRequest+1
+	f.setPressOpen(group, true)
+	f.beginPress(group, request, priority)
+	return func(token uint64, frameCount int) {
+		f.handleEvent(Event{Type: EventFloorEnded, Group: group, Request: request, Token: token, FrameCount: frameCount})
+		f.setPressOpen(group, false)
+	}
+}
+
+func (f *scanFixture) advanceTime(duration time.Duration) {
+	f.now = f.now.Add(duration)
+	f.refreshSelection()
+}
+
 func startReadBackFixture(t *testing.T) (*scanFixture, *[]OrderAnswer) {
 	f := newScanFixture(t, Selection{Selected: "north", Scanned: []string{"south", "weather", "mayday"}})
-	answers := &[]OrderAnswer{}
-	f.readBack.restartTimeout = func() {}
-	f.readBack.report = func(answer OrderAnswer) { *answers = append(*answers, answer) }
 	f.setAssignment(nil, assignedGroups...)
-	return f, answers
+	return f, &f.answers
 }
 
 func TestOrderRanksBetweenABroadcastAndTheSelectedGroup(t *testing.T) {
@@ -33,13 +59,10 @@ func TestOnlyTheFirstLaterBurstInTheOrdersGroupIsItsReadBack(t *testing.T) {
 	f, answers := startReadBackFixture(t)
 	f.hearOrder("south", 5)
 	f.setIncidents("storm")
-	for _, ended := range []Event{
-		{Group: "storm", Token: 6, FrameCount: 9}, {Group: "south", Token: 4, FrameCount: 9}, {Group: "south", Token: 6},
-		{Group: "south", Token: 7, FrameCount: 9},
-	} {
+	f.handleEvent(Event{Type: EventFloorEnded, Group: "storm", Token: 6, FrameCount: 9})
+	for _, hold := range []Event{{Token: 6}, {Token: 7, FrameCount: 9}} {
 		require.Equal(t, "south", f.selection.GetTalkGroup())
-		ended.Type = EventFloorEnded
-		f.handleEvent(ended)
+		f.openPress(PriorityNormal)(hold.Token, hold.FrameCount)
 	}
 	f.handleEvent(Event{Type: EventFloorEnded, Group: "south", Token: 8, FrameCount: 9})
 	require.Equal(t, []OrderAnswer{{Group: "south", Token: 5, ReadBackToken: 7}}, *answers)
@@ -56,8 +79,16 @@ func TestOrderDoesNotMoveTalk(t *testing.T) {
 		},
 		"after the user's emergency": func(f *scanFixture) {
 			f.hearOrder("south", 1)
-			f.selectTalkGroup()
+			f.startEmergency()
 			f.handleFrame(Frame{Group: "south", Token: 1})
+		},
+		"during the user's emergency": func(f *scanFixture) {
+			f.startEmergency()
+			f.hearOrder("south", 1)
+		},
+		"during a press": func(f *scanFixture) {
+			f.openPress(PriorityNormal)
+			f.hearOrder("south", 1)
 		},
 		"after a removal": func(f *scanFixture) {
 			f.hearOrder("south", 1)
@@ -72,13 +103,73 @@ func TestOrderDoesNotMoveTalk(t *testing.T) {
 
 func TestOrderThatPrecedesTheProfileAwaitsItsReadBack(t *testing.T) {
 	f := newScanFixture(t, Selection{Selected: "north", Scanned: []string{"south"}})
-	f.readBack.restartTimeout, f.readBack.report = func() {}, func(OrderAnswer) {}
-	f.handleEvent(Event{Type: EventBurstStarted, Group: "south", Token: 1, Priority: PriorityHigh, IsOrder: true})
-	f.noteHeardFrame(Frame{Group: "south", Token: 1})
-	require.Empty(t, f.readBack.group)
+	f.hearOrder("south", 1)
+	require.Empty(t, f.selection.ReadBackGroup)
 
 	f.profile.Groups = []Membership{{Name: "north"}, {Name: "south"}}
 	f.handleEvent(Event{Type: EventProfileChanged})
-	f.noteHeardFrame(Frame{Group: "south", Token: 1})
-	require.Equal(t, "south", f.readBack.group)
+	f.handleFrame(Frame{Group: "south", Token: 1})
+	require.Equal(t, "south", f.selection.ReadBackGroup)
+}
+
+func TestUnrelatedBurstIsNoReadBack(t *testing.T) {
+	for name, talk := range map[string]func(*scanFixture){
+		"pressed before the order": func(f *scanFixture) {
+			endHold := f.openPress(PriorityNormal)
+			f.hearOrder("north", 5)
+			endHold(6, 9)
+			require.Equal(t, "north", f.selection.ReadBackGroup, "the order still awaits its read-back")
+		},
+		"an emergency": func(f *scanFixture) {
+			f.hearOrder("north", 5)
+			f.openPress(PriorityEmergency)(6, 9)
+		},
+		"after SetSelection": func(f *scanFixture) {
+			f.hearOrder("north", 5)
+			require.NoError(t, f.setSelection(Selection{Selected: "south", Scanned: []string{"north"}}))
+			require.Equal(t, "south", f.selection.GetTalkGroup())
+			f.openPress(PriorityNormal)(6, 9)
+		},
+	} {
+		f, answers := startReadBackFixture(t)
+		talk(f)
+		require.Empty(t, *answers, name)
+	}
+}
+
+func TestOrderWaitsForTheEndOfAPrivateCall(t *testing.T) {
+	f, answers := startReadBackFixture(t)
+	call := f.hearCall("dana", 1)
+	f.hearOrder("south", 5)
+	require.Equal(t, call, f.selection.GetTalkGroup())
+	endHold := f.openPress(PriorityNormal)
+	f.advanceTime(2 * CallAnswerTimeout)
+	require.Equal(t, call, f.selection.GetTalkGroup())
+	endHold(6, 9)
+	require.Empty(t, *answers)
+	f.advanceTime(CallAnswerTimeout)
+	require.Equal(t, "south", f.selection.GetTalkGroup())
+}
+
+func TestPressAnswersTheCallerThatWasHeardLast(t *testing.T) {
+	f, _ := startReadBackFixture(t)
+	f.hearCall("dana", 1)
+	f.advanceTime(time.Second)
+	require.Equal(t, f.hearCall("eve", 1), f.selection.GetTalkGroup())
+}
+
+func TestEmergencyBeforeTheFirstProfileMovesToItsGroup(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "weather"})
+	require.Equal(t, "weather", f.startEmergency())
+	f.setAssignment(&wire.SelectionProfile{HomeGroup: "north", EmergencyGroup: "mayday"}, assignedGroups...)
+	require.Equal(t, "mayday", f.selection.GetTalkGroup())
+}
+
+func TestFallbackReplacesOnlyAGroupThatIsKnownToBeUnavailable(t *testing.T) {
+	f, _ := startReadBackFixture(t)
+	f.reportedFallback = Fallback{Group: "_fallback-a", IsActive: true, UnavailableGroups: []string{"north"}}
+	f.handleEvent(Event{Type: EventFallbackChanged})
+	require.Equal(t, "_fallback-a", f.selection.GetTalkGroup())
+	require.NoError(t, f.setSelection(Selection{Selected: "south"}))
+	require.Equal(t, "south", f.selection.GetTalkGroup())
 }

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"ringtalk/internal/handset/talkgroup"
+)
 
 const (
 	// replayHoldOff is how long after the last live frame a replay stays paused.
@@ -40,6 +44,9 @@ func (h *Handset) Replay(recording Recording) error {
 		}
 		r.recording, r.nextIndex, r.dueAt, r.isPaused = recording, 0, h.inline.Now(), false
 		r.timer.ResetAt(r.dueAt)
+		if recording.IsOrder {
+			h.scanner.addOrder(recording.Group, recording.Token)
+		}
 		return nil
 	})
 }
@@ -64,11 +71,10 @@ func (h *Handset) replayNextFrame() {
 				presentCount++
 			}
 		}
-		if r.recording.IsOrder {
-			h.scanner.awaitReadBack(group, token)
-		}
 		r.recording = Recording{}
-		h.inline.core.Recordings().ReportReplayedFrames(group, token, presentCount)
+		if !h.scanner.talk.isReported {
+			h.inline.core.Recordings().ReportReplayedFrames(group, token, presentCount)
+		}
 		h.queueEvent(Event{Type: EventReplayEnded, Group: group, Token: token})
 		return
 	}
@@ -84,6 +90,8 @@ func (h *Handset) replayNextFrame() {
 	}
 	r.isPaused = false
 	if h.callbacks.pushReplayFrame(ReplayFrame{group, token, uint32(r.nextIndex), r.recording.Frames[r.nextIndex]}) {
-		r.nextIndex++
+		if r.nextIndex++; !h.scanner.talk.isReported {
+			h.scanner.noteOutput(talkgroup.Burst{Group: group, Token: token, IsReplay: true})
+		}
 	}
 }

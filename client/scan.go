@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/handset/talkgroup"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -29,6 +30,9 @@ type subscriber interface {
 	Join(group string) error
 	Leave(group string)
 	Profile() Profile
+	Fallback() Fallback
+	ListActiveCalls() []Call
+	OwnAlarms() []Alarm
 	ReportUnheard(group string, token uint64, reason Reason)
 }
 
@@ -39,19 +43,20 @@ type scannedGroup struct {
 	hasOpenPress bool
 	// burst is the EventBurstStarted of the burst in progress, or nil.
 	burst *Event
-	// heardOrderToken is that of the latest order whose frames have started the wait for a read-back.
-	heardOrderToken uint64
 	// activeAt is when that burst started or last had a frame, plus the handset's outages since then.
 	activeAt time.Time
 }
 
 // scanner applies a Selection. It belongs to the loop's goroutine.
 type scanner struct {
-	subscriber  subscriber
-	onEvent     func(Event)
-	onFrame     func(Frame)
-	getTime     func() time.Time
-	getFallback func() Fallback
+	subscriber subscriber
+	onEvent    func(Event)
+	onFrame    func(Frame)
+	getTime    func() time.Time
+	// resumeCall makes the private call of a group active. It ignores any other group.
+	resumeCall func(group string)
+	// watchGroups makes the fallback cover groups that are not joined.
+	watchGroups func(groups []string)
 	// activeAt is the latest activeAt of any group.
 	activeAt time.Time
 
@@ -59,8 +64,12 @@ type scanner struct {
 	fallback  Fallback
 	// priorityOrder caches selection.listGroups().
 	priorityOrder []string
-	// unjoinedGroups has the groups of priorityOrder whose Join failed.
+	// unjoinedGroups has the groups of priorityOrder whose Join failed, and refusedGroups those that an event has named.
 	unjoinedGroups []string
+	refusedGroups  map[string]bool
+	// latestProfile and talkGroups cache subscriber.Profile and its ListTalkGroups.
+	latestProfile Profile
+	talkGroups    map[string]bool
 	// hasProfile is false until the first profile, before which no incident counts as closed.
 	hasProfile bool
 	// defersIncidents makes only setSelection follow a new incident.
@@ -68,15 +77,14 @@ type scanner struct {
 	// certificateRole applies if the profile has no role.
 	certificateRole string
 	groups          map[string]*scannedGroup
-	readBack        readBack
-	calls           callState
-	latestOrder     OrderAnswer
+	calls           []Call
+	talk            talkTracker
 }
 
 func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
 	return &scanner{
 		onEvent: onEvent, onFrame: onFrame, getTime: time.Now, certificateRole: identity.RoleCrew.String(),
-		groups: map[string]*scannedGroup{},
+		groups: map[string]*scannedGroup{}, talk: talkTracker{startedAt: time.Now()},
 	}
 }
 
@@ -85,34 +93,33 @@ func (s *scanner) setSelection(selection Selection) error {
 	if !s.defersIncidents && reflect.ValueOf(selection.Assigned).IsZero() {
 		selection.Assigned = s.selection.Assigned
 	}
-	err := s.applySelection(selection, true)
-	if errors.Is(err, ErrTooManyGroups) {
-		s.reportUnjoinedGroups(err)
-	}
-	return err
+	return s.applySelection(selection, true, selection.Selected != s.selection.Selected)
 }
 
-func (s *scanner) reportUnjoinedGroups(err error) {
-	for _, name := range s.unjoinedGroups {
-		s.onEvent(Event{Type: EventJoinRefused, Group: name, Reason: ReasonOverloaded, Err: err})
-	}
+// refreshSelection applies a change of the profile, the fallback, the calls or the talk group.
+func (s *scanner) refreshSelection() {
+	_ = s.applySelection(s.selection, !s.defersIncidents, false) // EventJoinRefused reports ErrTooManyGroups.
 }
 
-func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) error {
+// applySelection takes in isUserChoice whether the user has changed selection.Selected.
+func (s *scanner) applySelection(selection Selection, followsNewIncidents, isUserChoice bool) error {
 	if err := selection.validate(); err != nil {
 		return err
 	}
 	selection = selection.clone()
-	selection.ReadBackGroup, selection.Fallback = s.readBack.group, s.fallback
-	s.calls.applyTo(&selection)
+	chosen := selection.Selected
+	if selection.Fallback, selection.Calls = s.fallback, s.calls; selection.IgnoresAssignment {
+		selection.Calls = nil
+	}
 	if s.hasProfile {
-		profile := s.subscriber.Profile()
+		profile := s.latestProfile
 		if !followsNewIncidents {
 			isNew := func(open Membership) bool { return !selection.hasIncident(open.Name) }
 			profile.Incidents = slices.DeleteFunc(slices.Clone(profile.Incidents), isNew)
 		}
 		selection.followProfile(profile, cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
+	s.updateTalkGroup(&selection, isUserChoice && selection.Selected == chosen)
 	if !reflect.DeepEqual(selection, s.selection) {
 		s.selection, s.priorityOrder, s.unjoinedGroups = selection, selection.listGroups(), selection.listGroups()
 		s.onEvent(Event{Type: EventSelectionChanged, Group: selection.Selected})
@@ -121,12 +128,30 @@ func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) 
 	return s.joinSelectedGroups()
 }
 
+// joinSelectedGroups reports each group that has no room once, until it is joined or the selection drops it.
 func (s *scanner) joinSelectedGroups() (failure error) {
+	var refused map[string]bool
+	var events []Event
 	s.unjoinedGroups = slices.DeleteFunc(s.unjoinedGroups, func(name string) bool {
 		err := s.joinGroup(name, false)
-		failure = errors.Join(failure, err)
-		return err == nil
+		if err == nil {
+			return true
+		}
+		if refused == nil {
+			refused = map[string]bool{}
+		}
+		if refused[name] = true; failure == nil || !errors.Is(failure, err) {
+			failure = errors.Join(failure, err)
+		}
+		if !s.refusedGroups[name] && errors.Is(err, ErrTooManyGroups) {
+			events = append(events, Event{Type: EventJoinRefused, Group: name, Reason: ReasonOverloaded, Err: err})
+		}
+		return false
 	})
+	s.refusedGroups = refused
+	for _, event := range events {
+		s.onEvent(event)
+	}
 	return failure
 }
 
@@ -173,7 +198,9 @@ func (s *scanner) leaveUnusedGroups() {
 func (s *scanner) setPressOpen(name string, isOpen bool) {
 	if group := s.groups[name]; group != nil {
 		group.hasOpenPress = isOpen
-		s.notePressChange(name)
+		if !isOpen {
+			s.endPress(name)
+		}
 		s.leaveUnusedGroups()
 		_ = s.joinSelectedGroups() // setSelection has reported the error.
 	}
@@ -181,18 +208,16 @@ func (s *scanner) setPressOpen(name string, isOpen bool) {
 
 func (s *scanner) handleEvent(event Event) {
 	if event.Type == EventFallbackChanged {
-		s.followFallback()
+		s.fallback = s.subscriber.Fallback()
+		s.refreshSelection()
 	}
 	if event.Type == EventCallsChanged {
 		s.followCalls()
 	}
 	s.onEvent(event)
-	s.followOrder(event)
+	s.trackTalkEvent(event)
 	if event.Type == EventProfileChanged {
-		s.hasProfile = true
-		if err := s.applySelection(s.selection, !s.defersIncidents); err != nil {
-			s.reportUnjoinedGroups(err)
-		}
+		s.followProfile()
 	}
 	group := s.groups[event.Group]
 	if group == nil {
@@ -204,6 +229,25 @@ func (s *scanner) handleEvent(event Event) {
 	} else if event.Type == EventBurstEnded && group.burst != nil && group.burst.Token == event.Token {
 		group.burst = nil
 	}
+}
+
+// followProfile moves an emergency that has preceded the first profile to the group that the profile gives it.
+func (s *scanner) followProfile() {
+	profile, isFirst := s.subscriber.Profile(), !s.hasProfile
+	talkGroups := profile.ListTalkGroups()
+	s.hasProfile, s.latestProfile, s.talkGroups = true, profile, make(map[string]bool, len(talkGroups))
+	for _, group := range talkGroups {
+		s.talkGroups[group] = true
+	}
+	s.watchGroups(slices.Insert(talkGroups, 0, profile.Assigned.EmergencyGroup))
+	if isFirst && s.talk.hasEmergency {
+		s.refreshSelection()
+		group := s.findEmergencyGroup()
+		s.talk.MoveEmergency(group)
+		s.selectEmergencyGroup(group)
+	}
+	s.removeUnusableGroups()
+	s.refreshSelection()
 }
 
 func (s *scanner) handleFrame(frame Frame) {
@@ -218,9 +262,10 @@ func (s *scanner) handleFrame(frame Frame) {
 		group.activeAt = now
 	}
 	if s.isAudible(frame.Group) {
-		s.noteHeardCall(frame)
+		if !s.talk.isReported {
+			s.noteOutput(talkgroup.Burst{Group: frame.Group, Token: frame.Token})
+		}
 		s.onFrame(frame)
-		s.noteHeardFrame(frame)
 	} else {
 		s.subscriber.ReportUnheard(frame.Group, frame.Token, ReasonOtherGroup)
 	}

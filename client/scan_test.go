@@ -16,14 +16,30 @@ type scanFixture struct {
 	joined  map[string]bool
 	profile Profile
 	now     time.Time
+	// The remaining fields are the results of the subscriber's methods, and the read-backs.
+	reportedFallback Fallback
+	activeCalls      []Call
+	ownAlarms        []Alarm
+	answers          []OrderAnswer
 }
 
 func newScanFixture(t *testing.T, selection Selection) *scanFixture {
 	f := &scanFixture{scanner: newScanner(func(Event) {}, func(Frame) {}), joined: map[string]bool{}}
 	f.subscriber, f.getTime = f, func() time.Time { return f.now }
+	f.resumeCall, f.watchGroups = func(string) {}, func([]string) {}
+	f.talk = talkTracker{
+		tracksUser: true, resetTimer: func(time.Duration) {},
+		answerOrder: func(answer OrderAnswer) { f.answers = append(f.answers, answer) },
+	}
 	require.NoError(t, f.setSelection(selection))
 	return f
 }
+
+func (f *scanFixture) Fallback() Fallback { return f.reportedFallback }
+
+func (f *scanFixture) ListActiveCalls() []Call { return f.activeCalls }
+
+func (f *scanFixture) OwnAlarms() []Alarm { return f.ownAlarms }
 
 func (f *scanFixture) Join(group string) error {
 	f.joined[group] = true

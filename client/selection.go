@@ -1,13 +1,16 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 )
 
 // MaxScannedGroups is the maximum length of Selection.Scanned.
 const MaxScannedGroups = 200
+
+// maxPreferredCalls is how many private calls are joined in preference to the scan lists. Any number would let a surge
+// of callers take a console out of its groups.
+const maxPreferredCalls = 32
 
 // Selection says which group the user talks on and which others are scanned. The handset joins
 // and leaves groups to match it. The zero value follows the handset's profile and its incidents.
@@ -24,6 +27,11 @@ type Selection struct {
 	// user has just started or heard. The handset maintains both.
 	Calls     []Call `json:"-"`
 	CallGroup string `json:"-"`
+	// NextTalkGroup, unless it is empty, gets Talk at Handset.ConfirmTalkGroup. It requires Config.ReportsTalk.
+	NextTalkGroup string `json:"-"`
+	// talkGroup is the result of GetTalkGroup if hasTalkGroup is set, and Selected otherwise.
+	talkGroup    string
+	hasTalkGroup bool
 	// Fallback is set while the site is cut off. The handset maintains it.
 	Fallback Fallback `json:"-"`
 	// Scanned lists further groups to listen to, in descending priority.
@@ -59,8 +67,9 @@ func (h *Handset) Selection() (selection Selection) {
 	return selection
 }
 
-// SetSelection replaces the selection. A group with an open press stays joined until Release. ErrTooManyGroups
-// means that the selection applies, but that its groups of lowest priority are not joined until there is room.
+// SetSelection replaces the selection. A change of Selected has the effects of SelectGroup. A group with an open press
+// stays joined until Release. ErrTooManyGroups means that the selection applies, but that its groups of lowest priority
+// are not joined until there is room.
 func (h *Handset) SetSelection(selection Selection) error {
 	return h.callInline(func() error { return h.scanner.setSelection(selection) })
 }
@@ -72,15 +81,20 @@ func (h *Handset) SelectGroup(group string) error {
 		if selection.Selected = group; !selection.MaySelect(group) {
 			return fmt.Errorf("%w: group %q cannot be selected", ErrSelectionLocked, group)
 		}
-		h.scanner.readBack.group, h.scanner.calls.talkGroup = "", ""
+		h.scanner.talk.Select(group)
+		h.scanner.talk.hasEmergency = false
 		return h.scanner.setSelection(selection)
 	})
 }
 
-// GetTalkGroup returns the group that the talk button should use. An incident does not change it before a read-back.
-// Speech for a private call never goes to a fallback group.
+// GetTalkGroup returns the group that the talk button should use: that of a private call, of an emergency or of an order
+// that awaits its read-back, or Selected, or the fallback group that replaces it. During a press in it, only the user's
+// own actions change it. An application must tell its user of each change.
 func (s Selection) GetTalkGroup() string {
-	return cmp.Or(s.CallGroup, s.Fallback.redirect(cmp.Or(s.ReadBackGroup, s.Selected)))
+	if s.hasTalkGroup {
+		return s.talkGroup
+	}
+	return s.Selected
 }
 
 func (s Selection) validate() error {
@@ -101,7 +115,7 @@ func (s Selection) clone() Selection {
 func (s Selection) listGroups() []string {
 	groups := append([]string{s.Selected}, s.Assigned.BroadcastGroups...)
 	if !s.IgnoresAssignment {
-		groups = slices.Insert(groups, 1, s.Fallback.Group, s.CallGroup)
+		groups = slices.Insert(groups, 1, s.Fallback.Group, s.CallGroup, s.talkGroup, s.NextTalkGroup)
 	}
 	if !s.IgnoresIncidents {
 		for _, incident := range slices.Backward(s.Incidents) {
@@ -112,10 +126,11 @@ func (s Selection) listGroups() []string {
 		}
 	}
 	groups = slices.DeleteFunc(append(groups, s.Assigned.HomeGroup, s.ReadBackGroup), func(group string) bool { return group == "" })
-	groups = slices.Concat(groups, s.Assigned.ScanGroups, s.Scanned)
+	var calls []string
 	for _, call := range s.Calls {
-		groups = append(groups, call.Group)
+		calls = append(calls, call.Group)
 	}
+	groups = slices.Concat(groups, calls[:min(len(calls), maxPreferredCalls)], s.Assigned.ScanGroups, s.Scanned, calls)
 	isListed := map[string]bool{}
 	return slices.DeleteFunc(groups, func(group string) bool {
 		isRepeated := isListed[group]

@@ -13,7 +13,7 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// EventFallbackChanged reports a new result of Handset.Fallback.
+// EventFallbackChanged reports a new result of Handset.Fallback or Handset.ListUnavailableGroups.
 const EventFallbackChanged EventType = "fallback_changed"
 
 const (
@@ -29,6 +29,8 @@ const (
 	// fallbackHangTime is how long a handset that has returned still hears the fallback group, in which the others
 	// may not have finished.
 	fallbackHangTime = 10 * time.Second
+	// maxCandidateCount bounds the groups of a query that are not joined.
+	maxCandidateCount = 64
 )
 
 // Fallback says whether a site's fallback group replaces the handset's own groups. The zero value is normal service.
@@ -37,7 +39,7 @@ type Fallback struct {
 	Group string
 	// IsActive means that every server that the handset reaches is cut off.
 	IsActive bool
-	// AvailableGroups are the joined groups that have a majority nevertheless.
+	// AvailableGroups are the joined groups, and those of SetFallbackCandidates, that have a majority nevertheless.
 	AvailableGroups []string
 }
 
@@ -54,15 +56,28 @@ type fallbackMonitor struct {
 	timer   *clock.Timer
 	state   Fallback
 	// queryCount is zero while the monitor is idle.
-	queryCount int
-	queriedAt  clock.Time
-	answers    map[wire.ID]fallbackAnswer
+	queryCount                    int
+	queriedAt                     clock.Time
+	answers                       map[wire.ID]fallbackAnswer
+	candidates, unavailableGroups []string
+	// askedAt has the groups of the latest query, with the time from which every query has had them. That is zero for
+	// those of the first.
+	askedAt map[string]clock.Time
 	// heardUntil is when state.Group is dropped.
 	heardUntil clock.Time
 }
 
 // Fallback returns the current state. The caller must not modify it, and joins its Group itself.
 func (h *Handset) Fallback() Fallback { return h.fallback.state }
+
+// ListUnavailableGroups returns the groups that are known to have no majority during an active fallback. A group about which
+// the servers have not answered yet is neither here nor in Fallback.AvailableGroups. The caller must not modify the result.
+func (h *Handset) ListUnavailableGroups() []string { return h.fallback.unavailableGroups }
+
+// SetFallbackCandidates names the groups that the user may talk in without having joined them, the likeliest first.
+func (h *Handset) SetFallbackCandidates(groups []string) {
+	h.fallback.candidates = slices.Clone(groups[:min(len(groups), maxCandidateCount)])
+}
 
 func (h *Handset) startFallbackMonitor() {
 	m := &h.fallback
@@ -85,11 +100,8 @@ func (m *fallbackMonitor) sendQueries() {
 		m.queryCount, m.answers = 0, nil
 		return
 	}
-	query := &wire.FallbackQuery{}
-	for _, joined := range h.calls {
-		query.Groups = append(query.Groups, joined.group.Bytes())
-	}
 	denier, now := m.findRecentDenier(), h.env.Scheduler.Now()
+	query := m.buildQuery(now)
 	m.queriedAt = now
 	for _, session := range h.pool.ListLiveSessions() {
 		if !denier.IsZero() && session.Peer().ID != denier && m.reuseAnswer(now, session.Peer().ID) {
@@ -106,6 +118,31 @@ func (m *fallbackMonitor) sendQueries() {
 	} else {
 		m.timer.ResetAfter(queryInterval)
 	}
+}
+
+// buildQuery also updates m.askedAt.
+func (m *fallbackMonitor) buildQuery(now clock.Time) *wire.FallbackQuery {
+	query, previous := &wire.FallbackQuery{}, m.askedAt
+	m.askedAt = map[string]clock.Time{}
+	addGroup := func(name string) {
+		if _, isAdded := m.askedAt[name]; isAdded || name == "" {
+			return
+		}
+		askedAt, wasAsked := previous[name]
+		if m.queryCount == 0 {
+			askedAt = 0
+		} else if !wasAsked {
+			askedAt = now
+		}
+		m.askedAt[name], query.Groups = askedAt, append(query.Groups, wire.GroupID(name).Bytes())
+	}
+	for _, joined := range m.handset.calls {
+		addGroup(joined.name)
+	}
+	for _, name := range m.candidates {
+		addGroup(name)
+	}
+	return query
 }
 
 // findRecentDenier returns a server that has answered the latest queries and is not cut off, or zero. No other answer can
@@ -173,34 +210,46 @@ func (m *fallbackMonitor) updateState() {
 	for _, answer := range m.answers {
 		next.IsActive = next.IsActive && answer.IsCutOff
 	}
+	var unavailable []string
 	switch {
 	case next.IsActive:
-		next.Group, next.AvailableGroups, m.heardUntil = offered, m.listAvailableGroups(), now.Add(fallbackHangTime)
+		next.Group, m.heardUntil = offered, now.Add(fallbackHangTime)
+		next.AvailableGroups, unavailable = m.classifyGroups()
 	case offered != "" && h.isDispatcher(): // It may reach the other sites, while its crews do not.
 		next.Group, m.heardUntil = offered, now.Add(fallbackHangTime)
 	case now >= m.heardUntil && !m.hasBurst():
 		next.Group = ""
 	}
 	if next.Group != m.state.Group || next.IsActive != m.state.IsActive ||
-		!slices.Equal(next.AvailableGroups, m.state.AvailableGroups) {
-		m.state = next
+		!slices.Equal(next.AvailableGroups, m.state.AvailableGroups) ||
+		!slices.Equal(unavailable, m.unavailableGroups) {
+		m.state, m.unavailableGroups = next, unavailable
 		h.emitEvent(Event{Type: EventFallbackChanged})
 	}
 }
 
-func (m *fallbackMonitor) listAvailableGroups() (groups []string) {
-	isAvailable := map[wire.ID]bool{}
+// classifyGroups omits a group about which no offer can have been asked. An answer names only the available groups and
+// not its query, so it covers a later group only once the answers to the earlier queries are overdue.
+func (m *fallbackMonitor) classifyGroups() (available, unavailable []string) {
+	isAvailable, coveredUntil := map[wire.ID]bool{}, clock.Time(0)
 	for _, answer := range m.answers {
 		for _, group := range answer.AvailableGroups {
 			isAvailable[wire.ParseID(group)] = true
 		}
-	}
-	for _, joined := range m.handset.calls {
-		if isAvailable[joined.group] && !joined.group.IsFallbackGroup() {
-			groups = append(groups, joined.name)
+		if answer.FallbackGroup != "" {
+			coveredUntil = max(coveredUntil, answer.receivedAt.Add(-queryInterval/2-2*answer.roundTrip))
 		}
 	}
-	return groups
+	for _, name := range slices.Sorted(maps.Keys(m.askedAt)) {
+		switch group := wire.GroupID(name); {
+		case group.IsFallbackGroup():
+		case isAvailable[group]:
+			available = append(available, name)
+		case m.askedAt[name] <= coveredUntil:
+			unavailable = append(unavailable, name)
+		}
+	}
+	return available, unavailable
 }
 
 // pickEntry prefers the servers that offer group, since those beyond the cut do not reach it.

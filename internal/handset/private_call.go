@@ -110,6 +110,24 @@ func (h *Handset) StartCall(peer string, done func(call PrivateCall, isPeerReach
 	h.privateCalls.startRequest(&wire.CallRequest{Peer: peer, AwaitsPeer: true}, done)
 }
 
+// ResumeCall makes the call of group active again, so that the user can answer its recording. It ignores any other group.
+func (h *Handset) ResumeCall(group string) {
+	p := &h.privateCalls
+	if active := p.findActiveCall(group); active != nil {
+		active.activeUntil = max(active.activeUntil, h.env.Scheduler.Now().Add(callHangTime))
+		return
+	}
+	for peer := range p.openedAtMillis {
+		if !h.isClosed && wire.FormatCallGroup(h.name, peer) == group {
+			p.activateCall(peer, callRenewalInterval)
+			p.renewCall(group)
+		}
+	}
+}
+
+// HasProfile reports whether the servers have sent a profile.
+func (h *Handset) HasProfile() bool { return h.privateCalls.openedAtMillis != nil }
+
 func (p *privateCalls) startRequest(message *wire.CallRequest, done func(PrivateCall, bool, error)) {
 	h := p.handset
 	if p.lastRequestID++; p.requests == nil {
@@ -220,7 +238,7 @@ func (p *privateCalls) observeProfile(calls []registration.RecentCall) {
 	}
 }
 
-// renewCall runs while the handset has an open press in group.
+// renewCall runs while the handset has an open press in group, or is about to.
 func (p *privateCalls) renewCall(group string) {
 	now := p.handset.env.Scheduler.Now()
 	if active := p.findActiveCall(group); active != nil && now >= active.renewAt {
