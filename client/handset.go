@@ -111,16 +111,21 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 // socket error, and must be called only once.
 func (h *Handset) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, h.Close)()
-	for {
-		select {
-		case callback := <-h.callbacks.pending:
-			if isDropped := h.callbacks.deliver(Now(), callback); isDropped {
+	for hasEnded := false; ; {
+		now := Now()
+		switch callback := h.callbacks.takeCallback(now); {
+		case callback != nil:
+			if isDropped := h.callbacks.deliver(now, callback); isDropped {
 				h.ReportUnheard(callback.frame.Group, callback.frame.Token, ReasonFramesLost)
 			}
-		case <-h.loop.lifetime.Done():
-			if len(h.callbacks.pending) == 0 {
-				h.Close()
-				return h.closeCause
+		case hasEnded:
+			h.Close()
+			return h.closeCause
+		default:
+			select {
+			case <-h.callbacks.ready:
+			case <-h.loop.lifetime.Done():
+				hasEnded = true
 			}
 		}
 	}

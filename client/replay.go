@@ -89,7 +89,7 @@ func (h *Handset) replayNextFrame() {
 		return
 	}
 	r.isPaused = false
-	if h.callbacks.pushReplayFrame(ReplayFrame{group, token, uint32(r.nextIndex), r.recording.Frames[r.nextIndex]}) {
+	if h.callbacks.pushReplayFrame(now, ReplayFrame{group, token, uint32(r.nextIndex), r.recording.Frames[r.nextIndex]}) {
 		if r.nextIndex++; !h.scanner.talk.isReported {
 			h.scanner.noteOutput(talkgroup.Burst{Group: group, Token: token, IsReplay: true})
 		}

@@ -2,12 +2,15 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/media/subscription"
 )
 
 // scanFixture is a scanner with a subscriber that only records the joined groups.
@@ -42,6 +45,9 @@ func (f *scanFixture) ListActiveCalls() []Call { return f.activeCalls }
 func (f *scanFixture) OwnAlarms() []Alarm { return f.ownAlarms }
 
 func (f *scanFixture) Join(group string) error {
+	if !f.joined[group] && len(f.joined) == subscription.MaxGroupsPerHandset {
+		return ErrTooManyGroups
+	}
 	f.joined[group] = true
 	return nil
 }
@@ -219,4 +225,32 @@ func TestNewIncidentWithTheNameOfAStoredOneIsSelected(t *testing.T) {
 	require.Equal(t, []string{"fire", "south"}, f.listJoinedGroups())
 	f.setIncidents()
 	require.Equal(t, "south", f.selection.Selected)
+}
+
+func TestCallsDisplaceScannedGroupsAndEachRefusalIsReportedOnce(t *testing.T) {
+	var selection Selection
+	for index := range MaxScannedGroups {
+		selection.Scanned = append(selection.Scanned, fmt.Sprint("crew-", index))
+	}
+	for index := range 64 {
+		selection.Assigned.ScanGroups = append(selection.Assigned.ScanGroups, fmt.Sprint("assigned-", index))
+	}
+	f, refusalCounts := newScanFixture(t, Selection{}), map[string]int{}
+	f.onEvent = func(event Event) {
+		if event.Type == EventJoinRefused {
+			refusalCounts[event.Group]++
+		}
+	}
+	require.ErrorIs(t, f.setSelection(selection), ErrTooManyGroups)
+	for index := range 300 {
+		f.activeCalls = append(slices.Clone(f.activeCalls), Call{Group: fmt.Sprint("_call-", index)})
+		f.handleEvent(Event{Type: EventCallsChanged})
+	}
+	for index, call := range f.activeCalls {
+		require.Equal(t, index < maxPreferredCalls, f.joined[call.Group], call.Group)
+	}
+	for _, group := range f.priorityOrder {
+		require.NotEqual(t, f.joined[group], refusalCounts[group] > 0, group)
+		require.LessOrEqual(t, refusalCounts[group], 1, group)
+	}
 }
