@@ -15,20 +15,42 @@ type Packetizer struct {
 	HandleFrame func(frame []byte)
 
 	// codec is nil while all packets have been forwarded unchanged.
-	codec *Codec
+	codec         *Codec
+	isTranscoding bool
 	// samples holds the audio that has not been encoded yet.
 	samples []int16
 }
 
-// PushOpus takes ownership of packet, and forwards it unchanged if it is a frame. It returns its number of samples,
-// which is zero if it is invalid.
+// PushOpus takes ownership of packet, and forwards it without its padding if it is a frame. After any other packet it
+// transcodes all, because a decoder distorts the interleaved packets of two encoders. It returns the number of samples,
+// which is zero if packet is invalid.
 func (p *Packetizer) PushOpus(packet []byte) (sampleCount int) {
-	if IsNativeFrame(packet) {
-		p.Flush()
+	if packet = removePadding(packet); IsNativeFrame(packet) && !p.isTranscoding {
 		p.HandleFrame(packet)
 		return countFrameSamples(p.Bandwidth)
 	}
-	return p.PushSamples(p.getCodec().DecodePacket(packet))
+	samples := p.getCodec().DecodePacket(packet)
+	p.isTranscoding = p.isTranscoding || len(samples) > 0
+	return p.PushSamples(samples)
+}
+
+// removePadding rewrites a packet of code 3 with one frame as code 0 (RFC 6716, section 3.2.5), and returns any other.
+func removePadding(packet []byte) []byte {
+	const codeMask, countMask, paddingFlag, continuedLength = 3, 0x3f, 0x40, 255
+	if len(packet) < 2 || packet[0]&codeMask != 3 || packet[1]&countMask != 1 {
+		return packet
+	}
+	start, end := 2, len(packet)
+	for hasLength := packet[1]&paddingFlag != 0; hasLength; start++ {
+		if start >= end {
+			return packet
+		}
+		hasLength, end = packet[start] == continuedLength, end-min(int(packet[start]), continuedLength-1)
+	}
+	if start > end {
+		return packet
+	}
+	return append([]byte{packet[0] &^ codeMask}, packet[start:end]...)
 }
 
 // PushSamples encodes each frame as soon as it is complete, and returns len(samples).

@@ -1,6 +1,7 @@
 package floorproxy
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/client"
@@ -13,7 +14,7 @@ const (
 	alarmToneInterval = 5 * time.Second
 )
 
-// alarmAnnouncer plays the state of the latest alarm of Proxy.AlarmGroup.
+// alarmAnnouncer plays the state of the latest alarm of Proxy.AlarmGroups.
 type alarmAnnouncer struct {
 	latest client.Alarm
 	// tone is due at dueAt, or nil.
@@ -27,6 +28,11 @@ func NeedsRepetition(own client.Alarm) bool {
 	return own.State != client.AlarmAcknowledged || own.IsWithdrawn && !own.IsWithdrawalStored
 }
 
+// IsAlarmActive reports whether own is neither acknowledged nor withdrawn.
+func IsAlarmActive(own client.Alarm) bool {
+	return own.State != client.AlarmAcknowledged && !own.IsWithdrawn
+}
+
 // IsEmergencyUnanswered reports whether the open request is an emergency that has had no answer, and whose alarm is
 // still in effect. A protocol that retransmits requests then ignores a further emergency request.
 func (p *Proxy) IsEmergencyUnanswered() bool {
@@ -34,7 +40,7 @@ func (p *Proxy) IsEmergencyUnanswered() bool {
 	if open == nil || open.Priority != client.PriorityEmergency || open.isAnswered {
 		return false
 	}
-	return latest.ID != open.AlarmID || latest.State != client.AlarmAcknowledged && !latest.IsWithdrawn
+	return latest.ID != open.AlarmID || IsAlarmActive(latest)
 }
 
 // WithdrawAlarms withdraws the endpoint's alarms. Their released speech then has normal priority.
@@ -58,7 +64,8 @@ func (p *Proxy) raiseAlarm() (alarmID string) {
 func (p *Proxy) handleAlarm(changed client.Alarm) {
 	a, previous := &p.alarm, p.alarm.latest
 	// At the limit of open alarms, a press in another group joins this endpoint's alarm.
-	isOwn := changed.Group == p.AlarmGroup || changed.ID == previous.ID
+	isOwn := changed.ID == previous.ID || slices.Contains(p.AlarmGroups, changed.Group) ||
+		p.AlarmGroups == nil && changed.Group == p.Group
 	if !isOwn || changed.Sequence < previous.Sequence {
 		return
 	}
@@ -85,5 +92,34 @@ func (p *Proxy) announceAlarm() {
 	p.playTone(a.tone)
 	if a.dueAt = p.now + alarmToneInterval; !a.isRepeated {
 		a.tone = nil
+	}
+}
+
+// maxUnexplainedRefusals is how many presses of an emergency's speech are repeated for the profile to arrive.
+const maxUnexplainedRefusals = 5
+
+func (p *Proxy) mayMoveSpeech(refused *queuedBurst) bool {
+	isEmergency := refused.getPriority() == client.PriorityEmergency || p.alarm.latest.ID != "" && IsAlarmActive(p.alarm.latest)
+	return p.MoveEmergencySpeech != nil && isEmergency && refused.isBuffered
+}
+
+// awaitsProfile counts a refusal with client.ReasonReceiveOnly, and reports whether a newer profile may yet name a group for the speech.
+func (p *Proxy) awaitsProfile(refused *queuedBurst) bool {
+	if !p.mayMoveSpeech(refused) {
+		return false
+	}
+	profile := p.Handset.Profile()
+	refused.refusalCount++
+	return refused.refusalCount <= maxUnexplainedRefusals && (profile.Version == 0 || slices.Contains(profile.ListTalkGroups(), p.Group))
+}
+
+func (p *Proxy) moveEmergencySpeech(refused *queuedBurst) {
+	if len(refused.Frames) == 0 || !p.mayMoveSpeech(refused) {
+		return
+	}
+	if talkGroups := p.Handset.Profile().ListTalkGroups(); len(talkGroups) > 0 && !slices.Contains(talkGroups, p.Group) {
+		moved := refused.Burst
+		refused.Frames = nil
+		p.MoveEmergencySpeech(moved, talkGroups)
 	}
 }

@@ -60,6 +60,22 @@ func (p *Proxy) trackBurst(ended ownBurst) {
 	p.bursts.unconfirmed = append(p.bursts.unconfirmed, ended)
 }
 
+// handleLiveChange takes an EventLiveLost, which follows at least one frame that has expired, or an EventLiveRestored.
+func (p *Proxy) handleLiveChange(event client.Event) {
+	isLost := event.Type == client.EventLiveLost
+	index := slices.IndexFunc(p.bursts.unconfirmed, func(burst ownBurst) bool { return burst.token == event.Token })
+	if index >= 0 && isLost {
+		p.bursts.unconfirmed[index].unsentCount++
+	} else if index < 0 && p.press.state >= stateHolding {
+		if p.press.isNotLive = isLost; isLost {
+			p.press.notLiveCount++
+		}
+	}
+	if isLost {
+		p.queueNotice(ToneNotLive)
+	}
+}
+
 // awaitsRecordingOutcome reports whether unsent frames may still turn out to have no recording.
 func (p *Proxy) awaitsRecordingOutcome() bool {
 	return slices.ContainsFunc(p.bursts.unconfirmed, func(burst ownBurst) bool {

@@ -1,7 +1,9 @@
 package floorproxy
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
@@ -27,33 +29,79 @@ func SelectMoveTone(previous, next string) Tone {
 	return ToneGroupChanged
 }
 
-// CanRedirect reports whether no hold is in progress or ending.
-func (p *Proxy) CanRedirect() bool { return p.press.state <= stateRequested }
+// fallbackDetectionTime is how long a new handset may need to learn that its site is cut off.
+const fallbackDetectionTime = 5 * time.Second
 
-// Redirect moves the open request and the queued speech to group, and announces that with tone. The owner has joined
-// group. Alarms keep their group. It requires CanRedirect.
-func (p *Proxy) Redirect(group string, tone Tone) {
+// IsAbandonedFallbackGroup reports whether group is a fallback group that a handset with fallback and uptime does not
+// hear. It may never grant again.
+func IsAbandonedFallbackGroup(group string, fallback client.Fallback, uptime time.Duration) bool {
+	return group != fallback.Group && uptime >= fallbackDetectionTime && wire.GroupID(group).IsFallbackGroup()
+}
+
+// PrepareRedirect reports whether Redirect may follow, and is repeated until then. No hold is redirected, and no speech
+// whose talker does not know of the move. An emergency does not wait for the end of its speech, but for that of tone.
+func (p *Proxy) PrepareRedirect(tone Tone) bool {
+	switch open := p.request; {
+	case p.press.state > stateRequested:
+		return false
+	case p.input.burst == nil:
+		return true
+	case open != p.input.burst || open.Priority != client.PriorityEmergency:
+		return false
+	case open.moveToneEnd == 0:
+		p.playTone(tone)
+		open.moveToneEnd = p.toneEnd
+	}
+	return p.now >= p.request.moveToneEnd
+}
+
+// Redirect moves the open request to group, which the owner has joined, and announces that with tone. It returns all
+// queued speech, which belongs to the previous group. It requires PrepareRedirect.
+func (p *Proxy) Redirect(group, returnGroup string, tone Tone) (previousSpeech []Burst) {
 	if p.press.state == stateRequested {
 		p.Handset.Release(p.Group)
 	}
-	p.Group, p.press, p.talkerBurst = group, press{}, client.Event{}
-	p.queueNotice(tone)
+	p.setInput(p.input.burst)
+	p.press, p.talkerBurst = press{}, client.Event{}
+	previousSpeech, p.queue = p.ListBursts(), nil
+	p.Group, p.ReturnGroup = group, returnGroup
+	open := p.request
+	if open == nil || open.moveToneEnd == 0 {
+		p.queueNotice(tone)
+	}
+	if len(previousSpeech) > 0 {
+		p.queueNotice(ToneNotLive)
+	}
+	if open != nil {
+		open.Frames, open.ReturnGroup, open.isWarned, open.moveToneEnd, open.retryAt = nil, returnGroup, false, 0, 0
+		if p.queue = append(p.queue, open); open.isBuffered {
+			open.startBuffering(p.now)
+		}
+	}
 	p.AnnounceFloor()
 	p.updatePress()
+	return previousSpeech
 }
 
-// MoveBursts puts the queued speech ahead of that of target. It does nothing during a request or a hold.
-func (p *Proxy) MoveBursts(target *Proxy) {
-	if len(p.queue) == 0 || p.request != nil || p.input.burst != nil || !p.CanRedirect() {
-		return
+// TakeReturningBursts removes the finished speech of an abandoned fallback group, and returns it by the group that this
+// had replaced, whose members were all in its audience. Speech that such a group would refuse stays queued.
+func (p *Proxy) TakeReturningBursts() map[string][]Burst {
+	if len(p.queue) == 0 || p.press.state > stateRequested {
+		return nil
 	}
-	for index, queued := range p.queue {
-		target.queue = slices.Insert(target.queue, index,
-			&queuedBurst{Burst: queued.Burst, isBuffered: true, isWarned: queued.isWarned})
-	}
-	p.queue = nil
+	taken, talkGroups := map[string][]Burst{}, p.Handset.Profile().ListTalkGroups()
+	p.queue = slices.DeleteFunc(p.queue, func(queued *queuedBurst) bool {
+		target := cmp.Or(queued.ReturnGroup, p.ReturnGroup)
+		if queued == p.request || queued == p.input.burst || !slices.Contains(talkGroups, target) {
+			return false
+		}
+		if queued.ReturnGroup = ""; len(queued.Frames) > 0 {
+			taken[target], queued.Frames = append(taken[target], queued.Burst), nil
+		}
+		return true
+	})
 	p.updatePress()
-	target.updatePress()
+	return taken
 }
 
 // GetHeardBurst returns the EventBurstStarted of another handset's burst in progress, or the zero event.

@@ -74,7 +74,9 @@ func (p *Proxy) sendFrames(maxCount int) {
 			return
 		}
 		held.Frames = held.Frames[1:]
-		p.press.sentCount++
+		if p.press.sentCount++; p.press.isNotLive {
+			p.press.notLiveCount++
+		}
 	}
 }
 

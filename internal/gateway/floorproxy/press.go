@@ -12,6 +12,14 @@ import (
 // RetryDelay paces the presses of buffered speech that are refused at once.
 const RetryDelay = time.Second
 
+// The errors of Handset.Press and Handset.PressForAlarm with which the owner steers a request.
+var (
+	// ErrPressPending keeps the request open while another endpoint's press of the same handset ends.
+	ErrPressPending = errors.New("another press of the handset is open in the group")
+	// ErrNoGroup refuses the request permanently.
+	ErrNoGroup = errors.New("the endpoint is in no group")
+)
+
 type pressState int
 
 const (
@@ -38,6 +46,9 @@ type press struct {
 	// bufferedCount is the number of frames that waited for the grant. The hold takes at most frameLimit.
 	bufferedCount, frameLimit, sentCount int
 	pacer                                pacer
+	// notLiveCount is the number of sent frames that no server has confirmed in time. It rises while isNotLive.
+	notLiveCount int
+	isNotLive    bool
 	// holdEnd is the EventFloorEnded that started stateRecording.
 	holdEnd client.Event
 }
@@ -81,12 +92,35 @@ func (p *Proxy) startPress(next *queuedBurst) {
 		started.id, err = p.Handset.Press(p.Group, started.priority)
 	}
 	switch {
+	case errors.Is(err, ErrPressPending):
+		if next == p.request && !next.isAnswered && !p.endpoint.RefusesQueueing {
+			next.isAnswered = true
+			p.endpoint.Notifier.NotifyQueued(1, started.priority)
+		}
+	case errors.Is(err, ErrNoGroup):
+		if len(next.Frames) > 0 || !next.isBuffered { // The refusal reports the first buffered frames as discarded.
+			p.handleRefusal(next, client.ReasonNoSuchGroup)
+		}
 	case errors.Is(err, client.ErrAlreadyPressed): // Another endpoint shares the handset.
 		p.handleRefusal(next, client.ReasonQueueFull)
 	case err != nil:
 		p.handleRefusal(next, client.ReasonOffline)
 	default:
 		p.press = started
+	}
+}
+
+// HasPress reports whether the handset's press in the group belongs to this proxy.
+func (p *Proxy) HasPress() bool { return p.press.state != stateIdle }
+
+// YieldPress ends a press that is no emergency, for the emergency of another endpoint that shares the handset.
+func (p *Proxy) YieldPress() {
+	switch {
+	case p.press.priority == client.PriorityEmergency:
+	case p.press.state == stateHolding:
+		p.interruptHold(client.ReasonPreempted)
+	case p.press.state == stateRequested:
+		p.releasePress()
 	}
 }
 
@@ -173,8 +207,13 @@ func (p *Proxy) handleRefusal(refused *queuedBurst, reason client.Reason) {
 	case client.ReasonNoQuorum, client.ReasonLeaseExpired, client.ReasonRestored: // These cannot recur at once.
 	case client.ReasonOverloaded, client.ReasonQueueFull, client.ReasonOffline:
 		refused.retryAt = p.now + RetryDelay
+	case client.ReasonNoSuchGroup:
+		isTemporary, refused.retryAt = p.ReopenGroup != nil && p.ReopenGroup(), p.now+RetryDelay
 	default:
 		isTemporary = false
+	}
+	if reason == client.ReasonReceiveOnly && p.awaitsProfile(refused) {
+		isTemporary, refused.retryAt = true, p.now+RetryDelay
 	}
 	open := p.request
 	if open != nil && (isTemporary && p.now >= open.bufferingEnd || !isTemporary && open == refused) {
@@ -186,6 +225,9 @@ func (p *Proxy) handleRefusal(refused *queuedBurst, reason client.Reason) {
 	}
 	if p.input.burst == refused {
 		p.setInput(nil)
+	}
+	if reason == client.ReasonReceiveOnly {
+		p.moveEmergencySpeech(refused)
 	}
 	if len(refused.Frames) > 0 {
 		p.reportFinalFailure()
@@ -225,6 +267,10 @@ func (p *Proxy) finishHold(holdEnd client.Event) {
 	if isRevoked && p.input.burst == held {
 		p.setInput(nil)
 	}
+	if orderToken := held.orderToken; orderToken != 0 && holdEnd.FrameCount > 0 {
+		held.orderToken = 0
+		p.OnReadBack(orderToken, holdEnd.Token)
+	}
 	unsentCount := min(max(holdEnd.FrameCount-p.press.sentCount, 0), len(held.Frames))
 	held.Frames = held.Frames[unsentCount:]
 	if len(held.Frames) > 0 && isRevoked && holdEnd.FrameCount >= p.press.bufferedCount && !held.isContinued {
@@ -237,6 +283,6 @@ func (p *Proxy) finishHold(holdEnd client.Event) {
 		held.startBuffering(p.now)
 	}
 	if holdEnd.FrameCount > 0 {
-		p.trackBurst(ownBurst{token: holdEnd.Token, unsentCount: unsentCount, isReported: held.isWarned})
+		p.trackBurst(ownBurst{token: holdEnd.Token, unsentCount: unsentCount + p.press.notLiveCount, isReported: held.isWarned})
 	}
 }

@@ -67,8 +67,10 @@ type Endpoint struct {
 type Proxy struct {
 	Handset Handset
 	Group   string
-	// AlarmGroup is the group of the endpoint's alarms. It hears the state of no others.
-	AlarmGroup string
+	// AlarmGroups, or else Group, are those of the endpoint's alarms. It hears the state of no others.
+	AlarmGroups []string
+	// ReturnGroup is the group that Group replaces, if that is a fallback group.
+	ReturnGroup string
 	// BuffersUntilGrant keeps the speech between each request and its grant, for an endpoint whose user does not wait
 	// for a tone. Without it, only an emergency that follows unfinished speech of the endpoint is buffered.
 	BuffersUntilGrant bool
@@ -81,6 +83,14 @@ type Proxy struct {
 	FlushInput func()
 	// OnBacklogReturned, unless it is nil, receives the rest of an interrupted hold before the handset drops its copy.
 	OnBacklogReturned func(rest Burst)
+	// OnReadBack receives the argument of MarkReadBack, and the token of the first hold that has sent frames of that speech.
+	OnReadBack func(orderToken, token uint64)
+	// MoveEmergencySpeech, unless it is nil, takes the buffered speech of an emergency in a receive-only Group, and
+	// queues it in one of talkGroups, which is not empty. That happens if the profile was unknown or outdated.
+	MoveEmergencySpeech func(refused Burst, talkGroups []string)
+	// ReopenGroup, unless it is nil, follows a refusal with client.ReasonNoSuchGroup. It reports whether a later press
+	// may succeed, and must not block.
+	ReopenGroup func() (mayReopen bool)
 
 	endpoint Endpoint
 	// now is the sum of all ticks.
@@ -115,10 +125,18 @@ func (p *Proxy) SetEndpoint(endpoint Endpoint) {
 // RequestFloor raises an alarm for each emergency, even one that it refuses. It answers a repeated request with the
 // state of the open one. A higher permitted priority replaces a waiting request, and an emergency also replaces a hold.
 func (p *Proxy) RequestFloor(priority client.Priority) {
-	created := &queuedBurst{Burst: Burst{Priority: priority}}
+	alarmID := ""
 	if priority == client.PriorityEmergency {
-		created.AlarmID = p.raiseAlarm()
+		alarmID = p.raiseAlarm()
 	}
+	p.requestBurst(priority, alarmID)
+}
+
+// RequestForAlarm is RequestFloor for the speech of an open alarm, to which it adds no press.
+func (p *Proxy) RequestForAlarm(alarmID string) { p.requestBurst(client.PriorityEmergency, alarmID) }
+
+func (p *Proxy) requestBurst(priority client.Priority, alarmID string) {
+	created := &queuedBurst{Burst: Burst{Priority: priority, AlarmID: alarmID, ReturnGroup: p.ReturnGroup}}
 	limit, open := p.getPriorityLimit(), p.request
 	isEmergency := min(priority, limit) == client.PriorityEmergency
 	switch {
@@ -137,6 +155,13 @@ func (p *Proxy) RequestFloor(priority client.Priority) {
 	}
 }
 
+// MarkReadBack says that the speech of the open request is the read-back of the order with orderToken, unless that is zero.
+func (p *Proxy) MarkReadBack(orderToken uint64) {
+	if p.request != nil && orderToken != 0 {
+		p.request.orderToken = orderToken
+	}
+}
+
 // IsIdle reports whether the proxy has no request, press or queued speech.
 func (p *Proxy) IsIdle() bool { return p.press.state == stateIdle && len(p.queue) == 0 }
 
@@ -146,9 +171,9 @@ func (p *Proxy) NeedsTick() bool {
 	return !p.IsIdle() || hasNotice || p.alarm.tone != nil || p.now < p.toneEnd
 }
 
-// SetGroup moves an idle proxy and its further alarms to group, which the owner has joined.
+// SetGroup moves an idle proxy to group, which the owner has joined.
 func (p *Proxy) SetGroup(group string) {
-	p.Group, p.AlarmGroup, p.talkerBurst = group, group, client.Event{}
+	p.Group, p.talkerBurst = group, client.Event{}
 	p.alarm.latest = client.Alarm{}
 }
 
@@ -205,8 +230,8 @@ func (p *Proxy) HandleEvent(event client.Event) {
 	case event.Type == client.EventBurstEnded && event.Token == p.talkerBurst.Token:
 		p.talkerBurst = client.Event{}
 		p.AnnounceFloor()
-	case event.Type == client.EventLiveLost:
-		p.queueNotice(ToneNotLive)
+	case event.Type == client.EventLiveLost || event.Type == client.EventLiveRestored:
+		p.handleLiveChange(event)
 	case event.Type == client.EventBurstStored || event.Type == client.EventBurstNotStored:
 		p.handleStorageOutcome(event)
 	case p.press.state != stateIdle && event.Request == p.press.id:

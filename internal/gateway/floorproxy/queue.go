@@ -26,6 +26,10 @@ type Burst struct {
 	// IsAlarmExpired means that the handset has dropped that alarm, as it does an hour after the acknowledgement. The
 	// burst then has normal priority. Each Proxy determines it anew.
 	IsAlarmExpired bool `json:"-"`
+	// ReturnGroup is Proxy.ReturnGroup at the request.
+	ReturnGroup string `json:"returnGroup,omitempty"`
+	// isWarned is true while the burst's ToneNotStored is to be followed by ToneStored.
+	isWarned bool
 }
 
 // queuedBurst is a Burst with the state that lasts only as long as its proxy.
@@ -35,13 +39,19 @@ type queuedBurst struct {
 	isBuffered bool
 	// bufferingEnd is when the endpoint is told that a buffered burst still has no hold.
 	bufferingEnd time.Duration
-	// needsWarning is true until that ToneNotStored, and isWarned while it is to be followed by ToneStored.
-	needsWarning, isWarned bool
+	// needsWarning is true until that ToneNotStored.
+	needsWarning bool
 	// isAnswered means that the endpoint's request has been queued or granted.
 	isAnswered bool
 	// isContinued means that the endpoint will request the floor again for the rest of this speech.
 	isContinued bool
 	retryAt     time.Duration
+	// refusalCount counts the permanent refusals that the profile did not explain.
+	refusalCount int
+	// orderToken is the argument of MarkReadBack until OnReadBack.
+	orderToken uint64
+	// moveToneEnd is when the tone ends that has announced a redirection during the request, or zero.
+	moveToneEnd time.Duration
 }
 
 func (b *queuedBurst) getPriority() client.Priority {

@@ -56,6 +56,7 @@ func (a *account) run() {
 	}
 	a.finishSpeech()
 	a.syncStateFiles(files)
+	a.proxies.CloseSpeechFile()
 }
 
 func (a *account) stayConnected(ctx context.Context) error {
@@ -101,9 +102,13 @@ func (a *account) finishSpeech() {
 func (a *account) syncStateFiles(files *stateFiles) {
 	var err error
 	if !files.isLoaded {
-		err = a.loadStateFiles(files)
+		err = a.loadSelection(files)
+		files.isLoaded = err == nil
 	}
-	if files.isLoaded = err == nil; files.isLoaded {
+	if err == nil && a.ctx.Err() == nil {
+		err = a.proxies.LoadSpeech(files.speech, a.restoreSpeech)
+	}
+	if err == nil {
 		err = a.saveStateFiles(files)
 	}
 	if err != nil && !files.hasFailed {
@@ -112,25 +117,28 @@ func (a *account) syncStateFiles(files *stateFiles) {
 	files.hasFailed = err != nil
 }
 
-// loadStateFiles ignores an invalid selection, which only costs the user the channel.
-func (a *account) loadStateFiles(files *stateFiles) (err error) {
+func (a *account) restoreSpeech(speech proxyset.SavedSpeech) (err error) {
+	a.update(func() {
+		if err = a.connectHandset(); err == nil {
+			err = a.proxies.RestoreSpeech(speech)
+		}
+	})
+	return err
+}
+
+// loadSelection ignores an invalid selection, which only costs the user the channel.
+func (a *account) loadSelection(files *stateFiles) (err error) {
 	if files.selectionContent, err = files.selection.Load(); err != nil {
 		return fmt.Errorf("read the selection: %w", err)
 	}
-	speech, err := a.proxies.LoadSpeech(files.speech)
 	a.update(func() {
 		var saved savedSelection
 		isValid := json.Unmarshal(files.selectionContent, &saved) == nil && saved.Version == selectionFileVersion
 		if isValid && a.selection.Selected == "" {
 			a.selection = saved.Selection
 		}
-		if len(speech) == 0 {
-			return
-		} else if err = a.connectHandset(); err == nil {
-			err = a.proxies.RestoreSpeech(speech)
-		}
 	})
-	return err
+	return nil
 }
 
 func (a *account) saveStateFiles(files *stateFiles) error {

@@ -19,21 +19,15 @@ type Snapshot struct {
 	backlogCount int
 }
 
-// LoadSpeech reads file, which SaveSnapshot overwrites from then on. It may run concurrently with the methods other
-// than SaveSnapshot.
-func (s *Set) LoadSpeech(file client.AlarmFile) (SavedSpeech, error) {
-	content, err := file.Load()
-	if err != nil {
-		return nil, fmt.Errorf("read queued speech: %w", err)
-	}
-	saved, err := speechfile.DecodeSpeech(content)
-	if err != nil {
-		s.Logger.Error("the file of queued speech is invalid", "path", file, "error", err)
-		content = nil
-	}
-	s.speechFile.SetLoaded(file, content)
-	return saved, nil
+// LoadSpeech passes the speech in the files of processes that have ended to restore, which calls RestoreSpeech. It must
+// have succeeded before SaveSnapshot, and may run concurrently with the other methods. Repeat it before each
+// SaveSnapshot to take over from a process that was still running.
+func (s *Set) LoadSpeech(file client.AlarmFile, restore func(SavedSpeech) error) error {
+	return s.speechFile.LoadSpeech(file, s.Logger, restore)
 }
+
+// CloseSpeechFile leaves the saved speech to another process, as the end of this one does.
+func (s *Set) CloseSpeechFile() { s.speechFile.Close() }
 
 // RestoreSpeech queues all of saved, or nothing after an error. It requires Start.
 func (s *Set) RestoreSpeech(saved SavedSpeech) error {

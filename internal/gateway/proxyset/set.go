@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/speechfile"
 )
@@ -20,6 +22,8 @@ type Set struct {
 	Logger *slog.Logger
 	// ConfigureProxy sets PlayTone and the endpoint of each new proxy.
 	ConfigureProxy func(*floorproxy.Proxy)
+	// OnReadBack is floorproxy.Proxy.OnReadBack for each group, such as client.Handset.ReportReadBack.
+	OnReadBack func(group string, orderToken, token uint64)
 	// OnSpeechLost, unless it is nil, follows the log record about speech that is neither sent nor stored.
 	OnSpeechLost func(group string, reason client.Reason)
 
@@ -28,13 +32,13 @@ type Set struct {
 	proxies    map[string]*floorproxy.Proxy
 	unsent     map[string][]floorproxy.Burst
 	speechFile speechfile.Writer
-	// latestFallbackGroup is empty until the handset has heard one.
-	latestFallbackGroup string
+	// startedAt is the time of Start.
+	startedAt time.Time
 }
 
 // Start makes the set use handset, and queues the speech that Close has kept.
 func (s *Set) Start(handset *client.Handset) {
-	s.handset, s.proxies = handset, map[string]*floorproxy.Proxy{}
+	s.handset, s.proxies, s.startedAt = handset, map[string]*floorproxy.Proxy{}, time.Now()
 	for group, bursts := range s.unsent {
 		s.GetProxy(group).AddBursts(bursts)
 	}
@@ -51,8 +55,10 @@ func (s *Set) Close() {
 func (s *Set) GetProxy(group string) *floorproxy.Proxy {
 	if s.proxies[group] == nil {
 		s.proxies[group] = &floorproxy.Proxy{
-			Handset: s.handset, Group: group, AlarmGroup: group, BuffersUntilGrant: true,
-			OnBacklogReturned: func(rest floorproxy.Burst) { s.speechFile.AddBacklog(group, rest) },
+			Handset: s.handset, Group: group, BuffersUntilGrant: true,
+			OnBacklogReturned:   func(rest floorproxy.Burst) { s.speechFile.AddBacklog(group, rest) },
+			OnReadBack:          func(orderToken, token uint64) { s.OnReadBack(group, orderToken, token) },
+			MoveEmergencySpeech: s.moveEmergencySpeech,
 			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
 				s.Logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
 				if s.OnSpeechLost != nil {
@@ -60,9 +66,24 @@ func (s *Set) GetProxy(group string) *floorproxy.Proxy {
 				}
 			},
 		}
+		if wire.IsCallGroup(group) {
+			s.proxies[group].ReopenGroup = (&callReopener{handset: s.handset, group: group}).reopenCall
+		}
 		s.ConfigureProxy(s.proxies[group])
 	}
+	if wire.GroupID(group).IsFallbackGroup() {
+		s.proxies[group].ReturnGroup = s.handset.Selection().Selected
+	}
 	return s.proxies[group]
+}
+
+func (s *Set) moveEmergencySpeech(refused floorproxy.Burst, talkGroups []string) {
+	selection := s.handset.Selection()
+	group := cmp.Or(selection.Assigned.EmergencyGroup, selection.Selected)
+	if !slices.Contains(talkGroups, group) {
+		group = talkGroups[0]
+	}
+	s.GetProxy(group).AddBursts([]floorproxy.Burst{refused})
 }
 
 // ListProxies returns the proxies that GetProxy has created since Start.
@@ -129,14 +150,14 @@ func (s *Set) UpdateScannedGroups(configured []string) {
 	}
 }
 
-// returnFallbackSpeech moves speech from a fallback group that the handsets have left, and that may never grant, to the
-// selected group. It leaves the speech queued if the handset may not talk in that group, which would discard it.
+// returnFallbackSpeech moves speech from each fallback group that the handsets have left, and that may never grant.
 func (s *Set) returnFallbackSpeech(selection client.Selection) {
-	s.latestFallbackGroup = cmp.Or(selection.Fallback.Group, s.latestFallbackGroup)
-	source := s.proxies[s.latestFallbackGroup]
-	if source != nil && selection.Fallback.Group == "" && selection.Selected != source.Group &&
-		slices.Contains(s.handset.Profile().ListTalkGroups(), selection.Selected) {
-		source.MoveBursts(s.GetProxy(selection.Selected))
+	for _, group := range slices.Sorted(maps.Keys(s.proxies)) {
+		if floorproxy.IsAbandonedFallbackGroup(group, selection.Fallback, time.Since(s.startedAt)) {
+			for target, bursts := range s.GetProxy(group).TakeReturningBursts() {
+				s.GetProxy(target).AddBursts(bursts)
+			}
+		}
 	}
 }
 

@@ -8,11 +8,7 @@ import (
 
 // restoreSpeech queues the speech of the previous run from file.
 func (r *radio) restoreSpeech(file client.AlarmFile) error {
-	saved, err := r.proxies.LoadSpeech(file)
-	if err != nil {
-		return err
-	}
-	return r.proxies.RestoreSpeech(saved)
+	return r.proxies.LoadSpeech(file, r.proxies.RestoreSpeech)
 }
 
 // saveSpeechPeriodically has its own goroutine, so that a slow disk does not delay audio.

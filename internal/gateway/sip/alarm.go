@@ -13,6 +13,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/floorproxy"
 )
 
@@ -58,7 +59,7 @@ func (c *call) outlastsRefusal(listener *groupListener, event client.Event) bool
 // raiseAlarm raises an alarm and starts to save it. It depends on no call, and also works during the shutdown.
 func (s *sharedHandset) raiseAlarm(group string) (raised client.Alarm, err error) {
 	err = s.useHandset(func(handset *client.Handset) (err error) {
-		raised, err = handset.RaiseAlarm(group)
+		raised, err = handset.RaiseAlarm(s.connection.findMovedAlarmGroup(group))
 		return err
 	})
 	if err != nil {
@@ -124,18 +125,14 @@ func (s *sharedHandset) withdrawAlarms(group string) error {
 // callHandset is the handset of one call. Its alarms are also raised after the handset has failed.
 type callHandset struct {
 	*client.Handset
-	account  *sharedHandset
-	listener *groupListener
-	// alarmGroups has the group of the call, the incidents that it has followed, and its group before a move if an open
-	// alarm remains there.
-	alarmGroups []string
+	bridge *bridge
 }
 
 // WithdrawAlarms affects no alarm of another group, which may belong to another caller of the account.
 func (h callHandset) WithdrawAlarms() error {
 	var results []error
-	for _, group := range h.alarmGroups {
-		if err := h.account.withdrawAlarms(group); !errors.Is(err, errNoAlarm) {
+	for _, group := range h.bridge.proxy.AlarmGroups {
+		if err := h.bridge.account.withdrawAlarms(group); !errors.Is(err, errNoAlarm) {
 			results = append(results, err)
 		}
 	}
@@ -145,31 +142,57 @@ func (h callHandset) WithdrawAlarms() error {
 	return errors.Join(results...)
 }
 
-func (h *callHandset) addAlarmGroup(group string) {
-	if !slices.Contains(h.alarmGroups, group) {
-		h.alarmGroups = append(h.alarmGroups, group)
+// addAlarmGroup lets the call follow and withdraw the alarm of group. It requires b.mutex.
+func (b *bridge) addAlarmGroup(group string) {
+	if group = getAlarmGroup(group); !slices.Contains(b.proxy.AlarmGroups, group) {
+		b.proxy.AlarmGroups = append(b.proxy.AlarmGroups, group)
 	}
+	if wire.GroupID(group).IsFallbackGroup() {
+		b.account.mutex.Lock()
+		defer b.account.mutex.Unlock()
+		b.listener.fallbackAlarmGroup = group
+	}
+}
+
+// adoptFallbackAlarms gives a new call the alarms that ended calls have raised in a fallback group. It requires b.mutex.
+func (b *bridge) adoptFallbackAlarms() {
+	for _, own := range b.alarms {
+		if wire.GroupID(own.Group).IsFallbackGroup() && !b.account.hasFallbackAlarmOwner(b.listener.connection, own.Group) {
+			b.addAlarmGroup(own.Group)
+		}
+	}
+}
+
+func (s *sharedHandset) hasFallbackAlarmOwner(connection *handsetConnection, group string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(connection.listCalls(), func(call *groupListener) bool { return call.fallbackAlarmGroup == group })
 }
 
 func (h callHandset) RaiseAlarm(group string) (client.Alarm, error) {
 	if raised, err := h.Handset.RaiseAlarm(group); err == nil {
 		return raised, nil
 	}
-	return h.account.raiseAlarm(group)
+	return h.bridge.account.raiseAlarm(group)
 }
 
 func (h callHandset) Release(group string) {
 	h.Handset.Release(group)
-	h.account.requestSpeechSave()
+	h.bridge.account.requestSpeechSave()
 }
 
 // announceAlarm tells a new call the state of the alarm that was raised before its listener was attached.
-func (c *call) announceAlarm(handset *client.Handset) {
+func (c *call) announceAlarm() {
 	c.bridge.updateState(func() {
-		for _, alarm := range handset.OwnAlarms() {
-			if c.isEmergency || floorproxy.NeedsRepetition(alarm) {
-				c.bridge.proxy.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &alarm})
-			}
-		}
+		c.bridge.announceAlarms(func(own client.Alarm) bool { return c.isEmergency || floorproxy.NeedsRepetition(own) })
 	})
+}
+
+// announceAlarms requires b.mutex.
+func (b *bridge) announceAlarms(isIncluded func(client.Alarm) bool) {
+	for _, own := range b.handset.OwnAlarms() {
+		if isIncluded(own) {
+			b.proxy.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &own})
+		}
+	}
 }

@@ -23,6 +23,7 @@ const minStallDuration = 100 * time.Millisecond
 // concurrent use.
 type bridge struct {
 	audio, control *mediaSocket
+	boundAt        time.Time
 	account        *sharedHandset
 
 	mutex sync.Mutex
@@ -42,7 +43,11 @@ type bridge struct {
 	fallback     client.Fallback
 	// incidents are those of the account, oldest first.
 	incidents []client.Membership
-	audible   audibleGroup
+	// alarms are the account's, as of the latest event.
+	alarms  []client.Alarm
+	audible audibleGroup
+	// departedSpeech is for groups in which the call is not, until the account takes it.
+	departedSpeech map[string][]floorproxy.Burst
 }
 
 func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
@@ -58,7 +63,10 @@ func newBridge(config *Config, group string, account *sharedHandset) (*bridge, e
 	if account.settings.VoiceThresholdDBFS != 0 {
 		proxy.EnableVoiceKey(account.settings.VoiceThresholdDBFS)
 	}
-	return &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy}, nil
+	b := &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy, boundAt: time.Now()}
+	go receivePackets(audio, parseAudioPacket, b.handleAudioPacket)
+	go receivePackets(control, parseFloorMessages, b.handleFloorMessages)
+	return b, nil
 }
 
 // newEndedBridge returns a bridge without a caller or sockets, which can only send queued speech.
@@ -71,22 +79,29 @@ func newEndedBridge(group string, account *sharedHandset) *bridge {
 func newProxy(
 	group string, account *sharedHandset, playTone func(floorproxy.Tone), sendMessage func(mcptt.Message),
 ) *floorcontrol.Caller {
-	return floorcontrol.NewCaller(&floorproxy.Proxy{
-		Group: group, AlarmGroup: getAlarmGroup(group), PlayTone: playTone,
+	var proxy *floorproxy.Proxy
+	proxy = &floorproxy.Proxy{
+		Group: group, AlarmGroups: []string{getAlarmGroup(group)}, PlayTone: playTone,
 		OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
-			logDiscardedSpeech(account.logger.With("group", group), frameCount, string(reason))
+			logDiscardedSpeech(account.logger.With("group", proxy.Group), frameCount, string(reason))
 		},
-	}, sendMessage)
+	}
+	return floorcontrol.NewCaller(proxy, sendMessage)
 }
 
 func logDiscardedSpeech(logger *slog.Logger, frameCount int, reason string) {
 	logger.Warn("speech is neither sent nor stored", "frame_count", frameCount, "reason", reason)
 }
 
+// acceptStreams returns when the call may be answered.
+func (b *bridge) acceptStreams() {
+	time.Sleep(time.Until(b.boundAt.Add(staleStreamTimeout)))
+	b.audio.acceptStreams()
+	b.control.acceptStreams()
+}
+
 // run exchanges media until ctx ends.
 func (b *bridge) run(ctx context.Context) {
-	go receivePackets(b.audio, parseAudioPacket, b.handleAudioPacket)
-	go receivePackets(b.control, parseFloorMessages, b.handleFloorMessages)
 	ticker := time.NewTicker(media.FrameDuration)
 	defer ticker.Stop()
 	var backlogDeadline time.Time
@@ -114,7 +129,10 @@ func (b *bridge) run(ctx context.Context) {
 func (b *bridge) sendQueuedSpeech(ctx context.Context) {
 	for ticks := time.Tick(media.FrameDuration); b.prepareEnd() && ctx.Err() == nil; {
 		<-ticks
-		b.updateState(b.proxy.Tick)
+		b.updateState(func() {
+			b.updateRedirection()
+			b.proxy.Tick()
+		})
 	}
 }
 
@@ -124,11 +142,19 @@ func (b *bridge) stop() (bursts []floorproxy.Burst) {
 	return bursts
 }
 
+func (b *bridge) takeDepartedSpeech() (groups map[string][]floorproxy.Burst) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	groups, b.departedSpeech = b.departedSpeech, map[string][]floorproxy.Burst{}
+	return groups
+}
+
 func (b *bridge) prepareEnd() (needsTick bool) {
 	b.updateState(func() {
-		needsTick, b.hasEnded = b.proxy.PrepareEnd(), true
-		if needsTick {
-			b.reportHearing()
+		if needsTick = b.proxy.PrepareEnd(); !b.hasEnded {
+			if b.hasEnded = true; needsTick {
+				b.reportHearing()
+			}
 		}
 	})
 	return needsTick
@@ -142,10 +168,12 @@ func (b *bridge) closeSockets() {
 func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.handset, b.listener = &callHandset{handset, b.account, listener, []string{b.proxy.AlarmGroup}}, listener
+	b.handset, b.listener = &callHandset{handset, b}, listener
 	b.proxy.Handset, b.isRunning, b.fallback = b.handset, true, handset.Selection().Fallback
-	b.incidents = handset.Profile().Incidents
+	b.incidents, b.alarms, b.departedSpeech = handset.Profile().Incidents, handset.OwnAlarms(), map[string][]floorproxy.Burst{}
+	b.adoptFallbackAlarms()
 	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
+	b.proxy.MoveEmergencySpeech = b.moveEmergencySpeech
 	b.reportHearing()
 }
 
@@ -155,6 +183,9 @@ func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
 	b.audio.setKeys(session.CallerKey, session.GatewayKey)
 	b.audio.setRemoteAddress(session.AudioAddress, signalling)
 	b.control.setRemoteAddress(session.FloorAddress, signalling)
+	if previous := b.downlink.Session.GatewayKey; previous != session.GatewayKey && previous != (media.Key{}) {
+		b.downlink.ChangeSSRC() // Callers differ in whether a stream's rollover counter outlasts its key.
+	}
 	b.downlink.Session = session
 	b.proxy.SetSession(session)
 	b.reportHearing()
@@ -163,7 +194,7 @@ func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
 // reportHearing keeps a call that is on hold, or has ended, from counting as listening. It requires b.mutex.
 func (b *bridge) reportHearing() {
 	if b.isRunning {
-		b.account.setMuted(b.listener, b.hasEnded || !b.downlink.Session.CallerReceives)
+		b.account.setHearing(b.listener, b.hasEnded || !b.downlink.Session.CallerReceives, b.hasEnded)
 	}
 }
 
@@ -203,13 +234,15 @@ func (b *bridge) handleEvent(event client.Event) {
 		if event.Type != client.EventBurstStarted || event.Group == b.proxy.Group {
 			b.proxy.HandleEvent(event)
 		}
-		b.continueEmergency()
 		switch event.Type {
+		case client.EventAlarmChanged:
+			b.alarms = b.handset.OwnAlarms()
 		case client.EventFallbackChanged:
 			b.fallback = b.handset.Selection().Fallback
 		case client.EventProfileChanged:
 			b.incidents = b.handset.Profile().Incidents
 		}
+		b.continueEmergency()
 		b.updateRedirection()
 	})
 }

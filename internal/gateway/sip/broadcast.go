@@ -28,12 +28,7 @@ type audibleGroup struct {
 
 // selectFrame reports whether frame wins against the burst that the caller hears. It requires b.mutex.
 func (b *bridge) selectFrame(frame client.Frame, now time.Time) bool {
-	rank := rankOrdinary
-	if frame.Group == b.proxy.Group && b.proxy.GetHeardBurst().Priority == client.PriorityEmergency {
-		rank = rankEmergency
-	} else if b.account.isBroadcastGroup(b.listener, frame.Group) {
-		rank = rankBroadcast
-	}
+	rank := b.account.rankFrame(b.listener, frame)
 	if frame.Group != b.audible.name {
 		if b.audible.rank >= max(rank, rankBroadcast) && now.Sub(b.audible.playedAt) < hangTime {
 			return false
@@ -44,10 +39,15 @@ func (b *bridge) selectFrame(frame client.Frame, now time.Time) bool {
 	return true
 }
 
-func (s *sharedHandset) isBroadcastGroup(listener *groupListener, group string) bool {
+func (s *sharedHandset) rankFrame(listener *groupListener, frame client.Frame) burstRank {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Contains(listener.connection.broadcastGroups, group)
+	if token, exists := listener.connection.emergencyTokens[frame.Group]; exists && token == frame.Token {
+		return rankEmergency
+	} else if slices.Contains(listener.connection.broadcastGroups, frame.Group) {
+		return rankBroadcast
+	}
+	return rankOrdinary
 }
 
 // listFrameListeners returns the calls in group. If a broadcast group has none, it returns all calls.
@@ -55,6 +55,7 @@ func (s *sharedHandset) listFrameListeners(connection *handsetConnection, group 
 	listeners := s.listListeners(connection, group)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	listeners = slices.DeleteFunc(listeners, func(listener *groupListener) bool { return listener.hasEnded })
 	if len(listeners) == 0 && slices.Contains(connection.broadcastGroups, group) {
 		return connection.listCalls()
 	}
@@ -63,7 +64,7 @@ func (s *sharedHandset) listFrameListeners(connection *handsetConnection, group 
 
 func (c *handsetConnection) listCalls() (calls []*groupListener) {
 	for _, listener := range c.listeners {
-		if listener.bridge != nil {
+		if listener.bridge != nil && !listener.hasEnded {
 			calls = append(calls, listener)
 		}
 	}
@@ -82,10 +83,7 @@ func (c *handsetConnection) updateBroadcastGroups() {
 			}
 		}
 	}
-	for _, group := range previous {
-		isUsed := slices.ContainsFunc(calls, func(call *groupListener) bool { return call.group == group })
-		if !isUsed && c.listeners[group] == nil && !slices.Contains(c.broadcastGroups, group) {
-			c.handset.Leave(group)
-		}
+	for _, group := range slices.Concat(previous, c.broadcastGroups) {
+		c.updateGroup(group)
 	}
 }

@@ -60,8 +60,12 @@ func TestBroadcastMutesTheDialedGroupExceptItsEmergency(t *testing.T) {
 	now := time.Now()
 	b := newEndedBridge(testGroup, &sharedHandset{})
 	b.downlink = media.NewDownlink(now)
-	b.listener = &groupListener{connection: &handsetConnection{broadcastGroups: []string{"all-call", "region"}}}
-	isSelected := func(group string) bool { return b.selectFrame(client.Frame{Group: group}, now) }
+	b.listener = &groupListener{connection: &handsetConnection{broadcastGroups: []string{"all-call", "region"}, emergencyTokens: map[string]uint64{}}}
+	isSelected := func(group string) bool { return b.selectFrame(client.Frame{Group: group, Token: 1}, now) }
+	startEmergency := func(group string) {
+		b.account.handleEvent(b.listener.connection,
+			client.Event{Type: client.EventBurstStarted, Group: group, Token: 1, Priority: client.PriorityEmergency})
+	}
 	require.True(t, isSelected(testGroup))
 	require.True(t, isSelected("all-call"))
 	require.False(t, isSelected(testGroup))
@@ -69,7 +73,31 @@ func TestBroadcastMutesTheDialedGroupExceptItsEmergency(t *testing.T) {
 	now = now.Add(hangTime)
 	require.True(t, isSelected(testGroup))
 	require.True(t, isSelected("region"))
-	b.proxy.HandleEvent(client.Event{Type: client.EventBurstStarted, Token: 1, Priority: client.PriorityEmergency})
+	startEmergency(testGroup)
 	require.True(t, isSelected(testGroup))
 	require.False(t, isSelected("region"))
+
+	now = now.Add(hangTime)
+	require.True(t, isSelected("all-call"))
+	startEmergency("region")
+	require.True(t, isSelected("region"), "an emergency must interrupt another broadcast")
+	require.False(t, isSelected("all-call"))
+}
+
+func TestCallOnHoldHearsNoBroadcastGroup(t *testing.T) {
+	network := startNetwork(t)
+	console, admin := connectCaller(t, network.gateway, testGroup), network.cluster.Servers()[0].Admin
+	require.NoError(t, admin.ChangeGroup(t.Context(), directory.GroupChange{
+		Name: "all-call", IsBroadcast: new(true), Members: directory.NewMembers(testUser),
+	}))
+	for _, step := range []struct {
+		direction string
+		expected  presence.State
+	}{{"sendrecv", presence.Listening}, {"inactive", presence.SoundOff}, {"sendrecv", presence.Listening}} {
+		require.Equal(t, sip.StatusOK, console.sendRequest(sip.INVITE, "a="+step.direction+"\r\n"+console.buildOffer()).StatusCode)
+		gatewaytest.WaitUntil(t, "the presence follows "+step.direction, func() bool {
+			group, _ := admin.ShowGroup(t.Context(), "all-call")
+			return len(group.Presence) == 1 && group.Presence[0].State == step.expected
+		})
+	}
 }

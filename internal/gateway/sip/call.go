@@ -94,6 +94,7 @@ func (c *call) run(invite *signaling.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	c.bridge.acceptStreams()
 	c.logger.Info("SIP call started", "source", invite.Source)
 	var signalling sync.WaitGroup
 	signalling.Go(func() { c.runDialog(response) })
@@ -145,14 +146,17 @@ func (c *call) joinGroup() (*groupListener, error) {
 		return nil, err
 	}
 	c.bridge.setHandset(handset, listener)
-	c.announceAlarm(handset)
+	c.announceAlarm()
 	if err = handset.Join(c.group); c.account.isHeardByOtherCall(listener) {
 		signalJoined()
 	}
+	c.bridge.updateState(c.bridge.reportHearing)
 	c.account.resumeQueuedSpeech(listener)
 	c.bridge.updateState(c.bridge.updateRedirection)
 	if c.isEmergency {
-		c.bridge.beginEmergency()
+		if !listener.isRestored {
+			c.bridge.beginEmergency()
+		}
 		// The call is answered without waiting for a server, and hears the group once it is admitted.
 		return listener, nil // The group may be empty or invalid.
 	}
@@ -176,10 +180,7 @@ func (c *call) leaveGroup(listener *groupListener) {
 		defer c.endListener(nil)
 		c.bridge.sendQueuedSpeech(c.listenerContext)
 		refusal, isRefused := errors.AsType[statusError](context.Cause(c.listenerContext))
-		if !isRefused {
-			c.account.returnQueuedSpeech(listener)
-		}
-		for _, discarded := range c.bridge.stop() {
+		for _, discarded := range c.account.stopBridge(listener, isRefused) {
 			logDiscardedSpeech(c.logger, len(discarded.Frames), refusal.Error())
 		}
 		c.account.detachListener(listener)

@@ -41,19 +41,30 @@ func TestMediaFollowsChangedSourcePorts(t *testing.T) {
 	network.requireTwoWayAudio(t, console)
 }
 
-func TestOtherStreamReplacesOnlySilentSourceOfCallerHost(t *testing.T) {
+func TestOnlyEvidenceOfThisCallLatchesAStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var socket mediaSocket
+		socket := mediaSocket{awaitsAnswer: true}
+		control := mediaSocket{audio: &socket}
 		socket.setRemoteAddress(netip.MustParseAddrPort("127.0.0.2:4000"), netip.MustParseAddr("127.0.0.3"))
+		control.setRemoteAddress(netip.MustParseAddrPort("127.0.0.2:4001"), netip.MustParseAddr("127.0.0.3"))
 		latch := func(source string, ssrc uint32) bool {
 			return socket.latchSource(netip.MustParseAddrPort(source), netip.Addr{}, ssrc)
 		}
+		require.False(t, latch("127.0.0.3:6000", 9), "the caller does not know the port yet")
+		socket.acceptStreams()
+		require.False(t, latch("127.0.0.3:6000", 9), "the stream is older than the answer")
+		require.False(t, control.latchSource(netip.MustParseAddrPort("127.0.0.3:6007"), netip.Addr{}, 9))
 		require.True(t, latch("127.0.0.3:5000", 1))
 		require.False(t, latch("127.0.0.3:5002", 2))
-		require.True(t, latch("127.0.0.3:5004", 1))
-		time.Sleep(sourceTimeout)
-		require.False(t, latch("127.0.0.4:5004", 1))
-		require.True(t, latch("127.0.0.3:5002", 2))
+		require.True(t, latch("127.0.0.3:5004", 1), "a NAT has changed the port")
+		require.True(t, latch("127.0.0.3:5004", 3), "the source has changed its SSRC")
+		time.Sleep(time.Minute)
+		require.False(t, latch("127.0.0.4:5004", 3))
+		require.False(t, latch("127.0.0.3:5002", 2), "silence is no evidence")
+		require.True(t, latch("127.0.0.3:4000", 4), "the offered port is stronger evidence")
+		require.False(t, latch("127.0.0.3:5004", 3))
+		require.True(t, latch("127.0.0.2:4000", 5))
+		require.False(t, latch("127.0.0.3:4000", 4))
 	})
 }
 

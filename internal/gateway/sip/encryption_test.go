@@ -9,6 +9,7 @@ import (
 
 	"github.com/emiago/sipgo/sip"
 	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +105,31 @@ func TestEncryptedCallTakesOnlyAuthenticPackets(t *testing.T) {
 		return len(recorded) > 0
 	})
 	assert.Equal(t, frames, slices.DeleteFunc(recorded, func(frame []byte) bool { return bytes.Equal(frame, floorproxy.SilenceFrame) }))
+}
+
+func TestCallerMayKeepOrRestartItsRolloverCounterWithANewKey(t *testing.T) {
+	parseKey := func(digit string) media.Key {
+		offer, err := media.ParseOffer([]byte("c=IN IP4 192.0.2.2\r\nm=audio 4000 RTP/SAVP 0\r\n" +
+			"a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + strings.Repeat(digit, 40)))
+		require.NoError(t, err)
+		return offer.CallerKey
+	}
+	for counter := range uint32(3) {
+		var inbound protection
+		requireAuthentic := func(sender *srtp.Context, sequence uint16) {
+			packet, err := rtp.Packet{Header: rtp.Header{Version: 2, SequenceNumber: sequence, SSRC: 7}, Payload: []byte{1}}.Marshal()
+			require.NoError(t, err)
+			encrypted, err := sender.EncryptRTP(nil, packet, nil)
+			require.NoError(t, err)
+			require.Equal(t, packet, inbound.decryptPacket(encrypted), "counter %d, sequence %d", counter, sequence)
+		}
+		first, second := parseKey("A").NewContext(), parseKey("B").NewContext()
+		inbound.setKey(parseKey("A"))
+		requireAuthentic(first, 65535)
+		requireAuthentic(first, 0)
+		inbound.setKey(parseKey("B"))
+		second.SetROC(7, counter)
+		requireAuthentic(second, 1)
+		requireAuthentic(second, 2)
+	}
 }

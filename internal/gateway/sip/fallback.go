@@ -2,94 +2,111 @@ package sip
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/floorproxy"
 )
 
-// updateRedirection moves the call to an incident, or to the fallback group that replaces its own, and back. It runs
-// with each tick and event, and requires b.mutex.
+// updateRedirection moves the call to an incident, or to the fallback group that replaces its own, and back. Queued speech
+// does not move with it. It runs with each tick and event, and requires b.mutex.
 func (b *bridge) updateRedirection() {
-	own, previous := b.listener.ownGroup, b.proxy.Group
-	if !b.listener.isRedirected {
-		own = previous
-	} else if b.proxy.IsIdle() {
-		b.account.releaseFallbackPress(b.listener)
+	previous := b.proxy.Group
+	if wire.GroupID(previous).IsFallbackGroup() && !b.proxy.HasPress() {
+		b.account.releaseFallbackPress(b.listener, b.proxy.IsIdle())
 	}
-	if b.hasEnded && !b.hasLostFallbackGroup() {
+	isAbandoned := floorproxy.IsAbandonedFallbackGroup(previous, b.fallback, time.Since(b.listener.connection.startedAt))
+	if isAbandoned {
+		appendSpeech(b.departedSpeech, b.proxy.TakeReturningBursts())
+	}
+	if b.hasEnded {
 		return
 	}
-	group := cmp.Or(b.selectIncident(), own)
+	group, returnGroup := cmp.Or(b.selectIncident(), b.listener.key), ""
 	if b.fallback.Replaces(group) {
-		group = b.fallback.Group
+		group, returnGroup = b.fallback.Group, group
 	}
-	if group == previous || !b.canMoveTo(group) || !b.account.redirectListener(b.listener, group, own) {
+	if group == previous {
+		return
+	}
+	tone := floorproxy.SelectMoveTone(previous, group)
+	if !b.canMoveTo(group, isAbandoned) || !b.proxy.PrepareRedirect(tone) || !b.account.redirectListener(b.listener, group) {
 		return
 	}
 	b.account.logger.Info("the call moved", "group", group, "previous", previous)
-	b.proxy.Redirect(group, floorproxy.SelectMoveTone(previous, group))
-	if !wire.GroupID(group).IsFallbackGroup() && group != b.proxy.AlarmGroup {
-		b.proxy.AlarmGroup = getAlarmGroup(group)
-		b.handset.addAlarmGroup(b.proxy.AlarmGroup)
+	appendSpeech(b.departedSpeech, map[string][]floorproxy.Burst{previous: b.proxy.Redirect(group, returnGroup, tone)})
+	if !wire.GroupID(group).IsFallbackGroup() {
+		b.addAlarmGroup(group)
 	}
 	b.reportHearing()
 }
 
-// hasLostFallbackGroup reports whether the call is in a fallback group that the handsets have left. It may never grant.
-func (b *bridge) hasLostFallbackGroup() bool {
-	return b.listener.isRedirected && wire.GroupID(b.proxy.Group).IsFallbackGroup() && b.fallback.Group != b.proxy.Group
-}
-
-// canMoveTo keeps queued speech in its group, unless that is cut off or abandoned. A move ends no emergency that the
-// caller hears, and no burst of a fallback group.
-func (b *bridge) canMoveTo(group string) bool {
+// canMoveTo waits for the caller's queued speech, unless its group is cut off or abandoned. A move ends no emergency that
+// the caller hears, and no burst of a fallback group.
+func (b *bridge) canMoveTo(group string, isAbandoned bool) bool {
 	previous, heard := b.proxy.Group, b.proxy.GetHeardBurst()
 	switch {
-	case b.hasLostFallbackGroup(): // A receive-only group would discard the speech.
-		return b.proxy.CanRedirect() && (b.proxy.IsIdle() || !b.handset.Profile().IsReceiveOnly(group))
+	case isAbandoned, wire.GroupID(group).IsFallbackGroup():
+		return true
 	case wire.GroupID(previous).IsFallbackGroup():
 		return b.proxy.IsIdle() && heard.Token == 0
-	case wire.GroupID(group).IsFallbackGroup():
-		return b.proxy.CanRedirect()
 	}
-	isClosed := b.listener.isRedirected && !b.hasIncident(previous)
+	isClosed := b.listener.isRedirected() && !b.hasIncident(previous)
 	return b.proxy.IsIdle() && (heard.Priority != client.PriorityEmergency || isClosed)
 }
 
 // redirectListener makes listener hear group, which other calls of the account may hear too. It keeps its entry and its
-// subscription for own, so that a redial still replaces it. It requires the mutex of the listener's bridge.
-func (s *sharedHandset) redirectListener(listener *groupListener, group, own string) bool {
+// subscription, so that a redial still replaces it. It requires the mutex of the listener's bridge.
+func (s *sharedHandset) redirectListener(listener *groupListener, group string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	connection := listener.connection
-	if group == own {
+	connection, previous := listener.connection, listener.group
+	if !wire.GroupID(group).IsFallbackGroup() && connection.cancelEndedListeners(group) {
+		return false
+	}
+	if group == listener.key {
 		// Only a new join repeats a refusal that the listener has missed.
-		connection.handset.Leave(own)
-		_ = connection.handset.Join(own) // An emergency call may have no valid group.
+		connection.handset.Leave(group)
+		_ = connection.handset.Join(group) // An emergency call may have no valid group.
 	} else if connection.handset.Join(group) != nil {
 		return false
 	}
-	if group != own && !wire.GroupID(group).IsFallbackGroup() {
-		connection.handset.SetGroupMuted(own, true)
-	}
-	if listener.isRedirected {
-		connection.leaveGroup(listener)
-	}
-	listener.group, listener.ownGroup, listener.isRedirected = group, own, group != own
-	if len(connection.listOtherListeners(listener)) > 0 {
+	listener.group = group
+	connection.releaseFallbackPress(listener, true)
+	if connection.updateGroup(previous); len(connection.listOtherListeners(listener)) > 0 {
 		go listener.onEvent(client.Event{Type: client.EventJoined, Group: group}) // A second Join has no event.
 	}
 	return true
 }
 
-// leaveGroup ends the listener's use of its present group. It requires the mutex of the account.
-func (c *handsetConnection) leaveGroup(listener *groupListener) {
-	if c.fallbackTalker == listener {
-		c.fallbackTalker = nil
+// cancelEndedListeners frees the handset's only press in group for a call, which then takes over their speech. It
+// reports whether one has yet to detach, and requires the mutex of the account.
+func (c *handsetConnection) cancelEndedListeners(group string) (isAttached bool) {
+	for _, other := range c.listeners {
+		if other.group == group && other.hasEnded {
+			other.cancel(errReplaced)
+			isAttached = true
+		}
 	}
-	if len(c.listOtherListeners(listener)) == 0 {
-		c.handset.Leave(listener.group)
+	return isAttached
+}
+
+// updateGroup leaves group if no listener uses it, and reports it as muted unless a caller hears it. It requires the
+// mutex of the account.
+func (c *handsetConnection) updateGroup(group string) {
+	isBroadcast := slices.Contains(c.broadcastGroups, group)
+	isUsed, isHeard := isBroadcast, false
+	for _, listener := range c.listeners {
+		isReplaced := listener.key == group && wire.GroupID(listener.group).IsFallbackGroup()
+		hears := listener.group == group || isReplaced || isBroadcast && listener.bridge != nil
+		isUsed, isHeard = isUsed || hears || listener.key == group, isHeard || hears && !listener.isMuted
+	}
+	if isUsed {
+		c.handset.SetGroupMuted(group, !isHeard)
+	} else {
+		c.handset.Leave(group)
 	}
 }
 
@@ -102,52 +119,75 @@ func (c *handsetConnection) listOtherListeners(listener *groupListener) (others 
 	return others
 }
 
-// acquireFallbackPress returns client.ErrAlreadyPressed while another call uses the handset's only press in the
-// listener's group.
-func (s *sharedHandset) acquireFallbackPress(listener *groupListener) error {
+// acquireFallbackPress fails while another call uses the handset's only press in the listener's group. An emergency
+// pre-empts that call, or else follows it.
+func (s *sharedHandset) acquireFallbackPress(listener *groupListener, isEmergency bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch connection := listener.connection; {
-	case !wire.GroupID(listener.group).IsFallbackGroup():
-	case connection.fallbackTalker == nil:
-		connection.fallbackTalker = listener
-	case connection.fallbackTalker != listener:
+	if !wire.GroupID(listener.group).IsFallbackGroup() {
+		return nil
+	}
+	c := listener.connection
+	c.releaseFallbackPress(listener, !isEmergency)
+	switch talker, successor := c.fallbackTalker, c.fallbackSuccessor; {
+	case talker == nil && (successor == nil || successor == listener):
+		c.fallbackTalker, c.fallbackSuccessor = listener, nil
+		return nil
+	case !isEmergency:
 		return client.ErrAlreadyPressed
+	case successor == nil:
+		c.fallbackSuccessor = listener
+		go talker.bridge.updateState(talker.bridge.proxy.YieldPress)
 	}
-	return nil
+	return floorproxy.ErrPressPending
 }
 
-func (s *sharedHandset) releaseFallbackPress(listener *groupListener) {
+func (s *sharedHandset) releaseFallbackPress(listener *groupListener, cancelsWait bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if listener.connection.fallbackTalker == listener {
-		listener.connection.fallbackTalker = nil
+	listener.connection.releaseFallbackPress(listener, cancelsWait)
+}
+
+// releaseFallbackPress takes a listener without an open press. It requires the mutex of the account.
+func (c *handsetConnection) releaseFallbackPress(listener *groupListener, cancelsWait bool) {
+	if c.fallbackTalker == listener {
+		c.fallbackTalker = nil
+	}
+	if c.fallbackSuccessor == listener && cancelsWait {
+		c.fallbackSuccessor = nil
 	}
 }
 
-// setMuted reports the listener's group as muted only if all of its calls are.
-func (s *sharedHandset) setMuted(listener *groupListener, isMuted bool) {
+// setHearing applies to every group that the listener's call would hear.
+func (s *sharedHandset) setHearing(listener *groupListener, isMuted, hasEnded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	listener.isMuted = isMuted
-	for _, other := range listener.connection.listOtherListeners(listener) {
-		isMuted = isMuted && other.isMuted
+	listener.isMuted, listener.hasEnded = isMuted, hasEnded
+	if listener.connection.updateGroup(listener.group); listener.isRedirected() {
+		listener.connection.updateGroup(listener.key)
 	}
-	listener.connection.handset.SetGroupMuted(listener.group, isMuted)
+	listener.connection.updateBroadcastGroups()
 }
 
 func (h callHandset) Press(group string, priority client.Priority) (client.RequestID, error) {
-	if err := h.account.acquireFallbackPress(h.listener); err != nil {
+	if err := h.preparePress(group, false); err != nil {
 		return 0, err
 	}
 	return h.Handset.Press(group, priority)
 }
 
 func (h callHandset) PressForAlarm(group string) (client.RequestID, error) {
-	if err := h.account.acquireFallbackPress(h.listener); err != nil {
+	if err := h.preparePress(group, true); err != nil {
 		return 0, err
 	}
 	return h.Handset.PressForAlarm(group)
+}
+
+func (h callHandset) preparePress(group string, isEmergency bool) error {
+	if getAlarmGroup(group) == "" {
+		return floorproxy.ErrNoGroup
+	}
+	return h.bridge.account.acquireFallbackPress(h.bridge.listener, isEmergency)
 }
 
 // getAudience returns the group whose listener gets event, or the empty string for all. A burst in a fallback group

@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/testing/gatewaytest"
 )
 
 // pauseOtherSites returns the fallback group of the first server's site, once the native handset hears that.
@@ -114,6 +116,7 @@ func TestSpeechStaysInTheFallbackGroupIfTheCallersGroupIsReceiveOnly(t *testing.
 	members := []directory.MemberSpec{{Name: testUser, ReceiveOnly: true}, {Name: nativeUser}}
 	change := directory.GroupChange{Name: testGroup, Members: members}
 	require.NoError(t, network.cluster.Servers()[0].Admin.ChangeGroup(t.Context(), change))
+	network.waitForMemberships(t, 2)
 	_, frames := queueSpeechInFallback(t, network)
 	servers := network.cluster.Servers()
 	for _, server := range servers[1:3] {
@@ -124,4 +127,62 @@ func TestSpeechStaysInTheFallbackGroupIfTheCallersGroupIsReceiveOnly(t *testing.
 	time.Sleep(3 * time.Second) // The account's handset leaves the group on its own timer.
 	require.NoError(t, servers[3].Resume())
 	requireStoredInGroup(t, network, wire.FormatFallbackGroup(localcluster.FormatSiteName(0)), frames)
+}
+
+// waitForMemberships waits until the account's record, by which a fallback group decides, has groupCount groups. Each
+// group's range delivers a change to that record only after it has confirmed it.
+func (n *network) waitForMemberships(t *testing.T, groupCount int) {
+	credentials, err := n.cluster.IssueHandset(testUser, identity.RoleCrew)
+	require.NoError(t, err)
+	handset, err := client.Connect(client.Config{
+		Credentials: credentials, Servers: n.cluster.ListAddressStrings(),
+		AlarmStore: &client.MemoryAlarmStore{}, BurstStore: &client.MemoryAlarmStore{},
+	})
+	require.NoError(t, err)
+	defer handset.Close()
+	require.Eventually(t, func() bool { return len(handset.Profile().Groups) == groupCount }, testTimeout, client.FrameDuration)
+}
+
+func TestSpeechFromBeforeTheFallbackToneStaysInItsGroup(t *testing.T) {
+	network := startConfiguredNetwork(t, localcluster.Config{})
+	console := connectCaller(t, network.gateway, testGroup)
+	console.acquireFloor()
+	console.sendFrames(createFrames("normal", 5))
+	servers := network.cluster.Servers()
+	for _, server := range servers[1:] {
+		require.NoError(t, server.Pause())
+	}
+	frames := createFrames("for north", 25)
+	console.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, mcptt.IndicatorEmergency))
+	console.sendFrames(frames)
+	console.waitForFloorMessage(mcptt.FloorGranted) // The request follows the call into the fallback group.
+	later := createFrames("for everyone", 10)
+	console.sendFrames(later)
+	console.sendFloorMessage(mcptt.FloorRelease)
+	for _, server := range servers[1:] {
+		require.NoError(t, server.Resume())
+	}
+	requireStored(t, network, frames)
+	fallback := wire.FormatServerFallbackGroup(servers[0].Name)
+	requireStoredInGroup(t, network, fallback, later)
+	require.NotContains(t, gatewaytest.FetchPackets(t.Context(), network.native.Handset, fallback, testUser), frames[10])
+}
+
+func TestEmergencyPreemptsAnotherCallOfItsAccountInTheFallbackGroup(t *testing.T) {
+	network := startConfiguredNetwork(t, localcluster.Config{})
+	moved := connectCaller(t, network.gateway, testGroup)
+	dialed := connectCaller(t, network.gateway, network.pauseOtherSites(t))
+	require.Equal(t, countPackets(floorproxy.ToneFallback), moved.countTonePackets())
+	dialed.acquireFloor()
+	network.requireUplink(t, dialed)
+	dialed.waitForFloorMessage(mcptt.FloorIdle)
+	moved.acquireFloor() // The dialed call's earlier burst reserves nothing.
+	network.requireUplink(t, moved)
+	moved.waitForFloorMessage(mcptt.FloorIdle)
+
+	dialed.acquireFloor()
+	moved.requestEmergency()
+	dialed.waitForFloorMessage(mcptt.FloorRevoke)
+	moved.waitForFloorMessage(mcptt.FloorGranted)
+	network.requireUplink(t, moved)
 }

@@ -8,14 +8,18 @@ import (
 )
 
 // selectIncident returns the incident that the call should be in, or the empty string. A caller with an emergency
-// must be able to talk. It requires b.mutex.
+// must be able to talk, and stays in the group that its alarm names. It requires b.mutex.
 func (b *bridge) selectIncident() string {
 	if !b.account.settings.FollowsIncidents {
 		return ""
 	}
 	var candidates []string
+	hasAlarm := slices.ContainsFunc(b.proxy.AlarmGroups, func(group string) bool {
+		return (group == b.listener.key || b.hasIncident(group)) && b.hasActiveAlarm(group)
+	})
 	for _, incident := range slices.Backward(b.incidents) {
-		if !b.fallback.Replaces(incident.Name) && (!incident.ReceiveOnly || !b.hasEmergency) {
+		if !b.fallback.Replaces(incident.Name) && (!incident.ReceiveOnly || !b.hasEmergency) &&
+			(!hasAlarm || b.hasActiveAlarm(incident.Name)) {
 			candidates = append(candidates, incident.Name)
 		}
 	}
@@ -31,7 +35,7 @@ func (s *sharedHandset) claimIncident(listener *groupListener, candidates []stri
 	for _, candidate := range candidates {
 		isTaken := false
 		for ownGroup, other := range listener.connection.listeners {
-			isTaken = isTaken || other != listener && (ownGroup == candidate || other.incident == candidate)
+			isTaken = isTaken || other != listener && !other.hasEnded && (ownGroup == candidate || other.incident == candidate)
 		}
 		if !isTaken {
 			listener.incident = candidate
@@ -50,7 +54,7 @@ func (s *sharedHandset) isRedirectionRefusal(listener *groupListener, event clie
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	mayBeRedirection := s.settings.FollowsIncidents || wire.GroupID(event.Group).IsFallbackGroup()
-	return event.Type == client.EventJoinRefused && mayBeRedirection && listener.connection.listeners[event.Group] != listener
+	return event.Type == client.EventJoinRefused && mayBeRedirection && event.Group != listener.key
 }
 
 // isHeardByOtherCall reports whether another call has already joined the listener's group. A second Join has no event.

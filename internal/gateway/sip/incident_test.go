@@ -102,3 +102,29 @@ func TestIncidentMovesOneCallAndGivesWayToADialedOne(t *testing.T) {
 	network.requireTalkGroup(t, first, testGroup)
 	network.requireTalkGroup(t, dialed, testIncident)
 }
+
+func TestCallFollowsAnIncidentInWhichItsAccountHasRestoredSpeech(t *testing.T) {
+	network := startNetwork(t, followIncidents)
+	console := connectCaller(t, network.gateway, testGroup)
+	network.openIncident(t)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+	_, err := network.native.Press(testIncident, client.PriorityNormal)
+	require.NoError(t, err)
+	network.native.waitForEvent(t, client.EventGranted)
+	frames, account := createFrames("restored", 20), network.gateway.handsets[testUser]
+	account.addQueuedSpeech(map[string][]floorproxy.Burst{testIncident: {{Frames: frames, Priority: client.PriorityNormal}}})
+	gatewaytest.WaitUntil(t, "the restored speech is queued", func() bool {
+		_ = network.native.SendFrame(testIncident, floorproxy.SilenceFrame) // It only keeps the hold.
+		status, _ := network.cluster.Servers()[0].Admin.ShowGroupFloor(t.Context(), testIncident)
+		return len(status.Queue) > 0
+	})
+	console = connectCaller(t, network.gateway, testGroup)
+	network.waitForPresence(t, presence.SoundOff)
+	status, err := network.cluster.Servers()[0].Admin.ShowGroup(t.Context(), testIncident)
+	require.NoError(t, err)
+	require.Len(t, status.Presence, 2)
+	require.NoError(t, network.native.SendFrame(testIncident, floorproxy.SilenceFrame), "the call has moved only after the hold")
+	console.waitForFloorMessage(mcptt.FloorTaken)
+	network.native.Release(testIncident)
+	requireStoredInGroup(t, network, testIncident, frames)
+}

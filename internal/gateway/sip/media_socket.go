@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 
 	"ringtalk/internal/gateway/sip/media"
@@ -17,9 +19,31 @@ import (
 const (
 	// maxMediaDatagramSize holds the longest Opus packet, which has 120 ms at 510 kbit/s.
 	maxMediaDatagramSize = 8192
-	// sourceTimeout is how long the latched source must be silent before another stream may replace it.
-	sourceTimeout = 500 * time.Millisecond
+	// staleStreamTimeout is how long before the answer a call's ports are observed. It exceeds the longest packet.
+	staleStreamTimeout = 150 * time.Millisecond
+	// maxStaleStreams bounds mediaSocket.staleStreams.
+	maxStaleStreams = 64
 )
+
+// evidence orders the reasons to take a packet as the caller's.
+type evidence int
+
+const (
+	evidenceNone evidence = iota
+	// evidenceHost is a source on one of the caller's IP addresses, which another phone behind its NAT may have too.
+	evidenceHost
+	// evidencePort is such a source with the offered port, which most NATs preserve.
+	evidencePort
+	// evidenceAddress is the offered address itself, and evidenceKey a packet that SRTP has authenticated.
+	evidenceAddress
+	evidenceKey
+)
+
+// streamID identifies the packets of one sender.
+type streamID struct {
+	source netip.AddrPort
+	ssrc   uint32
+}
 
 // mediaSocket exchanges the datagrams of one stream with one caller. It is safe for concurrent use.
 type mediaSocket struct {
@@ -34,6 +58,13 @@ type mediaSocket struct {
 	latched     netip.AddrPort
 	latchedSSRC uint32
 	receivedAt  time.Time
+	// latchEvidence is the strongest evidence of the latched stream.
+	latchEvidence evidence
+	// awaitsAnswer is true until the caller is told the port. The streams that arrive before belong to earlier calls.
+	awaitsAnswer bool
+	staleStreams []streamID
+	// audio is the call's RTP socket if this one is for floor control, and otherwise nil.
+	audio *mediaSocket
 	// local is the address at which that packet arrived, and before it the advertised one.
 	local             netip.Addr
 	inbound, outbound protection
@@ -43,12 +74,42 @@ type mediaSocket struct {
 type protection struct {
 	key     media.Key
 	context *srtp.Context
+	// ssrc is that of the latest authentic packet.
+	ssrc uint32
+	// continuations have the key of context and the rollover counters of the previous key, until a packet has shown
+	// whether the caller keeps its counter, as RFC 3711 requires in section 3.3.1, or restarts it.
+	continuations []*srtp.Context
 }
 
 func (p *protection) setKey(key media.Key) {
-	if key != p.key {
-		*p = protection{key, key.NewContext()}
+	if key == p.key {
+		return
 	}
+	previous := *p
+	if *p = (protection{key: key, context: key.NewContext(), ssrc: p.ssrc}); previous.context == nil || p.context == nil {
+		return
+	}
+	if len(previous.continuations) > 0 {
+		previous.context = previous.continuations[0]
+	}
+	if counter, exists := previous.context.ROC(p.ssrc); exists {
+		for _, candidate := range []uint32{counter, counter + 1} {
+			continuation := key.NewContext()
+			continuation.SetROC(p.ssrc, candidate)
+			p.continuations = append(p.continuations, continuation)
+		}
+	}
+}
+
+func (p *protection) decryptPacket(datagram []byte) []byte {
+	var header rtp.Header
+	for _, candidate := range append(slices.Clip(p.continuations), p.context) {
+		if packet, err := candidate.DecryptRTP(nil, datagram, &header); err == nil {
+			p.context, p.ssrc, p.continuations = candidate, header.SSRC, nil
+			return packet
+		}
+	}
+	return nil
 }
 
 // bindMediaSockets binds an even port for RTP and the next one for RTCP, which includes floor control.
@@ -56,7 +117,7 @@ func bindMediaSockets(config *Config) (audio, control *mediaSocket, err error) {
 	ports := config.MediaPorts
 	bindPort := func(port int) (*mediaSocket, error) {
 		socket, err := signaling.ListenUDP(netip.AddrPortFrom(config.Listen.Addr(), uint16(port)))
-		return &mediaSocket{socket: socket, local: config.Advertise}, err
+		return &mediaSocket{socket: socket, local: config.Advertise, awaitsAnswer: true}, err
 	}
 	pairCount := (int(ports.Last) - int(ports.First) + 1) / 2
 	firstPair := rand.IntN(pairCount)
@@ -66,6 +127,7 @@ func bindMediaSockets(config *Config) (audio, control *mediaSocket, err error) {
 			continue
 		}
 		if control, err = bindPort(port + 1); err == nil {
+			control.audio = audio
 			return audio, control, nil
 		}
 		audio.socket.Close()
@@ -78,7 +140,7 @@ func (m *mediaSocket) setRemoteAddress(offered netip.AddrPort, signalling netip.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if offered != m.offered || signalling != m.signalling {
-		m.offered, m.signalling, m.latched = offered, signalling, netip.AddrPort{}
+		m.offered, m.signalling, m.latched, m.latchEvidence = offered, signalling, netip.AddrPort{}, evidenceNone
 	}
 }
 
@@ -94,7 +156,7 @@ func (m *mediaSocket) decryptDatagram(datagram []byte) []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.inbound.context != nil {
-		datagram, _ = m.inbound.context.DecryptRTP(nil, datagram, nil) // It returns nil with an error.
+		return m.inbound.decryptPacket(datagram)
 	} else if m.outbound.context != nil {
 		return nil
 	}
@@ -118,18 +180,59 @@ func receivePackets[Packet any](
 	}
 }
 
-// latchSource accepts the offered address, and one other port of the caller's IP addresses at a time.
-// A stream that keeps its SSRC changes the port at once, as after a NAT's rebinding.
+// acceptStreams precedes the answer, which tells the caller the port.
+func (m *mediaSocket) acceptStreams() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.awaitsAnswer = false
+}
+
+// latchSource accepts one stream of the caller's IP addresses. Only equal or stronger evidence of this call replaces it,
+// and never silence: the phone of an earlier call may still send to the port. A stream that keeps its SSRC changes its
+// source at once, as after a NAT's rebinding.
 func (m *mediaSocket) latchSource(source netip.AddrPort, local netip.Addr, ssrc uint32) (isAccepted bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isCallerHost := m.offered.IsValid() && (source.Addr() == m.offered.Addr() || source.Addr() == m.signalling)
-	isLatchFree := !m.latched.IsValid() || time.Since(m.receivedAt) >= sourceTimeout
-	isAccepted = source == m.offered || source == m.latched || isCallerHost && (isLatchFree || ssrc == m.latchedSSRC)
+	stream := streamID{source, ssrc}
+	if m.awaitsAnswer && len(m.staleStreams) < maxStaleStreams && !slices.Contains(m.staleStreams, stream) {
+		m.staleStreams = append(m.staleStreams, stream)
+	}
+	found := m.rateStream(stream)
+	isLatchedStream := m.latched.IsValid() && (source == m.latched || ssrc == m.latchedSSRC)
+	isAccepted = found != evidenceNone && (isLatchedStream || found > m.latchEvidence || found >= evidenceAddress)
 	if isAccepted {
 		m.latched, m.local, m.latchedSSRC, m.receivedAt = source, local, ssrc, time.Now()
+		m.latchEvidence = max(m.latchEvidence, found)
 	}
 	return isAccepted
+}
+
+// rateStream requires m.mutex.
+func (m *mediaSocket) rateStream(stream streamID) evidence {
+	source := stream.source
+	switch {
+	case m.awaitsAnswer, !m.offered.IsValid(), source.Addr() != m.offered.Addr() && source.Addr() != m.signalling:
+		return evidenceNone
+	case m.inbound.context != nil:
+		return evidenceKey
+	case source == m.offered:
+		return evidenceAddress
+	case slices.Contains(m.staleStreams, stream), m.audio != nil && m.audio.isStaleSender(stream):
+		return evidenceNone
+	case source.Port() == m.offered.Port():
+		return evidencePort
+	}
+	return evidenceHost
+}
+
+// isStaleSender reports whether the floor messages of stream come from the sender of a stale RTP stream.
+func (m *mediaSocket) isStaleSender(stream streamID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.ContainsFunc(m.staleStreams, func(stale streamID) bool {
+		isNextPort := stream.source == netip.AddrPortFrom(stale.source.Addr(), stale.source.Port()+1)
+		return stale.source != m.latched && (isNextPort || stale.ssrc == stream.ssrc && stale.ssrc != m.latchedSSRC)
+	})
 }
 
 func (m *mediaSocket) getReceiveTime() time.Time {

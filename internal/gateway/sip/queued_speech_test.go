@@ -98,17 +98,17 @@ func observeRefusals(t *testing.T, account *sharedHandset, refusals chan<- clien
 	require.Eventually(t, func() bool {
 		account.mutex.Lock()
 		defer account.mutex.Unlock()
-		if account.connection == nil || account.connection.listeners[testGroup] == nil {
+		if account.connection == nil || account.connection.listeners[restoredKeyPrefix+testGroup] == nil {
 			return false
 		}
-		original := account.connection.listeners[testGroup]
+		original := account.connection.listeners[restoredKeyPrefix+testGroup]
 		observer := *original
 		observer.onEvent = func(event client.Event) {
 			if original.onEvent(event); event.Type == client.EventRefused {
 				refusals <- event
 			}
 		}
-		account.connection.listeners[testGroup] = &observer
+		account.connection.listeners[restoredKeyPrefix+testGroup] = &observer
 		return true
 	}, testTimeout, time.Millisecond)
 }
@@ -343,4 +343,14 @@ func TestRestOfAnInterruptedBurstIsSavedWithoutTheSaveInterval(t *testing.T) {
 		saved, _ := speechfile.DecodeSpeech(content)
 		return len(saved[testGroup]) > 0 && bytes.HasSuffix(bytes.Join(saved[testGroup][0].Frames, nil), frames[399])
 	}, testTimeout, client.FrameDuration)
+}
+
+func TestSpeechWithoutAGroupIsDiscardedAndLogged(t *testing.T) {
+	logged, signalMatch := context.WithCancel(t.Context())
+	defer signalMatch()
+	logger := slog.New(slog.NewTextHandler(matchingLog{"frame_count=20 reason=no_such_group", signalMatch}, nil))
+	network := createGatewayWithSpeech(t, map[string][][]byte{"": createFrames("voice", 20)}, true, logger)
+	runGateway(t, network.gateway)
+	receiveValue(t, logged.Done())
+	waitUntilDisconnected(t, network.gateway)
 }

@@ -19,6 +19,7 @@ const speechSaveInterval = time.Second
 func (g *Gateway) maintainQueuedSpeech(account *sharedHandset) {
 	for isRunning := true; isRunning; isRunning = account.saveChangesFor(g.callContext, speechSaveInterval) {
 		account.syncSpeechFile()
+		account.collectDepartedSpeech()
 		for group, listener := range account.listWaitingGroups() {
 			if listener != nil {
 				account.resumeQueuedSpeech(listener)
@@ -57,8 +58,12 @@ func (s *sharedHandset) listWaitingGroups() map[string]*groupListener {
 	defer s.mutex.Unlock()
 	groups := map[string]*groupListener{}
 	for group := range s.queuedSpeech {
-		if groups[group] = nil; s.connection != nil && group != renewalGroup {
-			groups[group] = s.connection.listeners[group]
+		if groups[group] = nil; s.connection != nil {
+			for _, listener := range s.connection.listeners {
+				if listener.group == group && listener.bridge != nil {
+					groups[group] = listener
+				}
+			}
 		}
 	}
 	return groups
@@ -77,15 +82,46 @@ func (s *sharedHandset) resumeQueuedSpeech(listener *groupListener) {
 	})
 }
 
-// returnQueuedSpeech stops the listener's bridge, and keeps its speech for the next one.
-func (s *sharedHandset) returnQueuedSpeech(listener *groupListener) {
+// collectDepartedSpeech takes the speech for other groups from each bridge.
+func (s *sharedHandset) collectDepartedSpeech() {
 	s.transferMutex.Lock()
 	defer s.transferMutex.Unlock()
-	if bursts := listener.bridge.stop(); len(bursts) > 0 {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.queuedSpeech[listener.group] = slices.Concat(s.queuedSpeech[listener.group], bursts)
+	for _, attached := range s.listBridges() {
+		s.addQueuedSpeech(attached.takeDepartedSpeech())
 	}
+}
+
+// stopBridge keeps the speech of the listener's bridge for the next one. If the listener's group has refused the account,
+// it returns that group's speech instead.
+func (s *sharedHandset) stopBridge(listener *groupListener, isRefused bool) (refused []floorproxy.Burst) {
+	s.transferMutex.Lock()
+	defer s.transferMutex.Unlock()
+	bursts := listener.bridge.stop()
+	if s.addQueuedSpeech(listener.bridge.takeDepartedSpeech()); isRefused || len(bursts) == 0 {
+		return bursts
+	}
+	s.addQueuedSpeech(map[string][]floorproxy.Burst{listener.group: bursts})
+	return nil
+}
+
+func (s *sharedHandset) addQueuedSpeech(groups map[string][]floorproxy.Burst) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	appendSpeech(s.queuedSpeech, groups)
+}
+
+func appendSpeech(target, added map[string][]floorproxy.Burst) {
+	for group, bursts := range added {
+		if len(bursts) > 0 {
+			target[group] = slices.Concat(target[group], bursts)
+		}
+	}
+}
+
+func (s *sharedHandset) listBridges() []*bridge {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.bridges)
 }
 
 // sendRestoredSpeech waits for the holds in the background, as a call that has ended.
@@ -110,19 +146,12 @@ func (s *sharedHandset) listQueuedSpeech() map[string][]floorproxy.Burst {
 	s.transferMutex.Lock()
 	defer s.transferMutex.Unlock()
 	s.mutex.Lock()
-	groups, connection := maps.Clone(s.queuedSpeech), s.connection
+	groups := maps.Clone(s.queuedSpeech)
 	s.mutex.Unlock()
-	if connection == nil {
-		return groups
-	}
-	for _, listener := range s.listListeners(connection, "") {
-		if listener.bridge == nil {
-			continue
-		}
-		listener.bridge.updateState(func() {
-			if bursts := listener.bridge.proxy.ListBursts(); len(bursts) > 0 {
-				groups[listener.group] = slices.Concat(groups[listener.group], bursts)
-			}
+	for _, attached := range s.listBridges() {
+		attached.updateState(func() {
+			appendSpeech(groups, attached.departedSpeech)
+			appendSpeech(groups, map[string][]floorproxy.Burst{attached.proxy.Group: attached.proxy.ListBursts()})
 		})
 	}
 	return groups
@@ -141,28 +170,11 @@ func (s *sharedHandset) syncSpeechFile() {
 	s.hasSpeechFileFailed = err != nil
 }
 
-// loadSpeech queues the file's speech, once for each identity of the account.
+// loadSpeech queues the speech of the account's earlier processes.
 func (s *sharedHandset) loadSpeech() error {
-	path := s.getSpeechPath()
-	if path == s.speechFile.GetPath() {
-		return nil
-	}
-	content, err := path.Load()
-	if err != nil {
-		return err
-	}
-	saved, decodeErr := speechfile.DecodeSpeech(content)
-	if decodeErr != nil {
-		s.logger.Error("the file of queued speech is invalid", "path", path, "error", decodeErr)
-		content = nil
-	}
-	if len(saved) > 0 {
-		err = s.useHandset(func(handset *client.Handset) error { return s.restoreSpeech(handset, saved) })
-	}
-	if err == nil {
-		s.speechFile.SetLoaded(path, content)
-	}
-	return err
+	return s.speechFile.LoadSpeech(s.getSpeechPath(), s.logger, func(saved map[string][]speechfile.SavedBurst) error {
+		return s.useHandset(func(handset *client.Handset) error { return s.restoreSpeech(handset, saved) })
+	})
 }
 
 // restoreSpeech queues all of saved, or nothing after an error. It requires s.mutex.

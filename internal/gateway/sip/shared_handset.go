@@ -22,6 +22,9 @@ const usageCheckInterval = time.Second
 // credentialsReadTimeout keeps a stalled disk from withholding an alarm.
 const credentialsReadTimeout = 400 * time.Millisecond
 
+// restoredKeyPrefix starts the key of a listener with isRestored. No group's name has it.
+const restoredKeyPrefix = "\x00speech:"
+
 var errReplaced = errors.New("replaced by a newer call of the same account to the same group")
 
 // groupListener receives the events and frames of one group. Its functions may run concurrently.
@@ -36,25 +39,36 @@ type groupListener struct {
 	isEmergency bool
 	// bridge has the queued speech of group while the listener is attached. It is nil for renewalGroup.
 	bridge *bridge
-	// isRestored means that the listener must not replace another.
+	// isRestored means that the listener only sends queued speech, and must not replace another.
 	isRestored bool
-	// isRedirected means that group is a fallback group or an incident. The listener's entry is then that of ownGroup.
-	isRedirected bool
-	ownGroup     string
-	isMuted      bool
+	// key is that of the listener's entry. For a call it is the group in which it is without a redirection.
+	key string
+	// dialedGroup is the first value of group.
+	dialedGroup string
+	// hasEnded means that the listener has no caller, and gives way to one.
+	isMuted, hasEnded bool
 	// incident is the one that the call follows, or is about to.
 	incident string
+	// fallbackAlarmGroup is the fallback group whose alarm belongs to this call, or empty.
+	fallbackAlarmGroup string
 
 	connection *handsetConnection
 	detached   chan struct{}
 }
 
-// handsetConnection is a connected handset with its listeners, which are keyed by group.
+// isRedirected reports whether group is a fallback group or an incident that replaces key.
+func (l *groupListener) isRedirected() bool { return !l.isRestored && l.group != l.key }
+
+// handsetConnection is a connected handset with its listeners.
 type handsetConnection struct {
 	handset   *client.Handset
 	listeners map[string]*groupListener
-	// fallbackTalker is the listener whose call may press in the fallback group, or nil.
-	fallbackTalker *groupListener
+	startedAt time.Time
+	// fallbackTalker is the listener whose call has the press in a fallback group. fallbackSuccessor has an emergency
+	// that waits for the end of that press. Either may be nil.
+	fallbackTalker, fallbackSuccessor *groupListener
+	// emergencyTokens has the token of each group's latest emergency burst.
+	emergencyTokens map[string]uint64
 	// broadcastGroups are joined for all calls.
 	broadcastGroups []string
 	// refusal is why the servers refuse the handset's certificate, or nil.
@@ -85,6 +99,8 @@ type sharedHandset struct {
 	connection *handsetConnection
 	// queuedSpeech has each group's bursts that no listener has. It outlasts a connection that fails.
 	queuedSpeech map[string][]floorproxy.Burst
+	// bridges are those of the attached listeners, also of a connection that has failed.
+	bridges []*bridge
 	// credentials is the latest readable content of credentialsFile.
 	credentials *client.Credentials
 	// acknowledgedAlarms has each group's latest alarm of the closed handsets, which a later call may withdraw.
@@ -98,11 +114,13 @@ type sharedHandset struct {
 func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.connection != nil && s.connection.listeners[listener.group] != nil {
+	if listener.key, listener.dialedGroup = listener.group, listener.group; listener.isRestored {
+		listener.key, listener.hasEnded, listener.isMuted = restoredKeyPrefix+listener.group, true, true
+	}
+	for previous := s.findConflict(listener); previous != nil; previous = s.findConflict(listener) {
 		if listener.isRestored {
 			return nil, errReplaced
 		}
-		previous := s.connection.listeners[listener.group]
 		s.mutex.Unlock()
 		previous.cancel(errReplaced)
 		<-previous.detached
@@ -122,9 +140,25 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 		return nil, client.ErrTooManyGroups
 	}
 	listener.connection, listener.detached = s.connection, make(chan struct{})
-	s.connection.listeners[listener.group] = listener
+	if s.connection.listeners[listener.key] = listener; listener.bridge != nil {
+		s.bridges = append(s.bridges, listener.bridge)
+	}
 	s.connection.updateBroadcastGroups()
 	return s.connection.handset, nil
+}
+
+// findConflict returns a listener that cannot be attached together with added, or nil. It requires s.mutex.
+func (s *sharedHandset) findConflict(added *groupListener) *groupListener {
+	if s.connection == nil {
+		return nil
+	}
+	for _, other := range s.connection.listeners {
+		isRedial := !added.isRestored && other.dialedGroup == added.group
+		if other.key == added.key || isRedial || other.group == added.group && (added.isRestored || other.hasEnded) {
+			return other
+		}
+	}
+	return nil
 }
 
 // detachListener leaves the listener's group, which also releases its floor.
@@ -133,11 +167,11 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	connection := listener.connection
-	if connection.leaveGroup(listener); listener.isRedirected {
-		connection.handset.Leave(listener.ownGroup)
-		delete(connection.listeners, listener.ownGroup)
-	} else {
-		delete(connection.listeners, listener.group)
+	s.bridges = slices.DeleteFunc(s.bridges, func(attached *bridge) bool { return attached == listener.bridge })
+	delete(connection.listeners, listener.key)
+	connection.releaseFallbackPress(listener, true)
+	if connection.updateGroup(listener.group); listener.isRedirected() {
+		connection.updateGroup(listener.key)
 	}
 	connection.updateBroadcastGroups()
 	s.closeIfUnused()
@@ -217,7 +251,9 @@ func (s *sharedHandset) connectHandset() (err error) {
 	if s.connection != nil {
 		return nil
 	}
-	connection := &handsetConnection{listeners: make(map[string]*groupListener)}
+	connection := &handsetConnection{
+		listeners: make(map[string]*groupListener), emergencyTokens: map[string]uint64{}, startedAt: time.Now(),
+	}
 	config := client.Config{
 		Credentials: s.credentials,
 		Servers:     s.config.Servers,
@@ -289,6 +325,10 @@ func (s *sharedHandset) handleEvent(connection *handsetConnection, event client.
 		connection.refusal = refusal
 	case event.Type == client.EventDisconnected && event.Err != nil:
 		s.logger.Warn("a server refused the handshake", "error", event.Err)
+	case event.Type == client.EventBurstStarted && event.Priority == client.PriorityEmergency:
+		connection.emergencyTokens[event.Group] = event.Token
+	case event.Type == client.EventBurstEnded && connection.emergencyTokens[event.Group] == event.Token:
+		delete(connection.emergencyTokens, event.Group)
 	case event.Type == client.EventProfileChanged:
 		connection.updateBroadcastGroups()
 	case event.Type == client.EventAlarmChanged:
@@ -322,6 +362,7 @@ func (s *sharedHandset) closeIfUnused() {
 // stop closes the handset, which saves its alarms and bursts for the next run. The last call must have ended.
 func (s *sharedHandset) stop() {
 	s.syncSpeechFile()
+	defer s.speechFile.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isStopped = true

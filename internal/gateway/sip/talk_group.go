@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 )
 
 // beginEmergency precedes each alarm of the call, and returns the group for it.
@@ -14,43 +15,76 @@ func (b *bridge) beginEmergency() string {
 	if b.hasEmergency = true; b.isRunning {
 		b.updateRedirection()
 		b.leaveReceiveOnlyGroup()
+		b.addAlarmGroup(b.proxy.Group)
 	}
 	return b.proxy.Group
 }
 
 // continueEmergency follows each event, because the profile can arrive after the alarm. It requires b.mutex.
 func (b *bridge) continueEmergency() {
-	if b.hasEmergency && b.hasActiveAlarm() {
+	if b.hasEmergency && b.hasActiveAlarm(b.proxy.Group) {
 		b.leaveReceiveOnlyGroup()
 	}
 }
 
-func (b *bridge) hasActiveAlarm() bool {
-	return slices.ContainsFunc(b.handset.OwnAlarms(), func(own client.Alarm) bool {
-		return own.Group == b.proxy.Group && !own.IsWithdrawn && own.State != client.AlarmAcknowledged
+func (b *bridge) hasActiveAlarm(group string) bool {
+	return slices.ContainsFunc(b.alarms, func(own client.Alarm) bool {
+		return own.Group == group && floorproxy.IsAlarmActive(own)
 	})
 }
 
 // leaveReceiveOnlyGroup moves the call to a group in which its account may talk, if any. It requires b.mutex.
 func (b *bridge) leaveReceiveOnlyGroup() {
 	profile, previous := b.handset.Profile(), b.proxy.Group
-	if !profile.IsReceiveOnly(previous) || b.hasEnded || b.listener.isRedirected || !b.proxy.IsIdle() {
+	if !profile.IsReceiveOnly(previous) || b.hasEnded || b.listener.isRedirected() || !b.proxy.IsIdle() {
 		return
 	}
-	hasAlarm, group := b.hasActiveAlarm(), b.account.moveListener(b.listener, profile.ListTalkGroups())
+	b.alarms = b.handset.OwnAlarms()
+	hasAlarm, group := b.hasActiveAlarm(previous), b.account.moveListener(b.listener, sortEmergencyGroups(profile.ListTalkGroups(), b.alarms))
 	if group == "" {
 		return
 	}
 	b.account.logger.Info("an emergency moved the call from a receive-only group", "group", group, "previous", previous)
 	b.proxy.SetGroup(group)
 	b.reportHearing()
-	b.handset.alarmGroups = []string{group}
+	b.proxy.AlarmGroups = []string{group}
 	if hasAlarm { // A dispatcher listens to the group that an alarm names.
 		b.handset.Post(func(inline *client.InlineHandset) { moveAlarm(inline, previous, group) })
 		if len(listOpenAlarms(b.handset.OwnAlarms(), previous)) > 0 {
-			b.handset.alarmGroups = append(b.handset.alarmGroups, previous)
+			b.addAlarmGroup(previous)
+		}
+	} else {
+		b.announceAlarms(floorproxy.NeedsRepetition)
+	}
+}
+
+// moveEmergencySpeech queues refused for the group to which the call is about to move. It requires b.mutex.
+func (b *bridge) moveEmergencySpeech(refused floorproxy.Burst, talkGroups []string) {
+	group := sortEmergencyGroups(talkGroups, b.alarms)[0]
+	b.departedSpeech[group] = append(b.departedSpeech[group], refused)
+}
+
+// sortEmergencyGroups puts those of groups first that have an open alarm.
+func sortEmergencyGroups(groups []string, alarms []client.Alarm) []string {
+	countOpenAlarms := func(group string) int { return len(listOpenAlarms(slices.Clone(alarms), group)) }
+	slices.SortStableFunc(groups, func(a, b string) int { return countOpenAlarms(b) - countOpenAlarms(a) })
+	return groups
+}
+
+// findMovedAlarmGroup returns the group to which an open alarm has moved from group, or else group. A redial then joins
+// that alarm. It requires the mutex of the account.
+func (c *handsetConnection) findMovedAlarmGroup(group string) string {
+	profile, alarms := c.handset.Profile(), c.handset.OwnAlarms()
+	if !profile.IsReceiveOnly(group) || c.listeners[group] != nil {
+		return group
+	}
+	for _, candidate := range profile.ListTalkGroups() {
+		other := c.listeners[candidate]
+		if (other == nil || other.dialedGroup == group) && len(listOpenAlarms(slices.Clone(alarms), candidate)) > 0 {
+			return candidate
 		}
 	}
+	return group
 }
 
 func listOpenAlarms(alarms []client.Alarm, group string) []client.Alarm {
@@ -80,9 +114,11 @@ func (s *sharedHandset) moveListener(listener *groupListener, groups []string) s
 	connection := listener.connection
 	for _, group := range groups {
 		if connection.listeners[group] == nil && connection.handset.Join(group) == nil {
-			connection.handset.Leave(listener.group)
-			delete(connection.listeners, listener.group)
-			listener.group, connection.listeners[group] = group, listener
+			connection.cancelEndedListeners(group)
+			previous := listener.group
+			delete(connection.listeners, previous)
+			listener.group, listener.key, connection.listeners[group] = group, group, listener
+			connection.updateGroup(previous)
 			connection.updateBroadcastGroups()
 			return group
 		}

@@ -66,15 +66,14 @@ func TestRedialToAReceiveOnlyGroupAccumulatesNoAlarms(t *testing.T) {
 		}
 		console = connectCaller(t, network.gateway, "*9allcall")
 		require.Eventually(t, func() bool {
-			return int(network.waitForAlarm(t, testGroup, false).Sequence) == 2*dialCount
+			return int(network.waitForAlarm(t, testGroup, false).Sequence) == dialCount+1
 		}, testTimeout, client.FrameDuration)
 	}
 	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=0").StatusCode)
 	network.waitForAlarm(t, testGroup, true)
-	network.waitForAlarm(t, "allcall", true)
 	alarms, err := network.cluster.Servers()[0].Admin.ListAlarms(t.Context(), true)
 	require.NoError(t, err)
-	require.Len(t, alarms, 2)
+	require.Len(t, alarms, 1)
 }
 
 func waitUntilDetached(t *testing.T, account *sharedHandset) {

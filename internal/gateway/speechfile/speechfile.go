@@ -9,7 +9,8 @@ import (
 	"ringtalk/internal/gateway/floorproxy"
 )
 
-const speechFileVersion = 2
+// speechFileVersion 3 has added floorproxy.Burst.ReturnGroup.
+const speechFileVersion = 3
 
 // savedSpeech is the JSON content of a speech file, which is empty while nothing is queued.
 type savedSpeech struct {
@@ -45,7 +46,7 @@ func DecodeSpeech(content []byte) (map[string][]SavedBurst, error) {
 			burst := floorproxy.Burst{Frames: frames, Priority: client.PriorityEmergency}
 			saved.Bursts[group] = []SavedBurst{{burst, saved.IsVersion1Acknowledged}}
 		}
-	case speechFileVersion:
+	case 2, speechFileVersion:
 	default:
 		return nil, fmt.Errorf("version is %d, expected 1 to %d", saved.Version, speechFileVersion)
 	}

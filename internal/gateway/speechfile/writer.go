@@ -3,8 +3,11 @@ package speechfile
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
@@ -14,10 +17,14 @@ import (
 // and the file that gains it is written first.
 type Writer struct {
 	writeMutex sync.Mutex
-	// loadedPath is empty until a read has succeeded. The file is not overwritten before that.
-	loadedPath client.AlarmFile
-	content    []byte
-	// savedBacklogCount is the number of backlogs that content includes.
+	// basePath is empty until LoadSpeech has succeeded. Nothing is written before that.
+	basePath client.AlarmFile
+	// file is nil while no speech is saved. The next ReplaceSpeech moves the speech of mergedFiles to it.
+	file        *ownedFile
+	mergedFiles []*ownedFile
+	// hasForeignFile means that a slot may have speech that LoadSpeech has not taken.
+	hasForeignFile atomic.Bool
+	// savedBacklogCount is the number of backlogs that file includes.
 	savedBacklogCount int
 
 	// backlogMutex is never held during a write.
@@ -32,22 +39,12 @@ type returnedBacklog struct {
 	burst floorproxy.Burst
 }
 
-// SetLoaded enables writes to path, whose content is valid or empty.
-func (w *Writer) SetLoaded(path client.AlarmFile, content []byte) {
-	w.writeMutex.Lock()
-	defer w.writeMutex.Unlock()
-	w.loadedPath, w.content = path, content
-}
-
 // AddBacklog takes the argument of Proxy.OnBacklogReturned. It does not block.
 func (w *Writer) AddBacklog(group string, burst floorproxy.Burst) {
 	w.backlogMutex.Lock()
 	defer w.backlogMutex.Unlock()
 	w.backlogs = append(w.backlogs, returnedBacklog{group, burst})
 }
-
-// GetPath returns the path of SetLoaded. Only the goroutine that calls SetLoaded may use it.
-func (w *Writer) GetPath() client.AlarmFile { return w.loadedPath }
 
 // CountBacklogs precedes the listing of the speech for ReplaceSpeech.
 func (w *Writer) CountBacklogs() int { return len(w.listBacklogs()) }
@@ -64,12 +61,13 @@ func (w *Writer) SaveBacklogs() error {
 	w.writeMutex.Lock()
 	defer w.writeMutex.Unlock()
 	unsaved := w.listBacklogs()[w.savedBacklogCount:]
-	if len(unsaved) == 0 || w.loadedPath == "" { // An unreadable speech file must not disable the burst file too.
+	if len(unsaved) == 0 || w.basePath == "" { // An unreadable speech file must not disable the burst file too.
 		return nil
 	}
-	bursts, _ := DecodeSpeech(w.content) // content is valid or empty.
-	if bursts == nil {
-		bursts = map[string][]SavedBurst{}
+	bursts := map[string][]SavedBurst{}
+	if w.file != nil {
+		saved, _ := DecodeSpeech(w.file.content) // content is valid or empty.
+		maps.Copy(bursts, saved)
 	}
 	for _, backlog := range unsaved {
 		bursts[backlog.group] = slices.Insert(bursts[backlog.group], 0, SavedBurst{Burst: backlog.burst})
@@ -100,19 +98,35 @@ func (w *Writer) ReplaceSpeech(
 		return err
 	}
 	w.backlogMutex.Lock()
-	defer w.backlogMutex.Unlock()
 	w.backlogs, w.savedBacklogCount = slices.Delete(w.backlogs, 0, listedBacklogCount), len(unlisted)
+	w.backlogMutex.Unlock()
+	for ; len(w.mergedFiles) > 0; w.mergedFiles = w.mergedFiles[1:] {
+		if err := w.mergedFiles[0].path.Save(nil); err != nil {
+			return err
+		}
+		w.mergedFiles[0].unlock()
+	}
 	return nil
 }
 
 // writeContent requires w.writeMutex.
 func (w *Writer) writeContent(content []byte) error {
-	if bytes.Equal(content, w.content) {
+	switch {
+	case w.file == nil && len(content) == 0, w.file != nil && len(content) > 0 && bytes.Equal(content, w.file.content):
 		return nil
+	case w.basePath == "":
+		return errors.New("the file of queued speech is not loaded")
+	case w.file == nil:
+		if err := w.lockEmptySlot(); err != nil {
+			return err
+		}
 	}
-	err := w.loadedPath.Save(content)
-	if err == nil {
-		w.content = content
+	if err := w.file.path.Save(content); err != nil {
+		return err
 	}
-	return err
+	if w.file.content = content; len(content) == 0 {
+		w.file.unlock()
+		w.file = nil
+	}
+	return nil
 }

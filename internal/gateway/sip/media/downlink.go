@@ -41,6 +41,9 @@ func NewDownlink(now time.Time) *Downlink {
 // SSRC identifies the stream.
 func (d *Downlink) SSRC() uint32 { return d.header.SSRC }
 
+// ChangeSSRC starts a new stream.
+func (d *Downlink) ChangeSSRC() { d.header.SSRC = rand.Uint32() }
+
 // PlayTone replaces the following audio with tone, for the duration of tone.
 func (d *Downlink) PlayTone(tone floorproxy.Tone) { d.tone = tone.SynthesizeSamples(narrowbandRate) }
 

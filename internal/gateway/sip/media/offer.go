@@ -93,7 +93,7 @@ type Offer struct {
 	keyTag string
 }
 
-// ParseOffer selects the first usable audio stream and the first MCPTT stream of body.
+// ParseOffer selects the first usable audio stream, preferring one with a key, and the first MCPTT stream of body.
 func ParseOffer(body []byte) (*Offer, error) {
 	return parseDescription(body, nil, func([]format) []*Codec { return codecs })
 }
@@ -111,7 +111,7 @@ func parseDescription(body []byte, offered []format, rankCodecs func([]format) [
 			slices.Contains(candidate.formats, "MCPTT")
 		switch {
 		case !candidate.address.IsValid():
-		case candidate.isSupportedAudio() && offer.audio == nil:
+		case candidate.isSupportedAudio() && (offer.audio == nil || !offer.IsEncrypted() && candidate.hasKey()):
 			formats := listFormats(candidate, offered)
 			offer.selectAudio(candidate, formats, rankCodecs(formats))
 		case isFloor && offer.floor == nil:

@@ -21,7 +21,7 @@ func buildSecureDescription(protocol string, cryptoValues ...string) []byte {
 func TestAnswerHasItsOwnKeyForTheFirstSupportedSuite(t *testing.T) {
 	unsupported := []string{
 		"1 F8_128_HMAC_SHA1_80 " + testKey, "2 " + offeredSuite + " " + testKey + " UNENCRYPTED_SRTP",
-		"3 " + offeredSuite + " " + testKey + "|2^20|1:4", "4 " + offeredSuite + " inline:AAAA",
+		"3 " + offeredSuite + " " + testKey + "|2^20|256:1", "4 " + offeredSuite + " inline:AAAA",
 	}
 	_, err := ParseOffer(buildSecureDescription(secureProtocol, unsupported...))
 	require.Error(t, err)
@@ -61,5 +61,26 @@ func TestAnswerToTheGatewaysKey(t *testing.T) {
 		} else {
 			assert.Zero(t, answer.GatewayKey)
 		}
+	}
+}
+
+func TestEachFormOfASecureOfferIsAnswered(t *testing.T) {
+	crypto, secondKey := "1 "+offeredSuite+" "+testKey, strings.ReplaceAll(testKey, "A", "B")
+	for name, body := range map[string][]byte{
+		"MKI":                buildSecureDescription(secureProtocol, crypto+"|2^20|258:4"),
+		"two keys":           buildSecureDescription(secureProtocol, crypto+"|1:1;"+secondKey+"|2:1"),
+		"plain RTCP":         buildSecureDescription(secureProtocol, crypto+" UNENCRYPTED_SRTCP"),
+		"optional parameter": buildSecureDescription(secureProtocol, crypto+" -VENDOR=1 WSH=64"),
+		"feedback":           buildSecureDescription(secureProtocol+"F", crypto),
+		"plain stream first": append(buildSecureDescription(plainProtocol), buildSecureDescription(secureProtocol, crypto)...),
+	} {
+		offer, err := ParseOffer(body)
+		require.NoError(t, err, name)
+		require.True(t, offer.IsEncrypted(), name)
+		assert.Equal(t, name == "plain RTCP", strings.Contains(string(offer.BuildAnswer(testOrigin)), "UNENCRYPTED_SRTCP"), name)
+		packet := []byte{0x80, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 7, 'a'}
+		encrypted, err := offer.CallerKey.NewContext().EncryptRTP(nil, packet, nil)
+		require.NoError(t, err, name)
+		assert.Equal(t, name == "MKI", strings.HasPrefix(string(encrypted[len(packet):]), "\x00\x00\x01\x02"), name)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/emiago/sipgo/sip"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -41,6 +42,9 @@ type flow struct {
 
 // Agent serves SIP on one port, over UDP and TCP, and optionally on another over TLS. It is safe for concurrent use.
 type Agent struct {
+	logger *slog.Logger
+	// handshakeLog limits the log records that unauthenticated peers can cause.
+	handshakeLog rate.Sometimes
 	// Resolver finds the addresses of routes and contacts. It may be replaced before Serve.
 	Resolver  Resolver
 	advertise netip.AddrPort
@@ -65,6 +69,7 @@ type Agent struct {
 // Listen binds address. advertise is the IP address at which peers reach it.
 func Listen(address netip.AddrPort, advertise netip.Addr, logger *slog.Logger) (a *Agent, err error) {
 	a = &Agent{
+		logger:   logger,
 		Resolver: net.DefaultResolver, tagKey: []byte(rand.Text()), connections: map[netip.AddrPort]*connection{},
 		transactions: map[transactionID]*Request{}, responses: map[string]chan<- int{},
 	}

@@ -131,6 +131,9 @@ func (a *Agent) findConnection(destination flow, mayConnect bool) *connection {
 func (a *Agent) runConnection(open *connection, socket net.Conn, remote netip.AddrPort) {
 	defer open.close()
 	context.AfterFunc(open.ctx, func() { socket.Close() })
+	if !a.completeHandshake(socket, remote) {
+		return
+	}
 	go func() {
 		defer open.close()
 		for {

@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/emiago/sipgo/sip"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/speechfile"
-	"ringtalk/internal/testing/knownissue"
 )
 
 // This is TestCallerReturnsWithItsSpeechFromAFallbackGroupWithoutAMajority with a restart of the gateway.
@@ -54,5 +52,6 @@ func TestRestoredSpeechReturnsFromAFallbackGroupWithoutAMajority(t *testing.T) {
 	}
 	require.True(t, isSent || isQueuedInFallback(), "the speech is lost")
 	require.NoError(t, servers[3].Resume()) // A paused server delays the end of the test.
-	knownissue.ExpectFailure(t, "fallback-5", func(t knownissue.T) { assert.True(t, isSent) })
+	require.True(t, isSent)
+	requireStored(t, network, frames)
 }

@@ -1,0 +1,136 @@
+package sip
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/emiago/sipgo/sip"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/server/admin"
+)
+
+func (c *caller) waitForToneLength(tone floorproxy.Tone) {
+	c.t.Helper()
+	for count := 0; c.countTonePackets() != countPackets(tone); count++ {
+		require.Less(c.t, count, 20, "no tone has the length of %v", tone)
+	}
+}
+
+func (n *network) setPaused(t *testing.T, servers []*localcluster.Server, isPaused bool) {
+	for _, server := range servers {
+		if isPaused {
+			require.NoError(t, server.Pause())
+		} else {
+			require.NoError(t, server.Resume())
+		}
+	}
+}
+
+func TestEmergencyIsRaisedFollowedAndWithdrawnInEachState(t *testing.T) {
+	// Each function raises the alarm, and returns with all servers running. group is that of the alarm, and talkGroup that
+	// of the caller's further speech.
+	for name, raiseAlarm := range map[string]func(*testing.T, *network) (console *caller, group, talkGroup string){
+		"starting": func(t *testing.T, n *network) (*caller, string, string) {
+			n.setPaused(t, n.cluster.Servers(), true)
+			console := connectCaller(t, n.gateway, "*9north")
+			console.waitForToneLength(floorproxy.AlarmTones[client.AlarmNotSent])
+			n.setPaused(t, n.cluster.Servers(), false)
+			return console, testGroup, testGroup
+		},
+		"offline": func(t *testing.T, n *network) (*caller, string, string) {
+			console := connectCaller(t, n.gateway, testGroup)
+			n.setPaused(t, n.cluster.Servers(), true)
+			console.requestEmergency()
+			console.waitForFloorMessage(mcptt.FloorDeny)
+			n.setPaused(t, n.cluster.Servers(), false)
+			return console, testGroup, testGroup
+		},
+		"in fallback": func(t *testing.T, n *network) (*caller, string, string) {
+			console := connectCaller(t, n.gateway, testGroup)
+			group := n.pauseOtherSites(t)
+			console.waitForToneLength(floorproxy.ToneFallback)
+			console.requestEmergency()
+			console.waitForFloorMessage(mcptt.FloorGranted)
+			console.sendFloorMessage(mcptt.FloorRelease)
+			console.waitForToneLength(floorproxy.AlarmTones[client.AlarmStored])
+			n.setPaused(t, n.cluster.Servers()[1:], false)
+			return console, group, ""
+		},
+		"redial after fallback": func(t *testing.T, n *network) (*caller, string, string) {
+			console := connectCaller(t, n.gateway, testGroup)
+			group := n.pauseOtherSites(t)
+			console.waitForToneLength(floorproxy.ToneFallback)
+			console.sendRequest(sip.INFO, "Signal=9")
+			console.sendRequest(sip.BYE, "")
+			n.setPaused(t, n.cluster.Servers()[1:], false)
+			return connectCaller(t, n.gateway, testGroup), group, ""
+		},
+		"in an incident": func(t *testing.T, n *network) (*caller, string, string) {
+			console := connectCaller(t, n.gateway, testGroup)
+			n.openIncident(t)
+			console.sendRequest(sip.BYE, "")
+			return connectCaller(t, n.gateway, "*9north"), testGroup, testGroup
+		},
+		"receive-only": func(t *testing.T, n *network) (*caller, string, string) {
+			change := directory.GroupChange{Name: "allcall", Members: []directory.MemberSpec{{Name: testUser, ReceiveOnly: true}}}
+			require.NoError(t, n.cluster.Servers()[0].Admin.ChangeGroup(t.Context(), change))
+			return connectCaller(t, n.gateway, "*9allcall"), testGroup, testGroup
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startNetwork(t, followIncidents)
+			console, group, talkGroup := raiseAlarm(t, network)
+			raised := network.waitForAlarm(t, group, false)
+			if !wire.GroupID(group).IsFallbackGroup() {
+				console.waitForToneLength(floorproxy.AlarmTones[client.AlarmStored])
+				console.requestFloorUntilGranted()
+				frames := createFrames("emergency", 10)
+				console.sendFrames(frames)
+				console.sendFloorMessage(mcptt.FloorRelease)
+				requireStoredInGroup(t, network, talkGroup, frames[:5])
+			}
+			reference := admin.AlarmReference{Handset: testUser, ID: raised.ID, Sequence: raised.Sequence}
+			require.Eventually(t, func() bool {
+				_, err := network.cluster.Servers()[0].Admin.AcknowledgeAlarm(t.Context(), reference)
+				return err == nil
+			}, testTimeout, client.FrameDuration)
+			console.waitForToneLength(floorproxy.AlarmTones[client.AlarmAcknowledged])
+			require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=0").StatusCode)
+			network.waitForAlarm(t, group, true)
+		})
+	}
+}
+
+// requestFloorUntilGranted repeats a request that is denied, as it is during the elections after an outage.
+func (c *caller) requestFloorUntilGranted() {
+	c.t.Helper()
+	c.sendFloorMessage(mcptt.FloorRequest)
+	receiveMatch(c.t, c.control.datagrams, func(datagram []byte) bool {
+		messages, err := mcptt.ParseMessages(datagram)
+		if require.NoError(c.t, err); messages[0].Type == mcptt.FloorDeny {
+			c.sendFloorMessage(mcptt.FloorRequest)
+		}
+		return messages[0].Type == mcptt.FloorGranted
+	})
+}
+
+func TestEmergencySpeechThatAReceiveOnlyGroupRefusesIsSentInAnother(t *testing.T) {
+	network := startNetworkWithAllCall(t)
+	frames := createFrames("emergency", 20)
+	connectCaller(t, network.gateway, "*9south") // Its alarm keeps the handset connected.
+	account := network.gateway.handsets[testUser]
+	require.NoError(t, account.useHandset(func(handset *client.Handset) error {
+		alarms := handset.OwnAlarms()
+		burst := floorproxy.Burst{Frames: slices.Clone(frames), Priority: client.PriorityEmergency, AlarmID: alarms[0].ID}
+		account.queuedSpeech["allcall"] = []floorproxy.Burst{burst}
+		return nil
+	}))
+	requireStored(t, network, frames)
+}
