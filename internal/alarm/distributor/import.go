@@ -31,11 +31,16 @@ func (s *Service) encodeImport(info alarm.Info) (*wire.AlarmRecord, error) {
 	err := cmp.Or(identity.ValidateName(info.Handset), alarm.Validate(info.EncodeReport()))
 	record, handling := alarm.ExtractReport(info.Handset, info.EncodeReport()), &wire.AlarmRecord{}
 	record.Press.ReceivedAtMs = encodeTime(info.ReceivedAt)
+	if info.State == alarm.StateShown {
+		handling.ShownSequence = info.Sequence
+	}
 	if info.IsAcknowledged() && len(s.FindRecord(alarm.GetKey(record)).GetAcknowledgements()) == 0 {
 		err = cmp.Or(err, identity.ValidateName(info.AcknowledgedBy))
+		// The backup has only valid acknowledgements, so no restriction from before this one applies to it.
+		timeMillis := encodeTime(info.AcknowledgedAt)
 		handling.Acknowledgements = []*wire.AlarmAcknowledgement{{
 			Dispatcher: info.AcknowledgedBy, Sequence: info.Sequence, NeedsResolution: info.NeedsResolution,
-			TimeMs: encodeTime(info.AcknowledgedAt),
+			TimeMs: timeMillis, IssuedAtMs: timeMillis, AccessVersion: uint64(timeMillis) * 1000,
 		}}
 	}
 	for _, note := range info.Notes {
