@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -76,15 +77,17 @@ func TestNewHolderOfANameHasNoAccessToTheCallsOfTheDeletedOne(t *testing.T) {
 	assert.Contains(t, s.runCommand(0, "recording list"+asDana), group, "a new device keeps the handset's calls")
 
 	s.runCommand(0, "handset delete dana")
+	s.storeBursts(group)                // The call is still open.
+	time.Sleep(1100 * time.Millisecond) // A certificate's date has whole seconds.
 	enrollDana("handset add dana --role dispatcher")
 	assert.NotContains(t, s.runCommand(0, "recording list"+asDana), group)
 	storeCall()
-	assert.Len(t, runForJSON[query.Page](s, "recording list --group "+group).Recordings, 2)
+	assert.Len(t, runForJSON[query.Page](s, "recording list --group "+group).Recordings, 3)
 	visible := runForJSON[query.Page](s, "recording list --group "+group+asDana).Recordings
 	require.Len(t, visible, 1)
-	assert.Equal(t, uint64(2), visible[0].Token)
-	s.runCommand(0, "recording heard "+group+" 2"+asDana)
-	for _, command := range []string{"heard " + group + " 1", "heard " + group + " 1 alice", "get " + group + " 1"} {
+	assert.Equal(t, uint64(3), visible[0].Token)
+	s.runCommand(0, "recording heard "+group+" 3"+asDana)
+	for _, command := range []string{"heard " + group + " 1", "heard " + group + " 1 alice", "get " + group + " 1", "get " + group + " 2"} {
 		assert.Contains(t, s.runCommand(2, "recording "+command+asDana), "earlier handset")
 	}
 }

@@ -155,8 +155,9 @@ func (s *server) planShareFile(ctx context.Context) (planned *identity.ShareFile
 	return planned
 }
 
-// installKeys passes the loaded keys to the node, and returns the CA key if the node can obtain it.
-func (s *server) installKeys(ctx context.Context) (authority *identity.Authority) {
+// installKeys passes the loaded keys to the node, and returns the CA key if the node can obtain it. It also returns the
+// ring time, because no revocation would cover a certificate that a wrong clock has dated in the future.
+func (s *server) installKeys(ctx context.Context) (authority *identity.Authority, ringTime time.Time) {
 	fetched := make(chan *identity.Authority, 1)
 	isReplaced := false
 	err := s.port.Call(func() {
@@ -165,11 +166,12 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 			s.node.Endpoint.SetCredentials(s.keys.credentials)
 			s.node.Endpoint.CloseUntrustedSessions()
 		}
+		ringTime = s.node.Overlay.GetRingTime()
 		s.node.Authority.SetAuthority(s.keys.authority, s.keys.share)
 		s.node.Authority.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })
 	})
 	if err != nil {
-		return nil
+		return nil, time.Time{}
 	}
 	if isReplaced {
 		s.replaceAdminHandler()
@@ -179,7 +181,7 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 	case authority = <-fetched:
 	case <-ctx.Done():
 	}
-	return authority
+	return authority, ringTime
 }
 
 // maintainKeys applies renewed and replaced keys without interrupting a session.
@@ -192,8 +194,8 @@ func (s *server) maintainKeys(ctx context.Context) {
 		case <-ticks:
 		}
 		err := errors.Join(s.keys.reloadCredentials(time.Now()), s.keys.reloadTLSCertificate())
-		authority := s.installKeys(ctx)
-		err = errors.Join(err, s.keys.renewIfDue(authority, time.Now()), s.keys.saveShare(s.planShareFile(ctx)))
+		authority, ringTime := s.installKeys(ctx)
+		err = errors.Join(err, s.keys.renewIfDue(authority, ringTime), s.keys.saveShare(s.planShareFile(ctx)))
 		if err != nil && err.Error() != loggedError {
 			s.logger.Error("cannot update the keys; the previous ones stay in use", "error", err)
 		}

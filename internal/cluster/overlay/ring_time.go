@@ -34,6 +34,7 @@ type peerClocks struct {
 	// earlierCorrections has those of earlier runs. onClockStep may be nil.
 	earlierCorrections []ClockCorrection
 	onClockStep        func()
+	expiryClock        expiryClock
 }
 
 // ClockCorrection says that GetRingTime has stepped forward by StepMs since it showed the Unix milliseconds from FirstMs to LastMs.
@@ -184,4 +185,5 @@ func (o *Overlay) observePeerClock(session *transport.Session, ping *wire.Overla
 	}
 	o.clockSamples[session.Peer().ID] = clockSample{offset, o.env.Scheduler.Now()}
 	o.GetRingTime() // An idle server must also update clockPeriods.
+	o.startExpiryClock()
 }

@@ -93,7 +93,7 @@ func (a *arbiter) advanceInquiry() {
 		a.nextHoldAt, *inquiry = min(a.nextHoldAt, inquiry.endsAt), endInquiry{token: inquiry.token}
 		a.notice.nextSend = min(a.notice.nextSend, a.getEarliestHold())
 		s.stats.ConfirmedEnds++
-	case len(state.Queue) > 0:
+	case len(state.GetQueue()) > 0:
 		query := &wire.EndQuery{Group: a.group.Bytes(), Token: inquiry.token, Controller: s.ring.SelfID().Bytes()}
 		for _, server := range inquiry.sealedServers {
 			s.ring.SendProto(server, wire.KindEndQuery, query)

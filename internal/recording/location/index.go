@@ -16,7 +16,8 @@ import (
 // formatVersion is the version of the index's commands and snapshots.
 const formatVersion = 1
 
-// index is the replica.StateMachine of one range. Intervals only grow, so commands may be repeated or reordered.
+// index is the replica.StateMachine of one range. Intervals only grow until a private call expires, so
+// commands may be repeated or reordered.
 type index struct {
 	groups  map[wire.ID]*wire.GroupLocation
 	onClose func()

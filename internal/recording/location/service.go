@@ -127,7 +127,8 @@ func (s *Service) AddRecord(group wire.ID, token uint64) {
 	if group.IsCall() {
 		p.callRecordedAt[group] = s.ring.GetRingTime().UnixMilli()
 	}
-	if p.intervals[group].Contains(token) {
+	// The range may have removed the entry of a call that expired before this burst.
+	if p.intervals[group].Contains(token) && (!group.IsCall() || token == 0) {
 		return
 	}
 	interval := cmp.Or(p.intervals[group], &wire.StoreInterval{Server: s.ring.SelfID().Bytes()})

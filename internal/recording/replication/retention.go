@@ -35,9 +35,7 @@ const (
 
 // expiry extends the records whose retention was raised, and deletes those whose retention has ended.
 type expiry struct {
-	// startedAt and startedAtMillis are the start of the server on the monotonic and the wall clock.
-	startedAt       clock.Time
-	startedAtMillis int64
+	startedAt clock.Time
 	// timer starts the next pass. It is not armed during a pass.
 	timer *clock.Timer
 	// removedBefore is the Unix time of the hour before which the passes have removed every expired record.
@@ -80,7 +78,7 @@ type retentionPass struct {
 
 func (s *Store) initializeExpiry() {
 	s.expiry = expiry{
-		startedAt: s.getTime(), startedAtMillis: s.getWallMillis(), unconfirmedRaises: map[string]*clock.Timer{},
+		startedAt: s.getTime(), unconfirmedRaises: map[string]*clock.Timer{},
 	}
 	s.expiry.unwrittenRaises, s.expiry.unreadGroups = map[wire.ID][]unwrittenRaise{}, map[wire.ID]int64{}
 	s.expiry.timer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.runExpiryPass)
@@ -174,8 +172,7 @@ func (s *Store) readUnexpired(group wire.ID, read func(result *wire.ArchiveResul
 // overlay's. It removes the records of the hours that have ended, and then their segments.
 func (s *Store) runExpiryPass() {
 	e := &s.expiry
-	// A wall clock that has jumped ahead must not delete anything.
-	now := min(s.getWallMillis(), e.startedAtMillis+s.env.Scheduler.Since(e.startedAt).Milliseconds())
+	now := s.Overlay.GetExpiryTime().UnixMilli()
 	hour, raisedAt := archive.TruncateToHour(now), e.defaultRaisedAt
 	var selection archive.Selection
 	verifiedUntil := s.getWallMillis() + expiryLookahead.Milliseconds()

@@ -67,11 +67,16 @@ func (r *request) selectVisible(entries []query.Entry, done func([]query.Entry, 
 		done(entries, nil)
 		return
 	}
-	r.handler.config.Directory.FetchDeletionTime(r.caller.Name, earliestStart, func(deletedAt time.Time, err error) {
+	// The peer of a deleted handset can talk in their call for up to CallExpiryMargin.
+	since := earliestStart.Add(-directoryservice.CallExpiryMargin)
+	r.handler.config.Directory.FetchDeletionTime(r.caller.Name, since, func(deletedAt time.Time, err error) {
+		isOfPredecessor := func(entry query.Entry) bool {
+			return isCallBefore(deletedAt.Add(directoryservice.CallExpiryMargin))(entry) && isCallBefore(r.caller.IssuedAt)(entry)
+		}
 		if err != nil {
 			done(nil, err)
 		} else {
-			done(slices.DeleteFunc(entries, isCallBefore(deletedAt)), nil)
+			done(slices.DeleteFunc(entries, isOfPredecessor), nil)
 		}
 	})
 }

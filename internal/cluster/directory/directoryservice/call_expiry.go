@@ -12,64 +12,66 @@ import (
 
 const (
 	callExpiryInterval = time.Minute
-	// callExpiryMargin covers wire.CallPressWindow, a queued press, its burst and the members' last reports.
-	callExpiryMargin = 10 * time.Minute
+	// CallExpiryMargin covers wire.CallPressWindow, a queued press, its burst and the members' last reports.
+	CallExpiryMargin = 10 * time.Minute
 )
 
 // CallExpiryObserver removes what its layer has of the calls for which isExpired is true. Every replica of the range
 // runs it in the same log entry, so it may change replicated state.
 type CallExpiryObserver func(rangeID wire.RangeID, isExpired func(wire.ID) bool)
 
-// callExpiry makes the leader of each range remove the calls whose recordings have expired.
-type callExpiry struct {
-	observers []CallExpiryObserver
-	// startedAt and startedAtMillis are the start of the server on the monotonic and the wall clock.
-	startedAt       clock.Time
-	startedAtMillis int64
-}
-
 // OnCallExpiry must be called before the host starts.
 func (s *Service) OnCallExpiry(observer CallExpiryObserver) {
-	s.callExpiry.observers = append(s.callExpiry.observers, observer)
-}
-
-func (s *Service) startCallExpiry() {
-	s.callExpiry.startedAt, s.callExpiry.startedAtMillis = s.Env.Scheduler.Now(), s.Env.WallClock().UnixMilli()
-	s.Env.Scheduler.AfterFunc(callExpiryInterval, s.expireCalls)
+	s.callExpiryObservers = append(s.callExpiryObservers, observer)
 }
 
 // GetCallCutoff returns the Unix time in milliseconds before which the last request of an expired call lies.
 func (s *Service) GetCallCutoff() int64 {
-	// A wall clock that has jumped ahead must not remove anything.
-	now := min(s.Overlay.GetRingTime().UnixMilli(),
-		s.callExpiry.startedAtMillis+s.Env.Scheduler.Since(s.callExpiry.startedAt).Milliseconds())
-	lifetime := s.ResolveRetention(directory.RetentionDefault) + callExpiryMargin
+	now := s.Overlay.GetExpiryTime().UnixMilli()
+	lifetime := s.ResolveRetention(directory.RetentionDefault) + CallExpiryMargin
 	for _, former := range s.GetDefaultRetention().GetFormer() {
-		if longer := time.Duration(former.RetentionS)*time.Second + callExpiryMargin; now < former.EndedAtMs+longer.Milliseconds() {
+		if longer := time.Duration(former.RetentionS)*time.Second + CallExpiryMargin; now < former.EndedAtMs+longer.Milliseconds() {
 			lifetime = max(lifetime, longer)
 		}
 	}
 	return now - lifetime.Milliseconds()
 }
 
+// expireCalls makes the leader of each range remove the calls whose recordings have expired. It reads the retention
+// first, because this server may have missed a raise.
 func (s *Service) expireCalls() {
 	s.Env.Scheduler.AfterFunc(callExpiryInterval, s.expireCalls)
-	now, cutoff := s.Env.Scheduler.Now(), s.GetCallCutoff()
+	now := s.Env.Scheduler.Now()
 	maps.DeleteFunc(s.calls.budgetFullAt, func(_ wire.ID, fullAt clock.Time) bool { return fullAt <= now })
-	for _, rangeID := range slices.Sorted(maps.Keys(s.Shards)) {
-		local := s.Shards[rangeID]
-		if local.Replica.IsLeader() && local.HasCallsBefore(cutoff) {
+	if len(s.listRangesWithCallsBefore(s.GetCallCutoff())) == 0 {
+		return
+	}
+	s.FetchDefaultRetention(func(_ directory.Retention, err error) {
+		if err != nil { // The next pass repeats whatever fails.
+			return
+		}
+		cutoff := s.GetCallCutoff()
+		for _, rangeID := range s.listRangesWithCallsBefore(cutoff) {
 			change := wrapCallChange(&wire.CallChange{Change: &wire.CallChange_ExpiredBeforeMs{ExpiredBeforeMs: cutoff}})
-			// The next pass repeats a command that fails.
 			s.StoreCommand(rangeID, &wire.DirectoryCommand{Changes: []*wire.DirectoryChange{change}},
 				func(*wire.DirectoryResult, error) {})
 		}
-	}
+	})
+}
+
+// listRangesWithCallsBefore returns the ranges that this server leads. A restore or a forced recovery, whose Unix time is
+// the range's generation, may have lost a later request for any call, so it counts as one.
+func (s *Service) listRangesWithCallsBefore(cutoffMillis int64) []wire.RangeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Shards)), func(rangeID wire.RangeID) bool {
+		local := s.Shards[rangeID]
+		return !local.Replica.IsLeader() || int64(local.Replica.Generation()) >= cutoffMillis/1000 ||
+			!local.HasCallsBefore(cutoffMillis)
+	})
 }
 
 // notifyCallExpiry also names the calls that an earlier expiry, or a loss, has removed from the directory.
 func (s *stateMachine) notifyCallExpiry() {
-	for _, observer := range s.service.callExpiry.observers {
+	for _, observer := range s.service.callExpiryObservers {
 		observer(s.Replica.ID(), func(id wire.ID) bool { return id.IsCall() && len(s.ListIncarnations(id)) == 0 })
 	}
 }

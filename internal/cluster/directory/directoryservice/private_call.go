@@ -66,7 +66,7 @@ func (s *Service) serveCalls() {
 	}
 	transport.HandleProto(s.Endpoint, wire.KindCallRequest, transport.FromHandsets, s.handleCallRequest)
 	s.serveCallNotices()
-	s.startCallExpiry()
+	s.Env.Scheduler.AfterFunc(callExpiryInterval, s.expireCalls)
 }
 
 // SetOverloadCheck sets the condition under which this server refuses the calls of crews.
@@ -189,7 +189,12 @@ func wrapCallChange(change *wire.CallChange) *wire.DirectoryChange {
 // wire.CallPressWindow. So no conversation outlasts the policy, and the last recording of a call has a known age.
 func (s *Service) IsClosedCall(group wire.ID) bool {
 	local := s.Shards[s.FindRange(group)]
-	return local != nil && local.Calls[group] != nil && s.Env.Scheduler.Since(local.Calls[group].AppliedAt) > wire.CallPressWindow
+	if local == nil || local.Calls[group] == nil {
+		return false
+	}
+	// Both are lower bounds: a restart or a snapshot renews AppliedAt, and a wall clock can go back.
+	call := local.Calls[group]
+	return max(s.Env.Scheduler.Since(call.AppliedAt), s.Overlay.MeasureLeastAge(call.GetOpeningTime())) > wire.CallPressWindow
 }
 
 // SetCallPolicy needs a majority of range 0.

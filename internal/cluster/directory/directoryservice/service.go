@@ -33,14 +33,14 @@ type Service struct {
 
 // serverState is shared by a Service and the results of its WithOrigin.
 type serverState struct {
-	groupObservers  []func(groupID wire.ID)
-	submitObservers []func(directory.GroupChange)
-	auditReader     func(audit.Filter, func(audit.Page, error))
-	writeAudit      func(*wire.AuditRecord, func(error))
-	auditObservers  []func(*wire.AuditRecord)
-	outboxSender    *shard.OutboxSender
-	calls           callRequests
-	callExpiry      callExpiry
+	groupObservers      []func(groupID wire.ID)
+	submitObservers     []func(directory.GroupChange)
+	auditReader         func(audit.Filter, func(audit.Page, error))
+	writeAudit          func(*wire.AuditRecord, func(error))
+	auditObservers      []func(*wire.AuditRecord)
+	outboxSender        *shard.OutboxSender
+	calls               callRequests
+	callExpiryObservers []CallExpiryObserver
 }
 
 // Stats is a snapshot of a Service's gauges.

@@ -88,10 +88,11 @@ func (l *List) OnRevocationChange(observer func()) {
 // earliest valid issue date to done. After an error, the revocation is only in the copies of the reachable
 // servers, which enforce it and keep it until the list can store it.
 func (l *List) RevokeServer(name string, done func(validFrom time.Time, err error)) {
-	now, previous := l.Env.WallClock(), l.findRevocation(identity.Identity{Kind: identity.KindServer, Name: name})
+	now, previous := l.Overlay.GetRingTime(), l.findRevocation(identity.Identity{Kind: identity.KindServer, Name: name})
+	member, _ := l.Overlay.GetMember(wire.ServerID(name)) // A wrong clock may have dated its certificate later.
 	revocation := &wire.Revocation{
 		Handset: serverEntryPrefix + name, Version: max(previous.GetVersion()+1, uint64(now.UnixMicro())),
-		MinIssuedAtS: max(previous.GetMinIssuedAtS(), now.Unix()) + 1, RevokedAtMs: now.UnixMilli(),
+		MinIssuedAtS: max(previous.GetMinIssuedAtS(), now.Unix(), member.CertificateIssuedAtS) + 1, RevokedAtMs: now.UnixMilli(),
 	}
 	entries := []*wire.Revocation{revocation}
 	l.announceRevocations(entries)

@@ -3,6 +3,7 @@ package state
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,6 +32,9 @@ type Call struct {
 	// AppliedAt is not replicated. It is when this replica applied the latest request for the call, or its snapshot.
 	AppliedAt clock.Time
 }
+
+// GetOpeningTime returns the stored time of the latest request for the call.
+func (c *Call) GetOpeningTime() time.Time { return time.UnixMilli(c.record.OpenedAtMs) }
 
 // FindGroup returns an open group or a call, or nil.
 func (s *State) FindGroup(id wire.ID) *Group {
