@@ -180,7 +180,7 @@ func (s *Store) runExpiryPass() {
 	if selection.ToMs = verifiedUntil; isExhaustive {
 		selection.ToMs = math.MaxInt64
 	} else if e.removedBefore == hour {
-		selection.FromMs = min(now, e.getVerifiedUntil(wire.ID{})) - expiryLookahead.Milliseconds()
+		selection.FromMs = max(min(now, e.getVerifiedUntil(wire.ID{}))-expiryLookahead.Milliseconds(), 0)
 	}
 	failedRaiseCount := e.failedRaiseCount
 	s.applyRetention(selection, hour, func(unread []wire.ID, isComplete bool) {
