@@ -109,7 +109,10 @@ func (h *Handset) ListVoiceMessages() (messages []VoiceMessage) {
 // VoiceMessageTerms describes a voice message that the user of a gateway keeps.
 type VoiceMessageTerms struct {
 	Group string
-	// ID is random, and the same in each request for the message.
+	// IncidentOpenedAt is Membership.OpenedAt of Group at the capture, or zero. A later incident of that name then refuses
+	// the message, as does any group that was created after the capture.
+	IncidentOpenedAt time.Time
+	// ID is random, and the same in each request for the message. After ReasonUploadRefused, a new one gets a new ticket.
 	ID         uint64
 	Priority   Priority
 	FrameCount int
@@ -134,7 +137,8 @@ func (h *Handset) FetchVoiceMessageTicket(ctx context.Context, terms VoiceMessag
 	return awaitResult(ctx, h, func(done func(VoiceMessageTicket, error)) func() {
 		converted := recordingclient.MessageTerms{
 			Group: terms.Group, ID: terms.ID, Priority: uint32(terms.Priority), FrameCount: terms.FrameCount,
-			CapturedAt: h.inline.scheduler.Now().Add(-terms.Age), PrecedesEmergency: terms.PrecedesEmergency,
+			GroupVersion: uint64(max(terms.IncidentOpenedAt.UnixMicro(), 0)),
+			CapturedAt:   h.inline.scheduler.Now().Add(-terms.Age), PrecedesEmergency: terms.PrecedesEmergency,
 		}
 		getTerms := func() recordingclient.MessageTerms { return converted }
 		return h.inline.core.Recordings().RequestMessageTicket(getTerms, func(answer recordingclient.MessageTicket) {

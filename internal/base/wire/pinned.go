@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
 	"strings"
 )
 
@@ -24,6 +25,12 @@ func FormatFallbackGroup(site string) string { return siteFallbackPrefix + site 
 
 // FormatServerFallbackGroup returns the name of the fallback group in which only the named server grants the floor.
 func FormatServerFallbackGroup(server string) string { return serverFallbackPrefix + server }
+
+// FormatReplacementFallbackGroup is FormatServerFallbackGroup for a server whose certificates before the Unix time
+// validFromSeconds are revoked. An earlier holder of the name may still grant in its own group.
+func FormatReplacementFallbackGroup(server string, validFromSeconds int64) string {
+	return fmt.Sprintf("%s@%d", FormatServerFallbackGroup(server), validFromSeconds)
+}
 
 // ParseFallbackGroup returns the site or the server in a fallback group's name.
 func ParseFallbackGroup(name string) (owner string, isFallback bool) {

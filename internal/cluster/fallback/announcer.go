@@ -97,11 +97,11 @@ func (a *announcer) findOfferedGroup() string {
 	return ""
 }
 
-// isMissingVoter reports whether this server is a voter of a site's range, but has lost its replica or cannot recover it.
+// isMissingVoter reports whether this server is a voter of a range, but has lost its replica or cannot use it.
 func (a *announcer) isMissingVoter(rangeID wire.RangeID) bool {
 	local := a.host.GetRange(rangeID)
-	return !rangeID.IsPinnedToServer() && (local == nil || local.IsAwaitingPeers()) &&
-		slices.Contains(a.ring.LocateRange(rangeID).ListVoters(), a.ring.SelfID())
+	isUnusable := local == nil || !rangeID.IsPinnedToServer() && local.IsAwaitingPeers() || a.host.IsRangeStalled(rangeID)
+	return isUnusable && slices.Contains(a.ring.LocateRange(rangeID).ListVoters(), a.ring.SelfID())
 }
 
 // reachesMajority also counts the voters of an unreachable site that this server does not watch as down.

@@ -85,6 +85,8 @@ type Overlay struct {
 	digest      digest
 
 	pinnedDescriptors map[wire.RangeID]*RangeDescriptor
+	// getMinIssuedAt may be nil.
+	getMinIssuedAt func(server string) (unixSeconds int64)
 }
 
 // New returns an overlay that starts to join at the next Advance of the scheduler.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxPinnedRangeCount bounds the descriptors of pinned ranges, of which each site and server has at most one.
+	// maxPinnedRangeCount bounds the descriptors of pinned ranges, except those of the present servers.
 	maxPinnedRangeCount = 1024
 	// minSiteVoterCount keeps the range of a site off a sole voter, whose old disk no peer would detect.
 	minSiteVoterCount = 2
@@ -31,7 +31,7 @@ func (o *Overlay) ListFallbackGroups(site string) []string {
 	groups := []string{wire.FormatFallbackGroup(site)}
 	for _, entry := range o.ring {
 		if entry.Site == site && !entry.State.IsLeaving() {
-			groups = append(groups, wire.FormatServerFallbackGroup(entry.Name))
+			groups = append(groups, o.GetServerFallbackGroup(entry.Name))
 		}
 	}
 	return slices.DeleteFunc(groups, func(group string) bool { return !o.HasPinnedRange(group) })
@@ -43,20 +43,73 @@ func (o *Overlay) SelectFallbackGroup(site string) string {
 		return entry.Site != site || entry.State.IsLeaving()
 	})
 	if len(servers) == 1 {
-		return wire.FormatServerFallbackGroup(servers[0].Name)
+		return o.GetServerFallbackGroup(servers[0].Name)
 	}
 	return wire.FormatFallbackGroup(site)
 }
 
-// NeedsOwnFallbackGroup reports whether this server's site has had a fallback group, and has no other server for one.
+// SetRevocationSource sets the source of the earliest valid issue date of a server's certificates, which is zero unless
+// the server was ever revoked.
+func (o *Overlay) SetRevocationSource(getMinIssuedAt func(server string) (unixSeconds int64)) {
+	o.getMinIssuedAt = getMinIssuedAt
+}
+
+// GetServerFallbackGroup returns the name of the fallback group of the present holder of a server's name.
+func (o *Overlay) GetServerFallbackGroup(server string) string {
+	if o.getMinIssuedAt == nil || o.getMinIssuedAt(server) == 0 {
+		return wire.FormatServerFallbackGroup(server)
+	}
+	return wire.FormatReplacementFallbackGroup(server, o.getMinIssuedAt(server))
+}
+
+// NeedsOwnFallbackGroup reports whether this server's site has had a fallback group, and no other server can have one.
 func (o *Overlay) NeedsOwnFallbackGroup() bool {
 	if len(o.pinnedDescriptors) == 0 {
 		return false
 	}
+	hadGroup := func(entry *memberEntry) bool {
+		for rangeID, descriptor := range o.pinnedDescriptors {
+			if rangeID.IsPinnedToServer() && slices.Equal(descriptor.ListVoters(), []wire.ID{entry.ID}) {
+				return true
+			}
+		}
+		// Protocol version 4 moved the range of a drained server to others.
+		return o.HasPinnedRange(wire.FormatServerFallbackGroup(entry.Name))
+	}
 	local := o.ring.selectSite(wire.GetSiteRange(o.self.Site))
-	hasGroup := func(entry *memberEntry) bool { return o.HasPinnedRange(wire.FormatServerFallbackGroup(entry.Name)) }
-	return slices.Equal(local.placeReplicas(0), []wire.ID{o.self.ID}) &&
-		(o.HasPinnedRange(wire.FormatFallbackGroup(o.self.Site)) || slices.ContainsFunc(local, hasGroup))
+	hasSiteGroup := o.HasPinnedRange(wire.FormatFallbackGroup(o.self.Site))
+	if slices.Equal(local.placeReplicas(0), []wire.ID{o.self.ID}) {
+		return hasSiteGroup || slices.ContainsFunc(local, hadGroup)
+	}
+	return !hasSiteGroup && !o.self.State.IsLeaving() && hadGroup(o.members[o.self.ID])
+}
+
+// placeServerRange returns the server of a range, or nil if that has left or was replaced. Such a range never moves.
+func (o *Overlay) placeServerRange(rangeID wire.RangeID) []wire.ID {
+	for _, entry := range o.ring {
+		if entry.State != StateLeft && wire.GetPinnedRange(o.GetServerFallbackGroup(entry.Name)) == rangeID {
+			return []wire.ID{entry.ID}
+		}
+	}
+	return nil
+}
+
+// IsRangeRetired reports whether rangeID is the range of a server that has left or was replaced.
+func (o *Overlay) IsRangeRetired(rangeID wire.RangeID) bool {
+	return rangeID.IsPinnedToServer() && o.placeServerRange(rangeID) == nil
+}
+
+// IsFallbackGroupAbsent reports whether group is a fallback group that no server runs. Only a server that its descriptor
+// names decides that it is retired, because another may lack the revocation that the group's name contains.
+func (o *Overlay) IsFallbackGroupAbsent(group wire.ID) bool {
+	if !group.IsFallbackGroup() {
+		return false
+	}
+	descriptor := o.getDescriptor(group.Range(o.RangeCount()))
+	hasServer := slices.ContainsFunc(descriptor.ListServers(), func(server wire.ID) bool {
+		return o.members[server] == nil || o.members[server].State != StateLeft
+	})
+	return !hasServer || descriptor.HasReplica(o.self.ID) && o.IsRangeRetired(descriptor.ID)
 }
 
 // getDescriptor returns the newest known descriptor of any range. It has no replicas if none has arrived.
@@ -76,7 +129,7 @@ func (o *Overlay) storeDescriptor(descriptor RangeDescriptor) bool {
 	switch {
 	case int(descriptor.ID) < len(o.descriptors):
 		o.descriptors[descriptor.ID] = descriptor
-	case descriptor.ID.IsPinned() && hasRoom:
+	case descriptor.ID.IsPinned() && (hasRoom || o.placeServerRange(descriptor.ID) != nil):
 		o.pinnedDescriptors[descriptor.ID] = new(descriptor)
 	default:
 		return false
@@ -98,16 +151,10 @@ func (o *Overlay) iterateDescriptors(yield func(RangeDescriptor) bool) {
 	}
 }
 
-// placePinnedRange returns nil if the range has too few servers of its own. It then moves to the whole ring, so that
+// placeSiteRange returns nil if the range has too few servers of its own. It then moves to the whole ring, so that
 // they can drain, and returns when there are enough again.
-func (r ring) placePinnedRange(rangeID wire.RangeID, position uint64) []wire.ID {
-	if rangeID.IsPinnedToServer() {
-		for _, entry := range r {
-			if !entry.State.IsLeaving() && wire.GetPinnedRange(wire.FormatServerFallbackGroup(entry.Name)) == rangeID {
-				return []wire.ID{entry.ID}
-			}
-		}
-	} else if servers := r.selectSite(rangeID).placeReplicas(position); len(servers) >= minSiteVoterCount {
+func (r ring) placeSiteRange(rangeID wire.RangeID, position uint64) []wire.ID {
+	if servers := r.selectSite(rangeID).placeReplicas(position); len(servers) >= minSiteVoterCount {
 		return servers
 	}
 	return nil

@@ -79,7 +79,7 @@ func (r ring) findSuccessors(position uint64, count int, isEligible func(*member
 func (r ring) placeRange(rangeID wire.RangeID, rangeCount int) []wire.ID {
 	position := uint64(rangeID) * (^uint64(0) / uint64(rangeCount))
 	if rangeID.IsPinned() {
-		if servers := r.placePinnedRange(rangeID, position); servers != nil {
+		if servers := r.placeSiteRange(rangeID, position); servers != nil {
 			return servers
 		}
 	}
@@ -116,6 +116,9 @@ func (r ring) placeReplicas(position uint64) []wire.ID {
 // moves nothing. It has fewer than ReplicaCount elements only if too few servers are eligible.
 // The caller must not modify the result.
 func (o *Overlay) PlaceRange(rangeID wire.RangeID) []wire.ID {
+	if rangeID.IsPinnedToServer() && o.pinnedDescriptors[rangeID] != nil {
+		return o.placeServerRange(rangeID)
+	}
 	servers, isCached := o.placements[rangeID]
 	if !isCached && (int(rangeID) < o.config.RangeCount || o.pinnedDescriptors[rangeID] != nil) {
 		servers = o.ring.placeRange(rangeID, o.config.RangeCount)

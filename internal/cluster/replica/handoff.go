@@ -194,7 +194,7 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
 	if r.isShortageConfirmed(placement) && isPlacementCovered && len(placement) > 0 {
 		dropVoters(len(placement), func(m member) bool {
-			return r.isLost(m) || r.isLeaving(m) || r.isOutsidePinnedSite(m)
+			return r.isLost(m) || r.isLeaving(m) || r.isSurplusPinnedVoter(m)
 		})
 		if !r.toleratesReboot(voters) { // Servers of protocol version 3 consent to no suspension.
 			dropVoters(overlay.ReplicaCount-1, func(m member) bool { return !r.canAcknowledge(m) })

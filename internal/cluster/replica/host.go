@@ -48,8 +48,9 @@ type Host struct {
 	pinnedRanges []*Range
 	// isFounding is set while foundRange asks the other servers.
 	isFounding bool
-	// ownGeneration is the latest generation of this server's range that this process began, or zero.
-	ownGeneration uint64
+	serverRangeState
+	// majorityLostAt has the ranges of sites that count on this server, since when the sweep finds them without a majority.
+	majorityLostAt map[wire.RangeID]clock.Time
 	// removedReplicaIDs holds the highest replica ID of each range that this process has deleted.
 	removedReplicaIDs map[wire.RangeID]uint64
 	// firstReplicaIDs holds the lowest replica ID of each range that this process has opened.
@@ -80,6 +81,7 @@ func NewHost(env machine.Environment, endpoint *transport.Endpoint, ring *overla
 		writer:            newDiskWriter(env, config.Disk, ring.SetDiskStalled),
 		ranges:            make([]*Range, ring.RangeCount()),
 		removedReplicaIDs: map[wire.RangeID]uint64{},
+		majorityLostAt:    map[wire.RangeID]clock.Time{},
 		firstReplicaIDs:   map[wire.RangeID]uint64{},
 		rebuildQueues:     map[wire.ID]*rebuildQueue{},
 		background:        newBackgroundQueue(env.Scheduler),
@@ -228,6 +230,7 @@ func (h *Host) notifyObservers(rangeID wire.RangeID) {
 // failed before it could, and resumes handoffs that waited for the overlay.
 func (h *Host) sweepReplicas() {
 	h.sweepTimer.ResetAfter(sweepInterval)
+	h.assessSiteRanges()
 	h.maintainServerRange()
 	for r := range h.iterateReplicas {
 		r.checkApplyLag()
@@ -236,7 +239,7 @@ func (h *Host) sweepReplicas() {
 		switch {
 		case isOutdated && !published.HasReplica(h.selfID) && published.Generation > r.Generation():
 			h.deleteExcludedReplica(r, published.Generation)
-		case isOutdated && !published.HasReplica(h.selfID):
+		case isOutdated && !published.HasReplica(h.selfID), r.isRetired():
 			h.deleteReplica(r)
 		case r.leadership != nil:
 			r.trimLog()

@@ -22,6 +22,9 @@ import (
 // has lost its majority must not take a server out of normal service.
 const pinnedReadinessTimeout = 10 * time.Second
 
+// siteRangeStallTimeout outlasts an election, and the restart of a voter's process.
+const siteRangeStallTimeout = 10 * time.Second
+
 // ErrPinningRefused is wrapped by the errors that name an unmet precondition of the founding or the recovery of a
 // pinned range.
 var ErrPinningRefused = errors.New("nothing was changed")
@@ -109,7 +112,7 @@ func (h *Host) newSilenceError(servers []wire.ID) error {
 // The result lists those that did not say so.
 func (h *Host) foundRange(rangeID wire.RangeID, respond func(silentServers []byte, err error)) {
 	if rangeID == h.getServerRange() {
-		h.foundServerRange(func(err error) { respond(nil, err) })
+		h.foundServerRange(rangeID, func(err error) { respond(nil, err) })
 		return
 	}
 	if rangeID != h.getSiteRange() || h.isFounding || !h.overlay.IsJoined() {
@@ -163,7 +166,7 @@ func (c configuration) isSoleVoter(replicaID uint64) bool {
 // findOwnFallbackGroup returns the group of rangeID if that is pinned to this server or its site, or the empty string.
 func (h *Host) findOwnFallbackGroup(rangeID wire.RangeID) string {
 	self := h.overlay.Self()
-	for _, group := range []string{wire.FormatFallbackGroup(self.Site), wire.FormatServerFallbackGroup(self.Name)} {
+	for _, group := range []string{wire.FormatFallbackGroup(self.Site), h.overlay.GetServerFallbackGroup(self.Name)} {
 		if wire.GetPinnedRange(group) == rangeID {
 			return group
 		}
@@ -171,10 +174,36 @@ func (h *Host) findOwnFallbackGroup(rangeID wire.RangeID) string {
 	return ""
 }
 
-// isOutsidePinnedSite reports whether m is a voter from the time when a pinned range had too few servers of its own.
-func (r *Range) isOutsidePinnedSite(m member) bool {
+// isSurplusPinnedVoter reports whether a pinned range must drop m if its placement lacks m: a founder, or a voter from
+// the time when the range had too few servers of its own.
+func (r *Range) isSurplusPinnedVoter(m member) bool {
 	record, _ := r.host.overlay.GetMember(m.server)
-	return r.id.IsPinned() && wire.GetSiteRange(record.Site) != r.id
+	return r.id.IsPinned() && (wire.GetSiteRange(record.Site) != r.id || !record.IsFailed && r.canAcknowledge(m))
+}
+
+// assessSiteRanges updates majorityLostAt.
+func (h *Host) assessSiteRanges() {
+	for _, rangeID := range h.overlay.ListPinnedRanges() {
+		r := h.GetRange(rangeID)
+		hasMajority := r != nil && r.IsCurrent() && r.hasLiveLeader() && r.configuration.hasQuorum(r.isReachable)
+		if hasMajority || rangeID.IsPinnedToServer() || r == nil && !h.isPublishedVoter(rangeID) {
+			delete(h.majorityLostAt, rangeID)
+		} else if h.majorityLostAt[rangeID] == 0 {
+			h.majorityLostAt[rangeID] = h.env.Scheduler.Now()
+		}
+	}
+}
+
+// IsRangeStalled reports whether the range of a site counts on this server, and has long had no majority. The server's
+// drain does not wait for such a range. If it is that of its own site, the server runs a fallback group of its own.
+func (h *Host) IsRangeStalled(rangeID wire.RangeID) bool {
+	lostAt := h.majorityLostAt[rangeID]
+	return lostAt != 0 && h.env.Scheduler.Since(lostAt) >= siteRangeStallTimeout
+}
+
+// isAwaitedByDrain is false for a pinned range that cannot hand over. It holds only a floor.
+func (h *Host) isAwaitedByDrain(rangeID wire.RangeID) bool {
+	return !rangeID.IsPinnedToServer() && !h.IsRangeStalled(rangeID)
 }
 
 // isAwaitingPinnedReplica reports whether a rolling restart must wait, because the other voters of this site's range
@@ -189,11 +218,12 @@ func (h *Host) isAwaitingPinnedReplica() bool {
 		(!r.IsCurrent() || !r.mayVoteForSelf())
 }
 
-// hasPinnedReplica reports whether this server has a replica of a pinned range, or one counts on it.
+// hasPinnedReplica reports whether a drain must wait for a pinned range that has a replica here, or counts on one.
 func (h *Host) hasPinnedReplica() bool {
-	return len(h.pinnedRanges) > 0 || slices.ContainsFunc(h.overlay.ListPinnedRanges(), func(rangeID wire.RangeID) bool {
-		return h.overlay.LocateRange(rangeID).HasReplica(h.selfID)
-	})
+	return slices.ContainsFunc(h.pinnedRanges, func(r *Range) bool { return h.isAwaitedByDrain(r.id) }) ||
+		slices.ContainsFunc(h.overlay.ListPinnedRanges(), func(rangeID wire.RangeID) bool {
+			return h.isAwaitedByDrain(rangeID) && h.overlay.LocateRange(rangeID).HasReplica(h.selfID)
+		})
 }
 
 // selectPinnedSurvivor returns the server on which a forced recovery rebuilds a pinned range. Such a range is meant

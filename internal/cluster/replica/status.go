@@ -127,7 +127,7 @@ func (h *Host) CheckRemoval() error {
 		}
 	}
 	for r := range h.iterateReplicas {
-		if !r.configuration.canVote(r.replicaID) {
+		if !r.configuration.canVote(r.replicaID) || !h.isAwaitedByDrain(r.id) {
 			continue
 		}
 		after := r.configuration.leaveJoint().removeMember(r.replicaID)

@@ -11,7 +11,7 @@ import (
 
 func FuzzVerifyTicket(f *testing.F) {
 	state := &wire.FloorState{Token: 7, Burst: &wire.BurstInfo{Token: 7}, TicketKeys: [][]byte{[]byte("key")}}
-	issued := issueTicket(state)
+	issued := issueTicket(state, nil)
 	f.Add(issued)
 	f.Add(issued[1:])
 	f.Fuzz(func(t *testing.T, ticket []byte) {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/floor"
@@ -100,21 +101,24 @@ func describeGrant(
 // getTicket returns the ticket of the latest grant, or nil if it has no definition.
 func (a *arbiter) getTicket() []byte {
 	if state := a.getState(); a.ticketToken != state.Token {
-		a.ticket, a.ticketToken = issueTicket(state), state.Token
+		a.ticket, a.ticketToken = issueTicket(state, a.floors.service.getTicketSigner(state)), state.Token
 	}
 	return a.ticket
 }
 
-func issueTicket(state *wire.FloorState) []byte {
+func issueTicket(state *wire.FloorState, signer *identity.Credentials) []byte {
 	if state.Burst.GetToken() != state.Token {
 		return nil
 	}
-	return signTicket(state, state.Burst)
+	return signTicket(state, state.Burst, signer)
 }
 
-// signTicket requires that state has a ticket key.
-func signTicket(state *wire.FloorState, burst *wire.BurstInfo) []byte {
+// signTicket requires that state has a ticket key. signer may be nil.
+func signTicket(state *wire.FloorState, burst *wire.BurstInfo, signer *identity.Credentials) []byte {
 	encoded := mustMarshal(burst)
+	if signer != nil {
+		encoded = appendServerSignature(encoded, signer)
+	}
 	return slices.Concat(encoded, computeTicketTag(state.TicketKeys[len(state.TicketKeys)-1], encoded))
 }
 
@@ -138,9 +142,16 @@ func VerifyTicket(keys [][]byte, ticket []byte) *wire.BurstInfo {
 
 // ParseTicket returns the unauthenticated definition in ticket, or nil if it is malformed.
 func ParseTicket(ticket []byte) *wire.BurstInfo {
-	info := &wire.BurstInfo{}
-	if proto.Unmarshal(ticket[:max(len(ticket)-ticketTagSize, 0)], info) != nil {
-		return nil
-	}
+	info, _ := splitTicket(ticket)
 	return info
+}
+
+// splitTicket is ParseTicket, and also returns the server's signature, if the ticket has one.
+func splitTicket(ticket []byte) (info *wire.BurstInfo, signature []byte) {
+	info = &wire.BurstInfo{}
+	if proto.Unmarshal(ticket[:max(len(ticket)-ticketTagSize, 0)], info) != nil {
+		return nil, nil
+	}
+	signature, info.TicketSignature = info.TicketSignature, nil
+	return info, signature
 }

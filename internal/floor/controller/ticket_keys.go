@@ -32,6 +32,18 @@ func EncodeInitialState(entropy io.Reader) (*wire.RangeModuleState, error) {
 	return &wire.RangeModuleState{Module: uint32(wire.ModuleFloor), State: mustMarshal(table.Snapshot())}, err
 }
 
+// AuthenticateTicket returns the definition in a ticket of group, or nil if this server cannot authenticate it.
+func (s *Service) AuthenticateTicket(group wire.ID, ticket []byte) *wire.BurstInfo {
+	if definition := VerifyTicket(s.ListTicketKeys(group), ticket); definition != nil {
+		return definition
+	}
+	definition, signer := verifyServerSignature(s.endpoint.Credentials(), group, ticket)
+	if definition == nil || !s.isTrustedSigner(signer) {
+		return nil
+	}
+	return definition
+}
+
 // ListTicketKeys returns the keys of the local replica that authenticate the group's tickets.
 func (s *Service) ListTicketKeys(group wire.ID) [][]byte {
 	local := s.ranges[s.getRangeID(group)]

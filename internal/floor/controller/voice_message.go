@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/floor/admission"
 )
@@ -18,12 +20,18 @@ const (
 	minMessageInterval = 100 * time.Millisecond
 	// maxMessageAge keeps the capture time from a wrong wall clock after 1970.
 	maxMessageAge = 365 * clock.Day
+	// maxClockError is tolerated between a group's creation time and a message's capture time.
+	maxClockError = time.Second
 	// lostGroupTimeout is how long after the loss of a range a voice message waits for a restore of its group.
 	lostGroupTimeout = 7 * clock.Day
 )
 
-// acceptsVoiceMessage reports whether request may go to the controller.
+// acceptsVoiceMessage answers or drops request unless it may go to the controller.
 func (s *Service) acceptsVoiceMessage(request transmission) bool {
+	if s.ring.IsJoined() && s.ring.IsFallbackGroupAbsent(wire.ParseID(request.Group)) {
+		s.refuseVoiceMessage(request, wire.Reason_REASON_NO_SUCH_GROUP)
+		return false
+	}
 	frameCount := int(request.VoiceMessage.FrameCount)
 	// A release is exempt from the check of a forwarded request's certificate.
 	return !request.Release && frameCount > 0 && frameCount <= wire.MaxVoiceMessageFrames
@@ -35,7 +43,7 @@ func (f *rangeFloors) handleVoiceMessage(group wire.ID, request transmission) {
 		return
 	}
 	s, now := f.service, f.service.env.Scheduler.Now()
-	allowed, refusal := f.checkMessagePermission(group, request.Entry)
+	allowed, refusal := f.checkMessagePermission(group, request)
 	key := proxyKey{requester{handset: request.Entry.Handset}, group}
 	switch proposedAt, isFound := f.messageProposals.find(key); {
 	case refusal != wire.Reason_REASON_UNSPECIFIED:
@@ -49,9 +57,9 @@ func (f *rangeFloors) handleVoiceMessage(group wire.ID, request transmission) {
 }
 
 // checkMessagePermission returns REASON_OVERLOADED, after which the talker keeps its message, if the group may return.
-func (f *rangeFloors) checkMessagePermission(groupID wire.ID, entry *wire.FloorEntry) (permission, wire.Reason) {
+func (f *rangeFloors) checkMessagePermission(groupID wire.ID, request transmission) (permission, wire.Reason) {
 	groups := f.service.directory
-	allowed, refusal := f.checkPermission(groupID, entry)
+	allowed, refusal := f.checkPermission(groupID, request.Entry)
 	lostAtMillis, mayBeLost := groups.GetLossTime(groupID)
 	mayBeRestored := mayBeLost && f.service.ring.MeasureAge(time.UnixMilli(lostAtMillis)) < lostGroupTimeout
 	switch {
@@ -60,10 +68,23 @@ func (f *rangeFloors) checkMessagePermission(groupID wire.ID, entry *wire.FloorE
 	case refusal != wire.Reason_REASON_UNSPECIFIED:
 	case groupID.IsCall(): // Its callee follows it only while it lasts.
 		refusal = wire.Reason_REASON_NO_SUCH_GROUP
+	case f.service.precedesGroup(groups.GetGroup(groupID), request.VoiceMessage):
+		refusal = wire.Reason_REASON_NO_SUCH_GROUP
 	case groups.ResolveRetention(groups.GetGroup(groupID).Retention) <= 0:
 		refusal = wire.Reason_REASON_RECORDING_OFF
 	}
 	return allowed, refusal
+}
+
+// precedesGroup reports whether message was captured for an earlier group of the same name. Without a version, only its
+// capture time tells.
+func (s *Service) precedesGroup(group *state.Group, message *wire.VoiceMessageRequest) bool {
+	capturedAt := time.UnixMilli(computeCaptureMillis(s.ring.GetRingTime().UnixMilli(), message))
+	return !group.HadVersion(cmp.Or(message.GroupVersion, uint64(capturedAt.Add(maxClockError).UnixMicro())))
+}
+
+func computeCaptureMillis(nowMillis int64, message *wire.VoiceMessageRequest) int64 {
+	return nowMillis - int64(min(message.AgeMs, uint64(maxMessageAge.Milliseconds())))
 }
 
 // hasCapacityForMessage is false at a lower load than that which refuses an ordinary press.
@@ -82,7 +103,7 @@ func (f *rangeFloors) buildMessageCommand(groupID wire.ID, request transmission,
 			Group: group.Name, GroupVersion: group.Version, Talker: entry.Handset,
 			Priority: min(max(entry.Priority, 1), allowed.maxPriority), FrameLimit: request.VoiceMessage.FrameCount,
 			HasEnded: true, StartedAtMs: nowMillis,
-			CapturedAtMs: nowMillis - int64(min(request.VoiceMessage.AgeMs, uint64(maxMessageAge.Milliseconds()))),
+			CapturedAtMs: computeCaptureMillis(nowMillis, request.VoiceMessage),
 			ExpiresAtMs:  nowMillis + s.directory.ResolveRetention(group.Retention).Milliseconds(),
 		},
 	}
@@ -96,7 +117,8 @@ func (f *rangeFloors) sendMessageTicket(group wire.ID, request transmission) boo
 		return false
 	}
 	f.service.sendStatus(request, &wire.FloorStatus{
-		Group: request.Group, Entry: request.Entry, IsOfVoiceMessage: true, Token: burst.Token, Ticket: signTicket(state, burst),
+		Group: request.Group, Entry: request.Entry, IsOfVoiceMessage: true, Token: burst.Token,
+		Ticket: signTicket(state, burst, f.service.getTicketSigner(state)),
 	})
 	return true
 }

@@ -18,6 +18,7 @@ const messageTicketPath = "/browser/voice-message-ticket"
 // messageTicketRequest is a client.VoiceMessageTerms.
 type messageTicketRequest struct {
 	Group             string          `json:"group"`
+	IncidentOpenedAt  time.Time       `json:"incidentOpenedAt"`
 	ID                uint64          `json:"id,string"`
 	Priority          client.Priority `json:"priority"`
 	FrameCount        int             `json:"frameCount"`
@@ -33,7 +34,7 @@ func (s *session) fetchMessageTicket(ctx context.Context, body json.RawMessage) 
 	answer, err := s.handset.FetchVoiceMessageTicket(ctx, client.VoiceMessageTerms{
 		Group: request.Group, ID: request.ID, Priority: request.Priority, FrameCount: request.FrameCount,
 		Age:               time.Duration(min(max(request.AgeMillis, 0), maxAnswerAgeMillis)) * time.Millisecond,
-		PrecedesEmergency: request.PrecedesEmergency,
+		PrecedesEmergency: request.PrecedesEmergency, IncidentOpenedAt: request.IncidentOpenedAt,
 	})
 	return map[string]any{
 		"token": strconv.FormatUint(answer.Token, 10), "ticket": []byte(answer.Ticket), "refusal": answer.Refusal,

@@ -22,6 +22,8 @@ const (
 // MessageTerms defines a finished voice message.
 type MessageTerms struct {
 	Group string
+	// GroupVersion is any version that Group had before the capture, or zero. A later group of that name refuses the message.
+	GroupVersion uint64
 	// ID is random, and the same in each request for the message.
 	ID         uint64
 	Priority   uint32
@@ -68,7 +70,8 @@ func (c *Client) buildTicketRequest(query *request, terms MessageTerms) *wire.Fl
 		Entry: &wire.FloorEntry{Instance: terms.ID, Request: query.id, Priority: terms.Priority, HasAlarm: true},
 		VoiceMessage: &wire.VoiceMessageRequest{
 			FrameCount: uint32(terms.FrameCount), AgeMs: uint64(max(c.env.Scheduler.Since(terms.CapturedAt), 0).Milliseconds()),
-			IsUrgent: terms.PrecedesEmergency || terms.Priority >= floor.EmergencyPriority,
+			GroupVersion: terms.GroupVersion,
+			IsUrgent:     terms.PrecedesEmergency || terms.Priority >= floor.EmergencyPriority,
 		},
 	}
 }

@@ -175,7 +175,8 @@ func (u *upload) getMessageTerms() MessageTerms {
 	}
 	return MessageTerms{
 		Group: u.group.name, ID: u.message.requestID, Priority: u.message.priority, FrameCount: len(u.frameEnds),
-		CapturedAt: u.message.capturedAt, PrecedesEmergency: slices.ContainsFunc(u.group.client.messages, isEmergency),
+		GroupVersion: u.message.audience.GroupVersion,
+		CapturedAt:   u.message.capturedAt, PrecedesEmergency: slices.ContainsFunc(u.group.client.messages, isEmergency),
 	}
 }
 

@@ -16,6 +16,4 @@ func (s *Service) listFallbackServers(group wire.ID) []overlay.Member {
 	return nil
 }
 
-func (s *Service) isUnknownFallbackGroup(group wire.ID) bool {
-	return group.IsFallbackGroup() && len(s.ring.LocateRange(group.Range(s.ring.RangeCount())).Replicas) == 0
-}
+func (s *Service) isUnknownFallbackGroup(group wire.ID) bool { return s.ring.IsFallbackGroupAbsent(group) }

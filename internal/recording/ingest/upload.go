@@ -104,17 +104,18 @@ func (s *Service) authorizeUpload(
 }
 
 // mayRestoreTicketKey reports whether a restore may still return the secret of a rejected ticket, or may have done so
-// since the rejection. The talker must then keep its burst.
+// since the rejection. The talker must then keep its burst. No backup has the secret of a fallback group.
 func (s *Service) mayRestoreTicketKey(request *wire.UploadRequest) bool {
-	lostAtMillis, mayBeLost := s.Directory.GetLossTime(wire.ParseID(request.Group))
+	id := wire.ParseID(request.Group)
+	lostAtMillis, mayBeLost := s.Directory.GetLossTime(id)
 	unverified := controller.ParseTicket(request.Ticket)
-	return mayBeLost && unverified.IsRecorded() &&
+	return mayBeLost && !id.IsFallbackGroup() && unverified.IsRecorded() &&
 		(!s.Store.HasExpired(unverified) || s.Access.IsLossRecent(lostAtMillis))
 }
 
 // verifyTicket passes the definition in ticket to done, or nil if the replicas do not accept it.
 func (s *Service) verifyTicket(id wire.ID, ticket []byte, done func(*wire.BurstInfo, wire.RecordingRefusal)) {
-	definition := controller.VerifyTicket(s.Controller.ListTicketKeys(id), ticket)
+	definition := s.Controller.AuthenticateTicket(id, ticket)
 	if definition != nil || len(ticket) == 0 {
 		done(definition, accepted)
 		return
@@ -131,12 +132,17 @@ func (s *Service) verifyTicket(id wire.ID, ticket []byte, done func(*wire.BurstI
 		}
 		return definition != nil
 	}
-	s.Store.AskStores(query, func([]wire.ID) { done(definition, refusal) })
+	s.Store.AskStores(query, func(silent []wire.ID) {
+		if id.IsFallbackGroup() && len(silent) == 0 { // Its range may have no server left.
+			refusal = accepted
+		}
+		done(definition, refusal)
+	})
 }
 
 func (s *Service) serveTicket(request *wire.ArchiveCall_Ticket) *wire.ArchiveResult {
 	id := wire.ParseID(request.Group)
-	if definition := controller.VerifyTicket(s.Controller.ListTicketKeys(id), request.Ticket); definition != nil {
+	if definition := s.Controller.AuthenticateTicket(id, request.Ticket); definition != nil {
 		return &wire.ArchiveResult{Bursts: []*wire.BurstInfo{definition}}
 	}
 	if !s.Locations.HasCurrentReplica(id) {

@@ -409,7 +409,9 @@ func TestRebootedServerOfTwoLeavesTheRebuildToTheOperator(t *testing.T) {
 	f.RunFor(20 * time.Second)
 	cut := f.CutOffSite(0)
 	f.RunFor(fallbackTimeout)
-	require.False(t, slices.ContainsFunc(f.crews, isInFallback), "a group without a majority is offered")
+	for _, crew := range f.crews {
+		require.NotEqual(t, f.fallback.Name, crew.Core.Fallback().Group, "a group without a majority is offered")
+	}
 	cut.End()
 	f.RunFor(10 * time.Second)
 	require.NoError(t, f.recoverRange())

@@ -83,3 +83,43 @@ func TestVoiceMessageWhoseTicketHasExpiredIsSentAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestVoiceMessageReachesNoLaterGroupOfItsName(t *testing.T) {
+	for name, test := range map[string]struct{ isIncident, isCapturedLate, lacksProfile bool }{
+		"incident":                           {isIncident: true},
+		"incident, captured after its end":   {isIncident: true, isCapturedLate: true},
+		"standing, captured after its end":   {isCapturedLate: true},
+		"incident, captured without profile": {isIncident: true, lacksProfile: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &recordingFixture{startConfiguredCluster(t, sim.Config{ServerCount: 3}), map[*sim.Handset][]handset.Event{}}
+			f.createGroup(test.isIncident, f.AddHandsets(3, handset.RelayConfig{}))
+			f.observe(f.members...)
+			talker := f.members[0]
+			deadZone := f.InjectHandsetFault(sim.ActionDisconnect, talker)
+			if test.lacksProfile {
+				f.InjectHandsetFault(workload.ActionKill, talker).End()
+			}
+			if !test.isCapturedLate {
+				f.speakMessage(talker, handset.PriorityNormal, 50)
+			}
+			f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete, IsIncident: test.isIncident})
+			f.RunFor(2 * time.Second)
+			require.NoError(t, f.StoreGroups(f.group))
+			if f.RunFor(5 * time.Second); test.isCapturedLate {
+				f.speakMessage(talker, handset.PriorityNormal, 50)
+			}
+			f.InjectHandsetFault(workload.ActionKill, talker).End()
+			deadZone.End()
+			f.waitUntilSent(time.Minute, talker)
+			refused := f.listEventsOfType(talker, handset.EventVoiceMessageRefused)
+			require.Len(t, refused, 1)
+			require.Equal(t, handset.ReasonNoSuchGroup, refused[0].Reason)
+
+			f.RunFor(5 * time.Second)
+			spoken := f.speakMessage(talker, handset.PriorityNormal, 50)
+			f.waitUntilSent(time.Minute, talker)
+			f.requireDelivered([]spokenMessage{spoken}, f.members[1])
+		})
+	}
+}
