@@ -14,6 +14,8 @@ const (
 	EventAlarmChanged = EventType(handset.EventAlarmChanged)
 	// EventAlarmsChanged says that TakeAlarmChanges has news. It is not repeated before that call.
 	EventAlarmsChanged = EventType(handset.EventAlarmsChanged)
+	// EventAlarmActionRefused says in Err that a server has refused an acknowledgement, resolution or note for Event.Alarm.
+	EventAlarmActionRefused = EventType(handset.EventAlarmActionRefused)
 	// EventAlarmStoreFailed says in Err why alarms may not survive a restart. They are still sent.
 	EventAlarmStoreFailed EventType = "alarm_store_failed"
 )

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset/talkgroup"
 )
 
@@ -134,7 +135,7 @@ func (s *scanner) noteOutput(burst talkgroup.Burst) {
 	if isOrder {
 		t.latestOrder = burst
 	}
-	if burst.IsReplay && !s.selection.MixesAudio && !s.selection.IgnoresAssignment {
+	if burst.IsReplay && wire.IsCallGroup(burst.Group) && !s.selection.MixesAudio && !s.selection.IgnoresAssignment {
 		s.resumeCall(burst.Group)
 	}
 	callGroup, order := t.GetCallGroup(), t.GetAwaitedOrder()

@@ -77,9 +77,7 @@ func (r Reason) PermitsVoiceMessage() bool { return handset.Reason(r).PermitsVoi
 // A message for a fallback group goes to the user's own talk group if it is sent only after the cut.
 func (h *Handset) StartVoiceMessage(group string, priority Priority) (id uint64, err error) {
 	err = h.callInline(func() (err error) {
-		ownSelection := h.scanner.selection
-		ownSelection.Fallback = Fallback{}
-		id, err = h.inline.core.StartRedirectedVoiceMessage(group, ownSelection.GetTalkGroup(), handset.Priority(priority))
+		id, err = h.inline.core.StartRedirectedVoiceMessage(group, h.scanner.talk.GetOwnGroup(), handset.Priority(priority))
 		return err
 	})
 	return id, err

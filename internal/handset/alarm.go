@@ -1,6 +1,9 @@
 package handset
 
 import (
+	"errors"
+	"fmt"
+
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/handset/alarmclient"
 )
@@ -10,6 +13,9 @@ const (
 	EventAlarmChanged  EventType = "alarm_changed"  // Alarm, one of this handset's own, has changed.
 	EventAlarmsChanged EventType = "alarms_changed" // The console's TakeChanges has news.
 )
+
+// EventAlarmActionRefused says that a server has refused the console's change of Alarm. Err names a note.
+const EventAlarmActionRefused EventType = "alarm_action_refused"
 
 // EventAlarmStoreFailed reports in Err that Config.SavedAlarms is damaged.
 const EventAlarmStoreFailed EventType = "alarm_store_failed"
@@ -56,6 +62,13 @@ func (h *Handset) WatchAlarms() (*alarmclient.Console, error) {
 		h.console = alarmclient.NewConsole(h.env, h.endpoint, h.pool, h.exchanges, func() {
 			h.emitEvent(Event{Type: EventAlarmsChanged})
 		})
+		h.console.OnRefusal = func(refused alarm.Info, note string) {
+			err := errors.New("a server has refused the acknowledgement or resolution")
+			if note != "" {
+				err = fmt.Errorf("a server has refused the note %q; an alarm takes %d notes", note, alarm.MaxNoteCount)
+			}
+			h.emitEvent(Event{Type: EventAlarmActionRefused, Alarm: &refused, Err: err})
+		}
 	}
 	return h.console, nil
 }

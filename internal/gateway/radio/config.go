@@ -98,6 +98,13 @@ func (c *Config) isHalfDuplex() bool {
 		slices.ContainsFunc(c.Keys, func(key Key) bool { return key.Action == actionCarrier })
 }
 
+// canTalk reports whether anything can start a burst.
+func (c *Config) canTalk() bool {
+	return c.VoiceThresholdDBFS != 0 || c.CommandFIFO != "" || slices.ContainsFunc(c.Keys, func(key Key) bool {
+		return key.Action == actionTalk || key.Action == actionCarrier || key.Action == actionEmergency
+	})
+}
+
 func (c *Config) validate() error {
 	var problems []error
 	require := func(isValid bool, format string, arguments ...any) {

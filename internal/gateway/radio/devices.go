@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os/exec"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,7 +41,13 @@ func (r *radio) startDevices(ctx context.Context, input io.Reader, output io.Wri
 		go func() { r.endPipe("standard output", r.writeAudio(ctx, output)) }()
 	} else {
 		supervise("capture_device "+r.config.CaptureDevice, r.runCapture)
-		supervise("playback_device "+r.config.PlaybackDevice, r.runPlayback)
+		hasFailed := false
+		supervise("playback_device "+r.config.PlaybackDevice, func(ctx context.Context) error {
+			err := r.runPlayback(ctx, hasFailed)
+			hasFailed = true
+			r.post(func() { r.setPlaybackFailure(true) })
+			return err
+		})
 	}
 	for index, key := range r.config.Keys {
 		name := fmt.Sprintf("keys[%d] %s", index, key.Device)
@@ -75,13 +82,11 @@ func (r *radio) superviseDevice(ctx context.Context, name string, run func(conte
 
 // endPipe gives the speech of a finished input unlimited time to be sent.
 func (r *radio) endPipe(name string, err error) {
-	r.post(func() {
-		if errors.Is(err, io.EOF) {
-			r.isEnding = true
-		} else {
-			r.beginShutdown(fmt.Errorf("%s: %w", name, err))
-		}
-	})
+	if errors.Is(err, io.EOF) {
+		r.postInput(false, func() { r.isEnding = true })
+	} else {
+		r.post(func() { r.beginShutdown(fmt.Errorf("%s: %w", name, err)) })
+	}
 }
 
 func (r *radio) runCapture(ctx context.Context) error {
@@ -89,9 +94,19 @@ func (r *radio) runCapture(ctx context.Context) error {
 		func(ctx context.Context, pipe io.ReadCloser) error { return r.readAudio(ctx, pipe) })
 }
 
-func (r *radio) runPlayback(ctx context.Context) error {
+// runPlayback uses a device that has failed only after it has taken silence for deviceLatency. The program takes audio
+// into its pipe before it has opened the device.
+func (r *radio) runPlayback(ctx context.Context, hasFailed bool) error {
 	return runALSAProgram(ctx, "aplay", r.config.PlaybackDevice, (*exec.Cmd).StdinPipe,
-		func(ctx context.Context, pipe io.WriteCloser) error { return r.writeAudio(ctx, pipe) })
+		func(ctx context.Context, pipe io.WriteCloser) error {
+			for remaining := deviceLatency; hasFailed && remaining > 0; remaining -= client.FrameDuration {
+				if _, err := pipe.Write(make([]byte, 2*frameSampleCount)); err != nil || !clock.Sleep(ctx, client.FrameDuration) {
+					return cmp.Or(err, ctx.Err())
+				}
+			}
+			r.post(func() { r.setPlaybackFailure(false) })
+			return r.writeAudio(ctx, pipe)
+		})
 }
 
 // runALSAProgram returns when program or transfer has ended. The programs spare the binary a dependency on cgo.
@@ -143,7 +158,7 @@ func (r *radio) readAudio(ctx context.Context, input io.Reader) error {
 			}
 			time.Sleep(time.Until(dueAt))
 		}
-		r.post(func() { r.handleCapturedFrame(frame) })
+		r.postInput(false, func() { r.handleCapturedFrame(frame) })
 	}
 	return ctx.Err()
 }
@@ -152,8 +167,12 @@ func (r *radio) writeAudio(ctx context.Context, output io.Writer) error {
 	for {
 		select {
 		case frame := <-r.playbackFrames:
-			if err := binary.Write(output, binary.LittleEndian, frame); err != nil {
+			if err := binary.Write(output, binary.LittleEndian, frame.samples); err != nil {
+				r.post(func() { r.reportUnheard(frame.marks) })
 				return err
+			}
+			if len(frame.marks) > 0 {
+				r.post(func() { r.handleWrittenMarks(frame.marks) })
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -174,7 +193,7 @@ func (r *radio) readKey(ctx context.Context, name string, key Key) error {
 		isActive, err = readState(device)
 		if isDown := err == nil && isActive != key.IsInverted; isDown != wasDown {
 			wasDown = isDown
-			r.post(func() { r.handleKey(name, key.Action, isDown) })
+			r.postInput(isDown && key.Action == actionEmergency, func() { r.handleKey(name, key.Action, isDown) })
 		}
 	}
 	return err
@@ -192,7 +211,7 @@ func (r *radio) readCommands(ctx context.Context) error {
 	lines := bufio.NewScanner(fifo)
 	for lines.Scan() {
 		command := lines.Text()
-		r.post(func() { r.handleCommand(command) })
+		r.postInput(strings.TrimSpace(command) == actionEmergency, func() { r.handleCommand(command) })
 	}
 	return cmp.Or(lines.Err(), io.EOF)
 }
@@ -206,6 +225,11 @@ func (r *radio) driveTransmitter(ctx context.Context) error {
 		return err
 	}
 	defer device.Close()
+	if stopWatchdog, err := startWatchdog(line); err == nil {
+		defer stopWatchdog()
+	} else {
+		r.logger.Warn("nothing unkeys the transmitter if the radio is killed", "error", err)
+	}
 	defer r.isTransmitterReady.Store(false)
 	for refresh := time.Tick(transmitterRefreshInterval); ; {
 		isRunning := ctx.Err() == nil

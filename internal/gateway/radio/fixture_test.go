@@ -42,6 +42,8 @@ type fixture struct {
 	directory string
 	// groups is the YAML list of the radio's groups, without brackets.
 	groups string
+	// environment is added to that of the radio.
+	environment []string
 	// speech is a synthesized sentence, in frames.
 	speech [][]int16
 	// voicedLevelDBFS is the level above which a frame counts as speech.
@@ -100,7 +102,7 @@ func (f *fixture) launchRadio(config string) {
 		f.groups, strings.Join(f.cluster.ListAddressStrings(), ", "))
 	require.NoError(f, os.WriteFile(f.getPath("radio.yaml"), []byte(config), 0o600))
 	f.process, f.played = f.createCommand(clustertest.BuildBinary(f), "radio"), &syncBuffer{}
-	f.process.Stdout = f.played
+	f.process.Stdout, f.process.Env = f.played, append(f.process.Env, f.environment...)
 	f.microphone, _ = f.process.StdinPipe()
 	f.log = gatewaytest.StartProcess(f, f.process)
 }

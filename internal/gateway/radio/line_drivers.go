@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,7 +38,44 @@ type evdevEvent struct {
 	Value      int32
 }
 
-const evdevKeyType = 1
+const (
+	evdevSyncType, evdevKeyType = 0, 1
+	// evdevDroppedCode is SYN_DROPPED, with which the kernel reports that it has discarded events.
+	evdevDroppedCode = 3
+	// evdevKeyBitmapSize covers the codes up to KEY_MAX, and evdevGetKeys is EVIOCGKEY for that size.
+	evdevKeyBitmapSize = 96
+	evdevGetKeys       = 2<<30 | evdevKeyBitmapSize<<16 | 'E'<<8 | 0x18
+)
+
+// newEvdevReader asks for the state of the key at first and after discarded events. Without an answer, the key is up.
+func newEvdevReader(code uint16) lineReader {
+	isFirst := true
+	return func(device *os.File) (isActive bool, err error) {
+		if isFirst {
+			if isFirst = false; queryEvdevKey(device, code) {
+				return true, nil
+			}
+		}
+		for {
+			var event evdevEvent
+			switch err := binary.Read(device, binary.NativeEndian, &event); {
+			case err != nil || event.Type == evdevKeyType && event.Code == code:
+				return event.Value != 0, err
+			case event.Type == evdevSyncType && event.Code == evdevDroppedCode:
+				return queryEvdevKey(device, code), nil
+			}
+		}
+	}
+}
+
+func queryEvdevKey(device *os.File, code uint16) (isDown bool) {
+	var bitmap [evdevKeyBitmapSize]byte
+	_ = controlDevice(device, func(descriptor int) error { // An error leaves the bitmap empty.
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), evdevGetKeys, uintptr(unsafe.Pointer(&bitmap)))
+		return errno
+	})
+	return int(code/8) < len(bitmap) && bitmap[code/8]>>(code%8)&1 != 0
+}
 
 func newLineReader(line Line) (lineReader, error) {
 	switch line.Driver {
@@ -44,13 +84,7 @@ func newLineReader(line Line) (lineReader, error) {
 		if err != nil {
 			return nil, fmt.Errorf("signal is %q, expected a decimal key code", line.Signal)
 		}
-		return func(device *os.File) (isActive bool, err error) {
-			var event evdevEvent
-			for err == nil && (event.Type != evdevKeyType || event.Code != uint16(code)) {
-				err = binary.Read(device, binary.NativeEndian, &event)
-			}
-			return event.Value != 0, err
-		}, nil
+		return newEvdevReader(uint16(code)), nil
 	case "serial":
 		mask, err := findSignal(serialInputs, line.Signal)
 		return func(device *os.File) (isActive bool, err error) {
@@ -92,25 +126,53 @@ func newLineWriter(line Line) (lineWriter, error) {
 				return unix.IoctlSetPointerInt(descriptor, request, mask)
 			})
 		}, err
-	case "cm108":
-		mask, err := findSignal(cm108Outputs, line.Signal)
-		// The bytes are the report number, the mode, the GPIO levels, the GPIO directions and the S/PDIF settings.
-		return newMessageWriter([]byte{0, 0, byte(mask), byte(mask), 0}, []byte{0, 0, 0, byte(mask), 0}), err
-	case "svxlink":
-		return newMessageWriter([]byte("O"), []byte("Z")), nil
+	case "cm108", "svxlink":
+		activeMessage, inactiveMessage, err := buildMessages(line)
+		return func(device *os.File, isActive bool) error {
+			message := inactiveMessage
+			if isActive {
+				message = activeMessage
+			}
+			_, err := device.Write(message)
+			return err
+		}, err
 	}
 	return nil, fmt.Errorf("driver is %q, expected serial, cm108 or svxlink", line.Driver)
 }
 
-func newMessageWriter(activeMessage, inactiveMessage []byte) lineWriter {
-	return func(device *os.File, isActive bool) error {
-		message := inactiveMessage
-		if isActive {
-			message = activeMessage
-		}
-		_, err := device.Write(message)
-		return err
+// buildMessages returns what the driver cm108 or svxlink writes for each state.
+func buildMessages(line Line) (activeMessage, inactiveMessage []byte, err error) {
+	if line.Driver == "svxlink" {
+		return []byte("O"), []byte("Z"), nil
 	}
+	mask, err := findSignal(cm108Outputs, line.Signal)
+	// The bytes are the report number, the mode, the GPIO levels, the GPIO directions and the S/PDIF settings.
+	return []byte{0, 0, byte(mask), byte(mask), 0}, []byte{0, 0, 0, byte(mask), 0}, err
+}
+
+// startWatchdog starts a shell that unkeys line if this process ends before stop. The kernel does that only for a serial
+// port.
+func startWatchdog(line Line) (stop func(), err error) {
+	if line.Driver == "serial" {
+		return func() {}, nil
+	}
+	activeMessage, message, _ := buildMessages(line) // LoadConfig has reported the error.
+	if line.IsInverted {
+		message = activeMessage
+	}
+	var format strings.Builder
+	for _, value := range message {
+		fmt.Fprintf(&format, `\%03o`, value)
+	}
+	command := exec.Command("/bin/sh", "-c", `trap '' TERM; read -r line; test -e "$1" && printf "$0" 1<>"$1"`, format.String(), line.Device)
+	command.SysProcAttr = &unix.SysProcAttr{Setpgid: true}
+	if _, err = command.StdinPipe(); err == nil {
+		err = command.Start()
+	}
+	return func() {
+		_ = command.Process.Kill()
+		_ = command.Wait() // It reports that signal.
+	}, err
 }
 
 func findSignal(masks map[string]int, signal string) (int, error) {

@@ -22,7 +22,7 @@ func playSchedule(intervals []time.Duration) (samples []int16, lag time.Duration
 	var queuedAt, tickAt time.Duration
 	for _, interval := range intervals {
 		for queuedAt += interval; tickAt < queuedAt; tickAt += client.FrameDuration {
-			samples = append(samples, o.generateFrame(jitterFrames)...)
+			samples = append(samples, o.generateFrame(jitterFrames).samples...)
 		}
 		o.queueLiveFrame(slices.Clone(tone), jitterFrames)
 	}
@@ -45,7 +45,7 @@ func TestLiveAudioFollowsTheDelayWithoutAGapOrAnotherPitch(t *testing.T) {
 }
 
 func TestQueuedSpeechReachesTheDeviceBeforeTheEndOfItsBurstIsConfirmed(t *testing.T) {
-	r := &radio{ctx: t.Context(), operations: make(chan func(), 2), playbackFrames: make(chan []int16, playbackBufferFrames)}
+	r := &radio{ctx: t.Context(), operations: make(chan func(), 2), playbackFrames: make(chan playbackFrame, playbackCapacity)}
 	r.output.speech, r.output.liveGroups = slices.Repeat([]int16{1}, 5*frameSampleCount/2), []string{"north"}
 	r.replay.Latest.Group = "north"
 	endBurst := func(group string) {

@@ -42,11 +42,16 @@ type radio struct {
 	ctx        context.Context
 	operations chan func()
 
-	selectedGroup string
-	proxies       proxyset.Set
-	talk          talkState
-	output        output
-	replay        replayState
+	// now is the time of the running operation.
+	now time.Time
+	// selection is the handset's as of followSelection, and talkGroup the group of which the user has been told.
+	selection client.Selection
+	talkGroup string
+	startup   startupState
+	proxies   proxyset.Set
+	talk      talkState
+	output    output
+	replay    replayState
 
 	// isEnding means that the radio exits once its speech is stored, or at shutdownDeadline unless that is zero.
 	isEnding         bool
@@ -59,7 +64,9 @@ type radio struct {
 
 	// The remaining fields are shared with the goroutines of the devices.
 	devices                     sync.WaitGroup
-	playbackFrames              chan []int16
+	playbackFrames              chan playbackFrame
+	latestProfile               atomic.Pointer[client.Profile]
+	profileChanged              chan struct{}
 	isKeyed, isTransmitterReady atomic.Bool
 	keyingChanged               chan struct{}
 }
@@ -75,16 +82,24 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	defer cancel()
 	r := &radio{
 		config: config, logger: logger, codec: audio.NewCodec(opus.BandwidthWideband), ctx: radioContext,
-		operations: make(chan func(), 256), selectedGroup: config.Groups[0],
+		operations: make(chan func(), 256), talkGroup: config.Groups[0], now: time.Now(),
 		talk:           talkState{keys: map[string]*heldKey{}},
-		playbackFrames: make(chan []int16, playbackBufferFrames), keyingChanged: make(chan struct{}, 1),
+		playbackFrames: make(chan playbackFrame, playbackCapacity), keyingChanged: make(chan struct{}, 1),
+		profileChanged: make(chan struct{}, 1),
+	}
+	profileFile := client.GetStateFile(credentials, "-radio.profile")
+	handsetConfig := r.buildHandsetConfig(credentials)
+	r.startup = startupState{isHolding: true, deadline: r.now.Add(profileTimeout)}
+	if handsetConfig.Profile = r.loadProfile(profileFile); handsetConfig.Profile != nil {
+		r.startup.deadline = r.now.Add(profileRefreshTimeout)
 	}
 	r.proxies = proxyset.Set{Logger: logger, ConfigureProxy: r.configureProxy, OnSpeechLost: r.recordSpeechLoss}
 	r.talk.detector.ThresholdDBFS = config.VoiceThresholdDBFS
-	if r.handset, err = client.Connect(r.buildHandsetConfig(credentials)); err != nil {
+	if r.handset, err = client.Connect(handsetConfig); err != nil {
 		return err
 	}
 	defer r.handset.Close()
+	r.proxies.OnReadBack = r.handset.ReportReadBack
 	r.proxies.Start(r.handset)
 	if err := r.restoreSpeech(client.GetStateFile(credentials, "-radio.speech")); err != nil {
 		return err
@@ -97,8 +112,10 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	r.startDevices(radioContext, input, output)
 	logger.Info("radio started", "handset", credentials.Name, "is_half_duplex", config.isHalfDuplex())
 	r.devices.Go(r.saveSpeechPeriodically)
+	r.devices.Go(func() { r.saveProfiles(profileFile) })
 	r.runOperations()
 	cancel()
+	close(r.profileChanged)
 	r.proxies.Close()
 	r.devices.Wait()
 	r.saveSpeech(r.proxies.TakeSnapshot())
@@ -115,9 +132,10 @@ func (r *radio) recordSpeechLoss(group string, reason client.Reason) {
 func (r *radio) buildHandsetConfig(credentials *client.Credentials) client.Config {
 	return client.Config{
 		Credentials: credentials, Servers: r.config.Servers, Site: r.config.Site, Logger: r.logger,
-		Selection:         client.Selection{Selected: r.selectedGroup, Scanned: r.config.Groups},
+		Selection:         client.Selection{Selected: r.config.Groups[0], Scanned: r.config.Groups},
 		Relay:             client.RelayConfig{UplinkBitsPerSecond: r.config.RelayBitsPerSecond},
 		DefersAlarmWrites: true,
+		ReportsTalk:       true,
 		BeforeBurstSave:   r.proxies.SaveBacklogs,
 		OnEvent:           r.postEvent,
 		// The speech for a transmitter waits for Config.LeadTime in the radio's own queue.
@@ -158,9 +176,14 @@ func (r *radio) runOperations() {
 	for ticks, maintenance := time.Tick(client.FrameDuration), time.Tick(maintenanceInterval); ; r.updateTalk() {
 		select {
 		case operation := <-r.operations:
+			r.now = time.Now()
 			operation()
 		case <-ticks:
+			if r.now = time.Now(); r.now.After(r.startup.deadline) {
+				r.releaseInput()
+			}
 			r.detectMissingInput()
+			r.announceMove()
 			r.proxies.Tick()
 			r.updateReplay()
 			r.playDueFrames()
@@ -175,6 +198,7 @@ func (r *radio) runOperations() {
 
 // beginShutdown keeps the first failure, which is nil for a signal.
 func (r *radio) beginShutdown(failure error) {
+	r.releaseInput()
 	r.isEnding, r.failure = true, cmp.Or(r.failure, failure)
 	r.shutdownDeadline = cmp.Or(r.shutdownDeadline, time.Now().Add(shutdownTimeout))
 }
@@ -229,12 +253,17 @@ func (r *radio) handleEvent(event client.Event) {
 	case client.EventDisconnected:
 		if handset.IsCertificateRefusal(event.Err) {
 			r.setRefusal(event.Err)
+			r.releaseInput()
 		}
+	case client.EventProfileChanged:
+		r.handleProfile()
 	case client.EventSelectionChanged:
-		r.updateSelectedGroup()
+		r.followSelection()
 		r.proxies.UpdateScannedGroups(r.config.Groups)
-	case client.EventBurstMissed, client.EventReplayEnded:
-		r.replay.handleEvent(event)
+	case client.EventBurstMissed:
+		r.replay.handleMissedBurst(event)
+	case client.EventReplayEnded:
+		r.finishReplay(proxyset.BurstID{Group: event.Group, Token: event.Token})
 	}
 	r.proxies.HandleEvent(event)
 }
@@ -254,35 +283,4 @@ func (r *radio) logEvent(event client.Event) {
 		attributes = append(attributes, slog.Any("error", event.Err))
 	}
 	r.logger.LogAttrs(r.ctx, slog.LevelInfo, string(event.Type), attributes...)
-}
-
-func (r *radio) updateSelectedGroup() {
-	if group := cmp.Or(r.handset.Selection().GetTalkGroup(), r.config.Groups[0]); group != r.selectedGroup {
-		r.output.queueTone(floorproxy.SelectMoveTone(r.selectedGroup, group))
-		r.selectedGroup = group
-		r.logger.Info("talk group changed", "group", group)
-	}
-}
-
-func (r *radio) selectGroup(group string) {
-	if err := r.handset.SelectGroup(group); err != nil {
-		r.logger.Error("cannot select the group", "group", group, "error", err)
-	}
-	r.updateSelectedGroup()
-}
-
-// listSelectableGroups returns those of the configured groups, the profile's and the open incidents that a lock
-// permits. It is never empty.
-func (r *radio) listSelectableGroups() (groups []string) {
-	selection := r.handset.Selection()
-	candidates := slices.Concat(r.config.Groups, []string{selection.Assigned.HomeGroup}, selection.Assigned.ScanGroups)
-	for _, incident := range selection.Incidents {
-		candidates = append(candidates, incident.Group)
-	}
-	for _, group := range candidates {
-		if group != "" && selection.MaySelect(group) && !slices.Contains(groups, group) {
-			groups = append(groups, group)
-		}
-	}
-	return groups
 }

@@ -17,18 +17,26 @@ type replayState struct {
 	isFetching, isPlaying bool
 }
 
-// handleEvent requests a burst that the radio itself has suppressed, because a donor radio's users have no replay key.
-func (s *replayState) handleEvent(event client.Event) {
-	switch burst := (proxyset.BurstID{Group: event.Group, Token: event.Token}); {
-	case event.Type == client.EventReplayEnded:
-		if s.recording != nil && s.requested[0] == burst {
-			s.requested, s.recording, s.isPlaying = s.requested[1:], nil, false
-		}
-	case event.Reason == client.ReasonSoundOff:
+// handleMissedBurst requests a burst that the radio itself has suppressed, because a donor radio's users have no replay
+// key.
+func (s *replayState) handleMissedBurst(event client.Event) {
+	if burst := (proxyset.BurstID{Group: event.Group, Token: event.Token}); event.Reason == client.ReasonSoundOff {
 		s.requested = appendOnce(s.requested, burst)
-	default:
+	} else {
 		s.AddMissed(burst)
 	}
+}
+
+// finishReplay follows the last frame of burst, which may still be queued. An interrupted replay stays requested.
+func (r *radio) finishReplay(burst proxyset.BurstID) {
+	s := &r.replay
+	if !s.isPlaying || s.requested[0] != burst {
+		return
+	}
+	if frameCount := len(slices.DeleteFunc(slices.Clone(s.recording.Frames), func(frame []byte) bool { return frame == nil })); frameCount > 0 {
+		r.output.addMark(outputMark{burst: burst, isReplay: true, replayedFrameCount: frameCount})
+	}
+	s.requested, s.recording, s.isPlaying = s.requested[1:], nil, false
 }
 
 func appendOnce(bursts []proxyset.BurstID, added proxyset.BurstID) []proxyset.BurstID {
@@ -55,7 +63,7 @@ func (r *radio) updateReplay() {
 		go r.fetchRecording(s.requested[0])
 	case r.isOutputBlocked():
 		r.interruptReplay()
-	case !s.isPlaying && r.talk.proxy == nil && !r.output.isActive() && !r.output.hasAudio():
+	case !s.isPlaying && r.talk.proxy == nil && !r.output.isActive() && !r.output.hasAudio() && !r.isInSquelchTail():
 		s.isPlaying = r.handset.Replay(*s.recording) == nil
 		r.output.speech = toneReplay.SynthesizeSamples(sampleRate)
 	}
@@ -86,5 +94,6 @@ func (r *radio) interruptReplay() {
 func (r *radio) handleReplayFrame(frame client.ReplayFrame) {
 	if r.replay.isPlaying && frame.Payload != nil {
 		r.output.speech = append(r.output.speech, r.codec.DecodePacket(frame.Payload)...)
+		r.output.addMark(outputMark{burst: proxyset.BurstID{Group: frame.Group, Token: frame.Token}, isReplay: true})
 	}
 }

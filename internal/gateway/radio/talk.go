@@ -6,13 +6,19 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/gateway/proxyset"
 )
 
 const (
 	// tailTime of audio follows each release, because the sound card delivers it later than the key's state.
 	tailTime = 200 * time.Millisecond
+	// squelchTailTime is how long a receiver may report a carrier after its own transmitter is unkeyed.
+	squelchTailTime = 700 * time.Millisecond
+	// silenceLevelDBFS is the level below which input is no speech.
+	silenceLevelDBFS = -60
 
 	voiceSource, commandSource = "voice detector", "command "
 )
@@ -49,23 +55,27 @@ func (r *radio) handleKey(source, action string, isDown bool) {
 	}
 	switch action {
 	case actionWithdraw:
-		r.proxies.GetProxy(r.selectedGroup).WithdrawAlarms()
+		r.proxies.GetProxy(r.talkGroup).WithdrawAlarms()
 	case actionReplay:
 		r.requestReplay()
 	case actionAcknowledge:
 		r.acknowledgeOrder()
 	case actionNextGroup:
 		groups := r.listSelectableGroups()
-		r.selectGroup(groups[(slices.Index(groups, r.selectedGroup)+1)%len(groups)])
+		current := r.talkGroup
+		if wire.GroupID(current).IsFallbackGroup() {
+			current = r.selection.Selected
+		}
+		r.selectGroup(groups[(slices.Index(groups, current)+1)%len(groups)])
 	default:
 		if r.talk.keys[source] == nil || action == actionEmergency {
-			r.talk.keys[source] = &heldKey{action: action, pressedAt: time.Now()}
+			r.talk.keys[source] = &heldKey{action: action, pressedAt: r.now}
 		}
 		switch action {
 		case actionEmergency:
-			r.requestEmergency()
+			r.requestEmergency("")
 		case actionTalk:
-			r.requestFloor(client.PriorityNormal)
+			r.requestFloor(client.PriorityNormal, "")
 		}
 	}
 }
@@ -86,24 +96,42 @@ func (r *radio) handleCommand(line string) {
 	}
 }
 
-func (r *radio) requestEmergency() {
+// requestEmergency raises an alarm, unless the speech continues that of alarmID.
+func (r *radio) requestEmergency(alarmID string) {
 	r.handset.SelectEmergencyGroup()
-	r.updateSelectedGroup()
-	if r.talk.proxy != r.proxies.GetProxy(r.selectedGroup) {
-		r.endTalk()
-	}
-	r.requestFloor(client.PriorityEmergency)
+	r.followSelection()
+	r.requestFloor(client.PriorityEmergency, alarmID)
 }
 
-// requestFloor stays in the group of a burst in progress.
-func (r *radio) requestFloor(priority client.Priority) {
-	t := &r.talk
-	if t.proxy == nil {
-		t.proxy = r.proxies.GetProxy(r.selectedGroup)
-		r.interruptReplay()
+// findLatestAlarm returns the alarm of the emergency key's latest press, or the zero value.
+func (r *radio) findLatestAlarm() (latest client.Alarm) {
+	for _, own := range r.handset.OwnAlarms() {
+		if own.Sequence > latest.Sequence {
+			latest = own
+		}
 	}
-	t.keyedAt, t.needsRequest = time.Now(), false
-	t.proxy.RequestFloor(priority)
+	return latest
+}
+
+// requestFloor stays in the group of a transmission in progress. alarmID is as for requestEmergency.
+func (r *radio) requestFloor(priority client.Priority, alarmID string) {
+	t, orderToken := &r.talk, uint64(0)
+	if t.proxy == nil {
+		r.interruptReplay()
+		_, orderToken = r.handset.BeginTransmission(priority == client.PriorityEmergency)
+		r.followSelection()
+		t.proxy = r.proxies.GetProxy(r.talkGroup)
+	}
+	t.keyedAt, t.needsRequest = r.now, false
+	if alarmID == "" {
+		t.proxy.RequestFloor(priority)
+	} else {
+		t.proxy.RequestForAlarm(alarmID)
+	}
+	if order := (proxyset.BurstID{Group: r.talkGroup, Token: orderToken}); !r.output.hasBurst(order) &&
+		!slices.Contains(r.replay.requested, order) {
+		t.proxy.MarkReadBack(orderToken)
+	}
 	for _, frame := range t.preRoll {
 		t.proxy.HandleFrame(r.codec.EncodeFrame(frame))
 	}
@@ -111,15 +139,15 @@ func (r *radio) requestFloor(priority client.Priority) {
 }
 
 func (r *radio) endTalk() {
-	if r.talk.proxy != nil {
-		r.talk.proxy.ReleaseFloor()
-	}
-	r.talk.proxy, r.talk.needsRequest, r.talk.hasButton = nil, false, false
+	t := &r.talk
+	t.proxy.ReleaseFloor()
+	t.proxy, t.preRoll, t.needsRequest, t.hasButton = nil, nil, false, false
+	r.handset.EndTransmission()
 }
 
 // updateTalk makes the request follow the keys. It runs after every operation.
 func (r *radio) updateTalk() {
-	t, now := &r.talk, time.Now()
+	t, now := &r.talk, r.now
 	isKeyed, priority := false, client.PriorityNormal
 	for source, key := range t.keys {
 		if !key.isStuck && now.Sub(key.pressedAt) > r.config.TalkTimeout {
@@ -127,7 +155,7 @@ func (r *radio) updateTalk() {
 			r.logger.Warn("a key is stuck, and is ignored until its release",
 				"key", source, "talk_timeout", r.config.TalkTimeout)
 			r.output.queueTone(floorproxy.ToneRevoked)
-			r.recordSpeechLoss(r.selectedGroup, "talk_timeout")
+			r.recordSpeechLoss(r.talkGroup, "talk_timeout")
 		}
 		if key.isStuck || r.isEnding || key.action == actionCarrier && r.isInputBlocked() {
 			continue
@@ -138,8 +166,12 @@ func (r *radio) updateTalk() {
 		}
 	}
 	switch {
+	case priority == client.PriorityEmergency && t.proxy != nil && r.isEmergencyCutOff():
+		r.requestEmergency(r.findLatestAlarm().ID)
+	case priority == client.PriorityEmergency && (t.proxy == nil || t.needsRequest): // Only a press raises an alarm.
+		r.requestFloor(priority, r.findLatestAlarm().ID)
 	case isKeyed && (t.proxy == nil || t.needsRequest):
-		r.requestFloor(priority)
+		r.requestFloor(priority, "")
 	case isKeyed:
 		t.keyedAt = now
 	case t.proxy != nil && now.Sub(t.keyedAt) >= tailTime:
@@ -147,21 +179,39 @@ func (r *radio) updateTalk() {
 	}
 }
 
+// isEmergencyCutOff reports whether the transmission is in a group that the fallback group replaces.
+func (r *radio) isEmergencyCutOff() bool {
+	return !wire.IsCallGroup(r.talkGroup) && r.selection.Fallback.Replaces(r.talkGroup)
+}
+
 // isInputBlocked reports whether a carrier or a voice could be the echo of the radio's own output.
 func (r *radio) isInputBlocked() bool {
-	return r.talk.proxy == nil && r.output.isActive() && r.config.isHalfDuplex()
+	return r.talk.proxy == nil && (r.output.isActive() && r.config.isHalfDuplex() || r.isInSquelchTail())
+}
+
+func (r *radio) isInSquelchTail() bool {
+	return r.config.Transmitter != nil && !r.output.isActive() && r.now.Sub(r.output.endedAt) < squelchTailTime
 }
 
 func (r *radio) handleCapturedFrame(frame []int16) {
 	t := &r.talk
-	t.capturedAt = time.Now()
+	t.capturedAt = r.now
 	if t.proxy != nil && t.proxy.IsCapturing() {
 		t.proxy.HandleFrame(r.codec.EncodeFrame(frame))
 	} else {
+		keptCount := int(audio.PreRollTime / client.FrameDuration)
+		if age := r.now.Sub(r.output.endedAt); r.config.Transmitter != nil && age < squelchTailTime+tailTime {
+			keptCount = max(keptCount, int(age/client.FrameDuration)) // Speech that outlasts the tail keeps its start.
+		}
 		t.preRoll = append(t.preRoll, frame)
-		t.preRoll = t.preRoll[max(len(t.preRoll)-int(audio.PreRollTime/client.FrameDuration), 0):]
+		t.preRoll = t.preRoll[max(len(t.preRoll)-keptCount, 0):]
 	}
-	if r.config.VoiceThresholdDBFS != 0 {
+	if r.config.IsPipe && !r.config.canTalk() && r.speechLoss == nil && audio.MeasureLevel(frame) > silenceLevelDBFS {
+		r.logger.Error("the input is discarded, because nothing starts a burst; set voice_threshold_dbfs, command_fifo or a key")
+		r.recordSpeechLoss(r.talkGroup, "no_talk_key")
+	}
+	// Blocked input says nothing about the end of the noise on which the detector is stuck.
+	if key := t.keys[voiceSource]; r.config.VoiceThresholdDBFS != 0 && (key == nil || !key.isStuck || !r.isInputBlocked()) {
 		if r.isInputBlocked() {
 			frame = nil
 		}
@@ -171,7 +221,7 @@ func (r *radio) handleCapturedFrame(frame []int16) {
 
 // detectMissingInput ends the speech of a pipe or a sound card that has stopped without trailing silence.
 func (r *radio) detectMissingInput() {
-	if t := &r.talk; time.Since(t.capturedAt) > audio.VoiceHangTime && len(r.operations) == 0 {
+	if t := &r.talk; r.now.Sub(t.capturedAt) > audio.VoiceHangTime && len(r.operations) == 0 {
 		t.preRoll, t.detector = nil, audio.VoiceDetector{ThresholdDBFS: r.config.VoiceThresholdDBFS}
 		r.handleKey(voiceSource, actionCarrier, false)
 	}

@@ -190,6 +190,9 @@ func (c *Console) removeAction(action *pendingAction) {
 func (c *Console) handleRefusedAction(_ *transport.Session, refused *wire.AlarmAction) {
 	if pending := c.actions[getActionKey(refused)]; pending != nil && pending.MadeAt == refused.MadeAt {
 		c.removeAction(pending)
+		if c.OnRefusal != nil && isChange(pending.AlarmAction) && !c.isApplied(pending) {
+			c.OnRefusal(alarm.Describe(c.findRecord(pending.AlarmAction)), pending.Note.GetText())
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type Console struct {
 	pool      *sessionpool.Pool
 	exchanges *exchange.Table
 	onChange  func()
+	// OnRefusal, unless it is nil, gets the alarm of each change that a server has refused, and the text of a note.
+	OnRefusal func(refused alarm.Info, note string)
 	runID     uint64
 	timer     *clock.Timer
 

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// CallAnswerTimeout is how long a call lasts after a burst, and CallStartTimeout how long after StartCall.
+	// CallAnswerTimeout is how long a call lasts after a burst.
 	CallAnswerTimeout = 10 * time.Second
-	CallStartTimeout  = 20 * time.Second
+	// CallStartTimeout is how long it lasts after StartCall.
+	CallStartTimeout = 20 * time.Second
 	// ReadBackTimeout is how long an order awaits its read-back.
 	ReadBackTimeout = 2 * time.Minute
 	// EmergencyTimeout is how long after its acknowledgement an emergency still outranks an order.
@@ -88,12 +89,13 @@ func (s *State) ConfirmMove(group string) {
 	}
 }
 
-func (s *State) findOwnGroup() string {
+// GetOwnGroup returns the target without regard to the fallback.
+func (s *State) GetOwnGroup() string {
 	return cmp.Or(s.call.group, s.emergency.group, s.readBack.group, s.selected)
 }
 
 func (s *State) findTarget() string {
-	if own := s.findOwnGroup(); s.call.group != "" || !s.fallback.Replaces(own) {
+	if own := s.GetOwnGroup(); s.call.group != "" || !s.fallback.Replaces(own) {
 		return own
 	}
 	return s.fallback.Group
@@ -102,7 +104,7 @@ func (s *State) findTarget() string {
 // applyUserAction does not enter the fallback group, which the user has not asked for.
 func (s *State) applyUserAction() {
 	if s.group != s.findTarget() {
-		s.group = s.findOwnGroup()
+		s.group = s.GetOwnGroup()
 	}
 }
 

@@ -1,0 +1,102 @@
+package radio
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"ringtalk/client"
+)
+
+const (
+	savedProfileVersion = 1
+	// The input waits for the first profile for profileTimeout, or for profileRefreshTimeout if one has been saved.
+	profileTimeout        = 10 * time.Second
+	profileRefreshTimeout = time.Second
+)
+
+// savedProfile is the content of the radio's profile file.
+type savedProfile struct {
+	Version int             `json:"version"`
+	Profile *client.Profile `json:"profile"`
+}
+
+// startupState holds the input until the profile says which group gets it.
+type startupState struct {
+	isHolding bool
+	deadline  time.Time
+	inputs    []heldInput
+}
+
+type heldInput struct {
+	receivedAt time.Time
+	operation  func()
+}
+
+// loadProfile returns nil if file has no usable profile.
+func (r *radio) loadProfile(file client.AlarmFile) *client.Profile {
+	var saved savedProfile
+	content, err := file.Load()
+	if err == nil && content != nil {
+		if err = json.Unmarshal(content, &saved); err == nil && saved.Version != savedProfileVersion {
+			err = fmt.Errorf("version is %d, expected %d", saved.Version, savedProfileVersion)
+		}
+	}
+	if err != nil {
+		r.logger.Warn("the saved profile is ignored", "path", file, "error", err)
+		return nil
+	}
+	return saved.Profile
+}
+
+// saveProfiles writes file after each signal on r.profileChanged, also after one that is pending at the end.
+func (r *radio) saveProfiles(file client.AlarmFile) {
+	for range r.profileChanged {
+		content, err := json.Marshal(savedProfile{savedProfileVersion, r.latestProfile.Load()})
+		if err == nil {
+			err = file.Save(content)
+		}
+		if err != nil {
+			r.logger.Error("cannot keep the profile across a restart", "path", file, "error", err)
+		}
+	}
+}
+
+func (r *radio) handleProfile() {
+	r.latestProfile.Store(new(r.handset.Profile()))
+	if len(r.profileChanged) == 0 {
+		r.profileChanged <- struct{}{}
+	}
+	r.releaseInput()
+}
+
+// postInput is post for audio, keys and commands. An emergency does not wait for the profile.
+func (r *radio) postInput(isEmergency bool, operation func()) {
+	r.post(func() {
+		if isEmergency {
+			r.releaseInput()
+		}
+		if r.startup.isHolding {
+			r.startup.inputs = append(r.startup.inputs, heldInput{r.now, operation})
+		} else {
+			operation()
+		}
+	})
+}
+
+// releaseInput runs the held operations with the times at which they arrived.
+func (r *radio) releaseInput() {
+	if !r.startup.isHolding {
+		return
+	}
+	r.followSelection()
+	inputs, now := r.startup.inputs, r.now
+	r.startup = startupState{}
+	for _, input := range inputs {
+		r.now = input.receivedAt
+		r.updateTalk()
+		input.operation()
+		r.updateTalk()
+	}
+	r.now = now
+}

@@ -1,0 +1,36 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/sim"
+)
+
+func TestFallbackCoversOnlyTheGroupsThatWereAskedAbout(t *testing.T) {
+	f := startFallbackFixture(t, sim.Config{ServerCount: 6, SiteCount: 2, RangeCount: 16, HasFallbackGroups: true})
+	f.CutOffSite(0)
+	f.RunFor(2 * fallbackTimeout)
+	availableCount := 0
+	for _, member := range f.members {
+		isAvailable := slices.Contains(member.Core.Fallback().AvailableGroups, f.group.Name)
+		require.NotEqual(t, isAvailable, slices.Contains(member.Core.ListUnavailableGroups(), f.group.Name))
+		member.Call(func() { member.Core.Leave(f.group.Name) })
+		f.RunFor(3 * time.Second)
+		require.NotContains(t, member.Core.ListUnavailableGroups(), f.group.Name)
+		member.Call(func() { member.Core.SetFallbackCandidates([]string{f.group.Name}) })
+		for range 300 {
+			f.RunFor(10 * time.Millisecond)
+			require.False(t, isAvailable && slices.Contains(member.Core.ListUnavailableGroups(), f.group.Name))
+		}
+		require.Equal(t, isAvailable, slices.Contains(member.Core.Fallback().AvailableGroups, f.group.Name))
+		require.NotEqual(t, isAvailable, slices.Contains(member.Core.ListUnavailableGroups(), f.group.Name))
+		if isAvailable {
+			availableCount++
+		}
+	}
+	require.True(t, availableCount > 0 && availableCount < len(f.members))
+}
