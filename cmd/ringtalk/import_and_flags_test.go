@@ -91,6 +91,8 @@ func TestLapsedIncidentMemberCanBeRemovedByName(t *testing.T) {
 
 func TestImportCreatesNoOperatorSilently(t *testing.T) {
 	s := startOperatorShell(t)
+	s.writeRoster("name,role\nann,crew\ncrane-1,Dispatcher\n")
+	assert.Contains(t, s.runCommand(2, "mutual-aid start acme crews.csv --expires 2900-01-01"), "role dispatcher")
 	s.writeRoster("name,role\nann,crew\ncrane-1,Operator\n")
 	assert.Contains(t, s.runCommand(2, "mutual-aid start acme crews.csv --expires 2900-01-01"), "line 3")
 	s.runCommand(0, "mutual-aid start acme crews.csv --expires 2900-01-01 --column role=")

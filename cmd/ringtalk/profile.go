@@ -4,7 +4,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/admin"
 )
+
+var profileFieldsByFlag = map[string]string{
+	"home": "home_group", "scan": "scan_groups", "emergency": "emergency_group", "lock": "is_selection_locked",
+	"dispatcher": "dispatcher",
+}
 
 func newHandsetProfileCommand() *cobra.Command {
 	var named directory.Profile
@@ -12,28 +18,13 @@ func newHandsetProfileCommand() *cobra.Command {
 		Use: "profile HANDSET", Short: "Change what a handset hears and talks on", Args: cobra.ExactArgs(1),
 	}
 	command := newAdminCommand(template, func(s *adminSession, args []string) error {
-		handset, err := s.client.GetHandset(s.ctx, args[0])
-		if err != nil {
-			return err
+		change := admin.ProfileChange{Profile: named}
+		for flag, field := range profileFieldsByFlag {
+			if s.command.Flags().Changed(flag) {
+				change.Fields = append(change.Fields, field)
+			}
 		}
-		profile, isNamed := handset.Profile, s.command.Flags().Changed
-		if isNamed("home") {
-			profile.HomeGroup = named.HomeGroup
-		}
-		if isNamed("scan") {
-			profile.ScanGroups = named.ScanGroups
-		}
-		if isNamed("emergency") {
-			profile.EmergencyGroup = named.EmergencyGroup
-		}
-		if isNamed("lock") {
-			profile.IsSelectionLocked = named.IsSelectionLocked
-		}
-		if isNamed("dispatcher") {
-			profile.Dispatcher = named.Dispatcher
-		}
-		err = s.client.ReplaceProfile(s.ctx, args[0], profile)
-		return s.confirmChange(err, "handset", args[0], "updated")
+		return s.confirmChange(s.client.ReplaceProfile(s.ctx, args[0], change), "handset", args[0], "updated")
 	})
 	flags := command.Flags()
 	flags.StringVar(&named.HomeGroup, "home", "", "the `group` that the handset selects and always hears; --home= removes it")

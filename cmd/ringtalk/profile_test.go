@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestProfilesAndBroadcastGroupsAreAuditedExportedAndRestored(t *testing.T) {
@@ -33,4 +35,17 @@ func TestProfilesAndBroadcastGroupsAreAuditedExportedAndRestored(t *testing.T) {
 	s.runCommand(0, "restore --overwrite directory.backup")
 	assert.Contains(t, strings.Join(strings.Fields(s.runCommand(0, "handset show truck")), " "), "Profile: "+profile)
 	assert.Contains(t, s.runCommand(0, "group show all-call"), "Broadcast")
+}
+
+func TestConcurrentProfileCommandsKeepEachOthersFields(t *testing.T) {
+	s := startOperatorShell(t)
+	s.writeRoster("name,groups\ntruck,north;south\n")
+	s.runCommand(0, "roster import crews.csv")
+	for range 5 {
+		s.runCommand(0, "handset profile truck --home= --emergency=")
+		home, emergency := s.newCommand("handset profile truck --home north"), s.newCommand("handset profile truck --emergency south")
+		require.NoError(t, errors.Join(home.Start(), emergency.Start()))
+		require.NoError(t, errors.Join(home.Wait(), emergency.Wait()))
+		require.Contains(t, s.runCommand(0, "handset show truck"), "home north, emergency south")
+	}
 }

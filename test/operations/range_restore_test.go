@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -29,6 +31,16 @@ func TestImportThroughTheAPIKeepsARemoval(t *testing.T) {
 	changeGroups(t, operator, directory.GroupChange{Name: "north", RemovedMembers: []string{"bob"}})
 	require.NoError(t, operator.ImportRange(newContext(t), rangeID, snapshot))
 	assert.Equal(t, []string{"north ann false 3"}, listMembers(t, operator))
+}
+
+func TestDelayedImportIsRefusedAfterALaterAttempt(t *testing.T) {
+	t.Parallel()
+	operator := clustertest.Start(t, localcluster.Config{ServerCount: 1}).Servers()[0].Admin
+	snapshot, err := operator.ExportRange(newContext(t), 0)
+	require.NoError(t, err)
+	require.NoError(t, operator.ImportRange(newContext(t), 0, snapshot))
+	err = operator.Call(newContext(t), http.MethodPut, "/v1/ranges/0/snapshot?base_generation=0", snapshot, nil)
+	require.Equal(t, http.StatusConflict, httpapi.GetStatus(err))
 }
 
 func TestRangesThatRestartedEmptyAreRestoredWithoutOverwrite(t *testing.T) {

@@ -1709,6 +1709,7 @@ type HandsetChange struct {
 	DisplayName      *string                `protobuf:"bytes,8,opt,name=display_name,json=displayName,proto3,oneof" json:"display_name,omitempty"`
 	ExpiresAtMs      *int64                 `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`        // 0 removes the expiry.
 	SelectionProfile *SelectionProfile      `protobuf:"bytes,10,opt,name=selection_profile,json=selectionProfile,proto3" json:"selection_profile,omitempty"` // If present, replaces the record's.
+	ProfileFields    []string               `protobuf:"bytes,11,rep,name=profile_fields,json=profileFields,proto3" json:"profile_fields,omitempty"`          // If not empty, only these fields of the profile change. From protocol version 5.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1809,6 +1810,13 @@ func (x *HandsetChange) GetExpiresAtMs() int64 {
 func (x *HandsetChange) GetSelectionProfile() *SelectionProfile {
 	if x != nil {
 		return x.SelectionProfile
+	}
+	return nil
+}
+
+func (x *HandsetChange) GetProfileFields() []string {
+	if x != nil {
+		return x.ProfileFields
 	}
 	return nil
 }
@@ -5380,7 +5388,7 @@ const file_directory_proto_rawDesc = "" +
 	"\vMODE_UPDATE\x10\x03\x12\x0e\n" +
 	"\n" +
 	"MODE_MERGE\x10\x04\x12\x0f\n" +
-	"\vMODE_DELETE\x10\x05\"\x9b\x04\n" +
+	"\vMODE_DELETE\x10\x05\"\xc2\x04\n" +
 	"\rHandsetChange\x120\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1c.ringtalk.HandsetChange.ModeR\x04mode\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -5392,7 +5400,8 @@ const file_directory_proto_rawDesc = "" +
 	"\fdisplay_name\x18\b \x01(\tH\x00R\vdisplayName\x88\x01\x01\x12'\n" +
 	"\rexpires_at_ms\x18\t \x01(\x03H\x01R\vexpiresAtMs\x88\x01\x01\x12G\n" +
 	"\x11selection_profile\x18\n" +
-	" \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\"p\n" +
+	" \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\x12%\n" +
+	"\x0eprofile_fields\x18\v \x03(\tR\rprofileFields\"p\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMODE_CREATE\x10\x01\x12\x0f\n" +

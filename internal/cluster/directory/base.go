@@ -16,6 +16,9 @@ const BaseSecretSize = 32
 var ErrOutdatedBase = errors.New(
 	"another request has changed the same data since this one was prepared; repeat the change if it is still needed")
 
+// ErrPartlyOutdated is ErrOutdatedBase for a change of which other ranges have applied their parts.
+var ErrPartlyOutdated = errors.New("another request has changed the same data during this one; repeat the change to complete it")
+
 // Base is the precondition of a request. The client obtains it before its first attempt, and sends it with each. It
 // therefore precedes every change that follows the request, however long a network, a proxy or a server delays that.
 type Base struct {

@@ -98,6 +98,8 @@ type HandsetChange struct {
 	ExpiresAt *time.Time `json:"expires_at,omitempty"`
 	// Profile replaces the handset's profile, unless it is nil.
 	Profile *Profile `json:"profile,omitempty"`
+	// ProfileFields, unless empty, names the only fields of Profile that apply, so that concurrent changes of the others stay.
+	ProfileFields []string `json:"profile_fields,omitempty"`
 	// IssueCode issues an enrollment code, which invalidates any earlier one.
 	IssueCode bool `json:"issue_code,omitempty"`
 }
@@ -205,6 +207,7 @@ func (c HandsetChange) Encode() *wire.DirectoryChange {
 		ExpiresAtMs:  expiresAtMillis,
 
 		SelectionProfile: c.Profile.Encode(),
+		ProfileFields:    sliceutil.SortUnique(c.ProfileFields),
 	}}}
 }
 

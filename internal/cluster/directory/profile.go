@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,6 +27,43 @@ type Profile struct {
 	IsSelectionLocked bool `json:"is_selection_locked,omitempty"`
 	// Dispatcher is the handset that the user reaches with a private call to its dispatcher.
 	Dispatcher string `json:"dispatcher,omitempty"`
+}
+
+// profileFields has the function that copies each field of a Profile, by its name in JSON.
+var profileFields = map[string]func(to *Profile, from Profile){
+	"home_group":          func(to *Profile, from Profile) { to.HomeGroup = from.HomeGroup },
+	"scan_groups":         func(to *Profile, from Profile) { to.ScanGroups = from.ScanGroups },
+	"emergency_group":     func(to *Profile, from Profile) { to.EmergencyGroup = from.EmergencyGroup },
+	"is_selection_locked": func(to *Profile, from Profile) { to.IsSelectionLocked = from.IsSelectionLocked },
+	"dispatcher":          func(to *Profile, from Profile) { to.Dispatcher = from.Dispatcher },
+}
+
+// ReplaceFields returns p with the named fields of source, or source if fields is empty.
+func (p Profile) ReplaceFields(source Profile, fields []string) Profile {
+	for name, copyField := range profileFields {
+		if len(fields) == 0 || slices.Contains(fields, name) {
+			copyField(&p, source)
+		}
+	}
+	return p
+}
+
+// ListChangedFields returns the sorted names of the fields in which changed differs from p.
+func (p Profile) ListChangedFields(changed Profile) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(profileFields)), func(name string) bool {
+		return p.ReplaceFields(changed, []string{name}).Equal(p)
+	})
+}
+
+// ValidateProfileFields refuses a name that is not that of a Profile's field.
+func ValidateProfileFields(fields []string) error {
+	for _, name := range fields {
+		if profileFields[name] == nil {
+			return apierror.New(apierror.CodeInvalid, "a profile has no field %.40q, expected one of %s",
+				name, strings.Join(slices.Sorted(maps.Keys(profileFields)), ", "))
+		}
+	}
+	return nil
 }
 
 // IsZero reports whether p sets nothing.

@@ -126,6 +126,7 @@ func (c HandsetChange) Validate() error {
 		ValidateName("handset", c.Name),
 		validateDisplayName(c.DisplayName),
 		c.Profile.Validate(),
+		ValidateProfileFields(c.ProfileFields),
 		validateNames("tag", c.Tags),
 		checkBounds("the number of tags", len(c.Tags), 1, MaxTagCount),
 	)

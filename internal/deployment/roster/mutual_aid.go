@@ -27,10 +27,10 @@ func (a *MutualAid) CompleteRows(rows []Row, current Snapshot) error {
 			failures = append(failures, fmt.Errorf("line %d: handset %q exists and is no contractor of %q",
 				row.Line, row.Name, a.Tag))
 		}
-		// An operator can create handsets whose access outlasts the aid.
-		if row.Role == identity.RoleOperator.String() && existing.Role != row.Role {
-			failures = append(failures, fmt.Errorf("line %d: contractor %q would get the role operator; "+
-				"pass --column role= to ignore job titles, or give the role with 'ringtalk handset set'", row.Line, row.Name))
+		// The other utility writes the file, and a dispatcher can join every group.
+		if row.Role != "" && row.Role != identity.RoleCrew.String() && existing.Role != row.Role {
+			failures = append(failures, fmt.Errorf("line %d: contractor %q would get the role %s; "+
+				"pass --column role= to ignore job titles, or give the role with 'ringtalk handset set'", row.Line, row.Name, row.Role))
 		}
 		if row.ExpiresAt == nil || row.ExpiresAt.IsZero() || row.ExpiresAt.After(a.ExpiresAt) {
 			row.ExpiresAt = &a.ExpiresAt

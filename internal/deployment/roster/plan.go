@@ -126,7 +126,7 @@ func (p *planner) planHandset(row Row, needsCode func(string) bool) {
 		change.ExpiresAt = row.ExpiresAt
 	}
 	if profile := row.mergeInto(existing.Profile); !profile.Equal(existing.Profile) {
-		change.Profile = &profile
+		change.Profile, change.ProfileFields = &profile, existing.Profile.ListChangedFields(profile)
 	}
 	changesRole := row.Role != "" && row.Role != existing.Role
 	changesTags := row.Tags != nil && !slices.Equal(row.Tags, existing.Tags)

@@ -45,4 +45,5 @@ func TestImportChangesOnlyTheProfileColumnsOfTheFile(t *testing.T) {
 	require.Empty(t, planChanges(exported.String()))
 	expected := directory.Profile{HomeGroup: "north", ScanGroups: []string{}, IsSelectionLocked: true}
 	require.Equal(t, &expected, planChanges("name,scan_groups\nalice,")[0].Profile)
+	require.Equal(t, []string{"scan_groups"}, planChanges("name,home_group,scan_groups\nalice,north,")[0].ProfileFields)
 }

@@ -10,6 +10,9 @@ import (
 // prepare the request again only if no other attempt can have applied it.
 const ReasonOutdatedBase = "outdated_base"
 
+// ReasonPartlyOutdated is ReasonOutdatedBase for a commit of which a part has applied.
+const ReasonPartlyOutdated = "partly_outdated"
+
 type operationValuesKey struct{}
 
 // GetOperationValues returns the values that the attempts of an operation share. ctx must come from WithOperationID.
@@ -17,10 +20,10 @@ func GetOperationValues(ctx context.Context) *sync.Map {
 	return ctx.Value(operationValuesKey{}).(*sync.Map)
 }
 
-// HasOutdatedBase reports whether err is a response with ReasonOutdatedBase. Every server would give the same.
+// HasOutdatedBase reports whether err is a response with one of those reasons. Every server would give the same.
 func HasOutdatedBase(err error) bool {
 	response, isResponse := errors.AsType[*Error](err)
-	return isResponse && response.Reason == ReasonOutdatedBase
+	return isResponse && (response.Reason == ReasonOutdatedBase || response.Reason == ReasonPartlyOutdated)
 }
 
 type attemptCountKey struct{}

@@ -37,3 +37,15 @@ func TestBatchRepeatsOnlyUnansweredChanges(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []ChangeResult{{EnrollmentCode: "A"}, refused, {EnrollmentCode: "C"}}, results)
 }
+
+func TestChangeWhosePreparationFailsSaysThatItIsNotStored(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		assert.NoError(t, json.NewEncoder(writer).Encode(httpapi.NewError(http.StatusServiceUnavailable, "no majority")))
+	}))
+	defer server.Close()
+	client, err := NewClient(ClientConfig{URLs: []string{server.URL}})
+	require.NoError(t, err)
+	_, err = client.ChangeHandsets(t.Context(), []directory.HandsetChange{{Name: "alice", Mode: directory.ModeRevoke}})
+	require.ErrorContains(t, err, "is not stored")
+}

@@ -69,7 +69,7 @@ func (h *Handler) endMutualAid(r *request) (any, error) {
 		failure := httpapi.NewError(http.StatusServiceUnavailable,
 			"mutual aid %q has not ended for every handset; repeat the request: %v", tag, err)
 		if httpapi.HasOutdatedBase(err) {
-			failure.Reason = httpapi.ReasonOutdatedBase
+			failure.Reason = httpapi.ReasonPartlyOutdated
 		}
 		return nil, failure
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"ringtalk/internal/cluster/directory"
@@ -19,6 +20,8 @@ type heldBase struct {
 	base *directory.Base
 	// commitCount counts the commits that may have been sent with base.
 	commitCount int
+	// hasCommitted says that a commit was sent with any base.
+	hasCommitted bool
 }
 
 // getHeldBase needs a ctx of httpapi.WithOperationID.
@@ -33,7 +36,7 @@ func (h *heldBase) renew() bool {
 	if h.commitCount > 1 {
 		return false
 	}
-	*h = heldBase{}
+	*h = heldBase{hasCommitted: true}
 	return true
 }
 
@@ -64,7 +67,9 @@ func (c *Client) prepareAndCommit(
 			input = body
 		}
 		prepared, err := callForResult[preparedRequest](ctx, c, method, addStep(path, stepPrepare), input)
-		if err != nil {
+		if httpapi.GetStatus(err) == http.StatusServiceUnavailable && !held.hasCommitted {
+			return fmt.Errorf("%w; this change is not stored and will not apply later, so repeat it", err)
+		} else if err != nil {
 			return err
 		}
 		if prepared.Base == nil {
@@ -72,7 +77,7 @@ func (c *Client) prepareAndCommit(
 		}
 		held.base = new(cmp.Or(held.base, prepared.Base).Complete(*prepared.Base))
 	}
-	ctx = httpapi.WithAttemptCount(ctx, &held.commitCount)
+	ctx, held.hasCommitted = httpapi.WithAttemptCount(ctx, &held.commitCount), true
 	return c.Call(ctx, method, addStep(path, stepCommit), preparedRequest{Base: held.base, Body: body}, output)
 }
 

@@ -24,11 +24,14 @@ const (
 	rangesPath  = "/v1/ranges"
 	rangePath   = rangesPath + "/{id}"
 	repairsPath = rangesPath + "/repairs"
+
+	baseGenerationParameter = "base_generation"
 )
 
 func (h *Handler) addRangeRoutes() {
 	const role = identity.RoleOperator
 	h.route("GET "+rangePath+"/snapshot", role, h.withRange(h.exportRange))
+	h.route("GET "+rangePath+"/generation", role, h.withRange(h.fetchGeneration))
 	// The body is a JSON string in base64.
 	snapshotLimit := requestLimit{
 		h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxImportSize) + len(`""`)),
@@ -60,12 +63,26 @@ func (h *Handler) exportRange(r *request, rangeID wire.RangeID) (any, error) {
 	return restore.SetExportVersion(exported)
 }
 
+func (h *Handler) fetchGeneration(r *request, rangeID wire.RangeID) (any, error) {
+	answer, err := await(r, func(done func(*wire.DirectoryAnswer, error)) {
+		h.config.Directory.FetchAnswer(rangeID, &wire.DirectoryQuery{}, done)
+	})
+	return answer.GetGeneration(), err
+}
+
 func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
+	baseGeneration, err := parseParameter(r, baseGenerationParameter, func(text string) (*uint64, error) {
+		generation, err := strconv.ParseUint(text, 10, 64)
+		return &generation, err
+	})
+	if err != nil {
+		return nil, err
+	}
 	var snapshot []byte
 	if err := r.decodeBody(&snapshot); err != nil {
 		return nil, err
 	}
-	snapshot, err := h.correctSnapshot(r, rangeID, snapshot)
+	snapshot, err = h.correctSnapshot(r, rangeID, snapshot)
 	if err == nil {
 		snapshot, err = h.keepFirstOperator(r, rangeID, snapshot)
 	}
@@ -76,7 +93,7 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 		return nil, err
 	}
 	_, err = awaitRangeOperation(r, rangeID, "range.restore", "", func(done func(error)) {
-		r.getDirectory().ImportRange(rangeID, snapshot, done)
+		r.getDirectory().ImportRange(rangeID, snapshot, baseGeneration, done)
 	})
 	if errors.Is(err, replica.ErrInvalidRequest) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
@@ -156,7 +173,13 @@ func (c *Client) ExportRange(ctx context.Context, rangeID wire.RangeID) ([]byte,
 	return fetchJSON[[]byte](ctx, c, formatRangePath(rangeID, "snapshot"))
 }
 
-// ImportRange replaces the state of one range with a snapshot, in a new generation.
+// ImportRange replaces the state of one range with a snapshot, in a new generation. Once it has succeeded, no delayed
+// attempt applies.
 func (c *Client) ImportRange(ctx context.Context, rangeID wire.RangeID, snapshot []byte) error {
-	return c.Call(ctx, http.MethodPut, formatRangePath(rangeID, "snapshot"), snapshot, nil)
+	generation, err := fetchJSON[uint64](ctx, c, formatRangePath(rangeID, "generation"))
+	if err != nil {
+		return err
+	}
+	path := fmt.Sprint(formatRangePath(rangeID, "snapshot"), "?", baseGenerationParameter, "=", generation)
+	return c.Call(ctx, http.MethodPut, path, snapshot, nil)
 }

@@ -220,6 +220,8 @@ func findTemporaryReason(err error) string {
 		return httpapi.ReasonSuperseded
 	case errors.Is(err, directory.ErrOutdatedBase):
 		return httpapi.ReasonOutdatedBase
+	case errors.Is(err, directory.ErrPartlyOutdated):
+		return httpapi.ReasonPartlyOutdated
 	}
 	return ""
 }

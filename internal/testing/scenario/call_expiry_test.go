@@ -119,7 +119,7 @@ func TestCallLastsARetentionBeyondTheRestoreOfItsRange(t *testing.T) {
 	hasCall := func() bool { return server.Node.Directory.GetGroup(wire.GroupID(f.group.Name)) != nil }
 	f.RunFor(25 * time.Minute)
 	_, err := awaitCall(f.fixture, server.Call, func(done func(bool, error)) {
-		server.Node.Directory.ImportRange(0, backup, func(err error) { done(true, err) })
+		server.Node.Host.ImportRange(0, backup, func(err error) { done(true, err) })
 	})
 	require.NoError(t, err)
 	f.RunFor(20 * time.Minute)

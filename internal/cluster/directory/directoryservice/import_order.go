@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/shard"
@@ -14,7 +15,8 @@ import (
 // ImportRange is replica.Host.ImportRange for a client's request. It fails with ErrSuperseded if the import is so late
 // that it would undo another import, or a write after maxCurrentBaseAge. Earlier writes count as concurrent, because
 // a range with frequent changes could otherwise never be restored.
-func (s *Service) ImportRange(rangeID wire.RangeID, exported []byte, done func(error)) {
+// Unless baseGeneration is nil, it applies only to that generation of the range.
+func (s *Service) ImportRange(rangeID wire.RangeID, exported []byte, baseGeneration *uint64, done func(error)) {
 	if s.origin.GetAge == nil {
 		s.Host.ImportRange(rangeID, exported, done)
 		return
@@ -23,6 +25,10 @@ func (s *Service) ImportRange(rangeID wire.RangeID, exported []byte, done func(e
 	s.fetchBase(rangeID, func(base *wire.DirectoryRevision, err error) {
 		if err == nil && s.origin.IsAbandoned != nil && s.origin.IsAbandoned() {
 			err = errors.New("the request for the import has ended")
+		}
+		if err == nil && baseGeneration != nil && *baseGeneration != base.Generation {
+			err = apierror.New(apierror.CodeConflict, "range %d has generation %d, expected %d: it has been restored or recovered since",
+				rangeID, base.Generation, *baseGeneration)
 		}
 		if err != nil {
 			done(err)

@@ -42,7 +42,7 @@ func (s *Service) ChangeHandsets(actor string, changes []directory.HandsetChange
 		}
 	}
 	s.endMemberships(actor, deletedNames, func(wasMember map[string]bool, removalErr error) {
-		if errors.Is(removalErr, directory.ErrOutdatedBase) {
+		if errors.Is(removalErr, directory.ErrOutdatedBase) && len(wasMember) == 0 {
 			done(slices.Repeat([]directory.Outcome{{Err: removalErr}}, len(changes)))
 			return
 		}
@@ -52,6 +52,10 @@ func (s *Service) ChangeHandsets(actor string, changes []directory.HandsetChange
 			for index, change := range changes {
 				switch outcome := &outcomes[index]; {
 				case change.Mode != directory.ModeDelete:
+				case errors.Is(outcome.Err, directory.ErrOutdatedBase) && wasMember[change.Name]:
+					outcome.Err = fmt.Errorf("handset %q has left groups, but is not deleted: %w", change.Name, directory.ErrPartlyOutdated)
+				case errors.Is(removalErr, directory.ErrOutdatedBase) && outcome.Err == nil:
+					outcome.Err = fmt.Errorf("handset %q is revoked, but may still be in groups: %w", change.Name, directory.ErrPartlyOutdated)
 				case removalErr != nil && outcome.Err == nil:
 					// The cause is not wrapped, because a refusal would claim that nothing was changed.
 					outcome.Err = fmt.Errorf("handset %q is revoked, but may still be in groups; repeat the deletion: %s",
@@ -76,6 +80,9 @@ func (s *Service) submitHandsetChanges(
 			change.Mode = directory.ModeRevoke
 		}
 		outcome, encoded := &b.outcomes[index], change.Encode()
+		if s.Overlay.ClusterVersion() < wire.ProtocolVersion5 {
+			encoded.GetHandset().ProfileFields = nil
+		}
 		outcome.Err = change.Validate()
 		if outcome.Err == nil && change.IssueCode {
 			*outcome = s.attachCode(s.FindRange(wire.HandsetID(change.Name)), encoded.GetHandset())

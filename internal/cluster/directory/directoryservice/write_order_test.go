@@ -1,7 +1,9 @@
 package directoryservice_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,7 +35,7 @@ func TestAbandonedImportDoesNotUndoLaterChange(t *testing.T) {
 		require.NoError(t, err)
 		var importErr error
 		heal := s.StartIsolatedRequest(rangeID, baseGroup, false, func(service *directoryservice.Service) {
-			service.ImportRange(rangeID, exported, func(err error) { importErr = err })
+			service.ImportRange(rangeID, exported, nil, func(err error) { importErr = err })
 		})
 		s.PutGroup("north", directory.NewMembers("ann")...)
 		heal()
@@ -118,4 +120,54 @@ func TestChangeOfAServerWhoseClocksStoppedDoesNotUndoLaterChange(t *testing.T) {
 	heal()
 	require.Empty(t, s.FetchMembers("north"))
 	require.ErrorIs(t, changeErr, directory.ErrOutdatedBase)
+}
+
+func TestConcurrentChangesOfDifferentProfileFieldsBothApply(t *testing.T) {
+	s := directorytest.StartSimulation(t, 1, 0)
+	newChange := func(profile directory.Profile, field string) directory.HandsetChange {
+		return directory.HandsetChange{Name: "ann", Profile: &profile, ProfileFields: []string{field}}
+	}
+	// Each change is computed from the empty profile.
+	require.NoError(t, s.ChangeHandsets(newChange(directory.Profile{HomeGroup: "north"}, "home_group")))
+	require.NoError(t, s.ChangeHandsets(newChange(directory.Profile{EmergencyGroup: "control"}, "emergency_group")))
+	info, err := s.FetchHandset("ann")
+	require.NoError(t, err)
+	require.Equal(t, directory.Profile{HomeGroup: "north", EmergencyGroup: "control"}, info.Profile)
+
+	require.NoError(t, s.ChangeHandsets(newChange(directory.Profile{}, "home_group")))
+	lock := newChange(directory.Profile{HomeGroup: "north", IsSelectionLocked: true}, "is_selection_locked")
+	require.ErrorContains(t, s.ChangeHandsets(lock), "requires a home_group")
+	require.ErrorContains(t, s.ChangeHandsets(newChange(directory.Profile{}, "home")), "no field")
+}
+
+func TestDeletionThatIsRefusedAsOutdatedHasChangedNothing(t *testing.T) {
+	s, partialCount := directorytest.StartSimulation(t, 1, 0), 0
+	for index := range 60 {
+		name, groups := fmt.Sprint("truck-", index), []string{"north", "south", "east", "west"}
+		require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: name}))
+		for _, group := range groups {
+			s.PutGroup(group, directory.MemberSpec{Name: name})
+		}
+		deletions := []directory.HandsetChange{{Name: name, Mode: directory.ModeDelete}}
+		base, err := directorytest.CallNode(s, func(n *node.Node, done func(directory.Base, error)) {
+			n.Directory.PrepareBase(directoryservice.Scope{Handsets: deletions}, done)
+		})
+		require.NoError(t, err)
+		outcomes := directorytest.CallDirectory(s, func(d *directoryservice.Service, done func([]directory.Outcome)) {
+			d.Env.Scheduler.AfterFunc(time.Duration(index)*5*time.Millisecond, func() {
+				change := directory.GroupChange{Name: "north", Members: []directory.MemberSpec{{Name: name, MaxPriority: 1}}}
+				d.ChangeGroups("dana", []directory.GroupChange{change}, func([]directory.Outcome) {})
+			})
+			d.WithOrigin(directoryservice.Origin{Base: &base}).ChangeHandsets("olivia", deletions, done)
+		})
+		if errors.Is(outcomes[0].Err, directory.ErrPartlyOutdated) {
+			partialCount++
+		} else if errors.Is(outcomes[0].Err, directory.ErrOutdatedBase) {
+			for _, group := range groups {
+				require.True(t, slices.ContainsFunc(s.FetchMembers(group), func(member directory.MemberSpec) bool { return member.Name == name }))
+			}
+		}
+		s.RunFor(time.Second)
+	}
+	require.Positive(t, partialCount, "no deletion met the concurrent change")
 }

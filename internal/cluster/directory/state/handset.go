@@ -49,6 +49,11 @@ func (t *Transaction) changeHandset(change *wire.HandsetChange) *apierror.Error 
 	case !isDefined && (change.Mode == wire.HandsetChange_MODE_UPDATE || change.Mode == wire.HandsetChange_MODE_DELETE):
 		return apierror.New(apierror.CodeNotFound, "handset %q does not exist", change.Name)
 	}
+	merged := mergeProfile(t.Handsets[wire.HandsetID(change.Name)], change)
+	if len(change.ProfileFields) > 0 && merged.IsSelectionLocked && merged.HomeGroup == "" {
+		return apierror.New(apierror.CodeConflict,
+			"another request has changed the profile of handset %q, and is_selection_locked requires a home_group", change.Name)
+	}
 	record := t.ensureHandset(change.Name)
 	defer t.trackPrivileges(record, change)()
 	t.keepFormerAccess(record)
@@ -90,7 +95,7 @@ func (t *Transaction) defineHandset(record *wire.HandsetRecord, change *wire.Han
 	} else if record.IsDefined && record.Role != previousRole && t.MinorVersion >= AccessMinorVersion {
 		t.sendLapses(record, true)
 	}
-	details = append(details, t.changeProfile(record, change.SelectionProfile)...)
+	details = append(details, t.changeProfile(record, change)...)
 	if len(change.CodeHash) > 0 {
 		t.replaceCode(record, change.CodeHash, change.CodeExpiresAtMs)
 		record.AccessVersion = t.Version

@@ -5,13 +5,22 @@ import (
 	"ringtalk/internal/cluster/directory"
 )
 
-// changeProfile applies replacement unless it is nil, and returns audit details.
-func (t *Transaction) changeProfile(record *wire.HandsetRecord, replacement *wire.SelectionProfile) []string {
-	profile := directory.DecodeProfile(replacement)
-	if replacement == nil || profile.Equal(directory.DecodeProfile(record.SelectionProfile)) {
+// mergeProfile returns the profile of record after change. record may be nil.
+func mergeProfile(record *wire.HandsetRecord, change *wire.HandsetChange) directory.Profile {
+	stored := directory.DecodeProfile(record.GetSelectionProfile())
+	if change.SelectionProfile == nil {
+		return stored
+	}
+	return stored.ReplaceFields(directory.DecodeProfile(change.SelectionProfile), change.ProfileFields)
+}
+
+// changeProfile returns audit details.
+func (t *Transaction) changeProfile(record *wire.HandsetRecord, change *wire.HandsetChange) []string {
+	profile := mergeProfile(record, change)
+	if profile.Equal(directory.DecodeProfile(record.SelectionProfile)) {
 		return nil
 	}
-	if record.SelectionProfile = replacement; profile.IsZero() {
+	if record.SelectionProfile = profile.Encode(); profile.IsZero() {
 		record.SelectionProfile = nil
 	}
 	t.touchProfile(record)
