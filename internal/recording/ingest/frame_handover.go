@@ -19,6 +19,9 @@ const (
 	// The local store gets the frames that no replica has accepted within remoteHandoverPeriod, before a stop times
 	// out.
 	remoteHandoverPeriod = 3 * time.Second
+	// A talker is silent after maxIdleCheckCount checks without a new frame. One check may follow a stall of this server.
+	silenceCheckInterval = 400 * time.Millisecond
+	maxIdleCheckCount    = 2
 )
 
 // HandOverFrames reports whether this server can exit without losing unstored frames, whose talker may have crashed.
@@ -45,9 +48,6 @@ func (s *Service) HandOverFrames() (isFinished bool) {
 
 func (b *Burst) handOverFrames(deadline clock.Time, finish func()) {
 	s := b.service
-	replicas := slices.DeleteFunc(s.Locations.ListReplicas(b.group.id), func(server wire.ID) bool {
-		return !s.Store.IsAvailable(server)
-	})
 	b.handoverThreshold = b.info.PresentFrameCount + minRepeatedHandoverFrames
 	if b.phase == phaseSettled {
 		finish()
@@ -68,7 +68,39 @@ func (b *Burst) handOverFrames(deadline clock.Time, finish func()) {
 		s.Store.SendCopy(s.Overlay.SelfID(), local, func(wire.RecordingRefusal) { finish() })
 	}
 	s.env.Scheduler.AfterFunc(max(deadline.Sub(s.getTime()), 0), func() { resolveHandover(false) })
-	s.sendFrames(frames, replicas, deadline, resolveHandover)
+	s.sendFrames(frames, b.listHandoverReplicas(), deadline, resolveHandover)
+}
+
+func (b *Burst) listHandoverReplicas() []wire.ID {
+	s := b.service
+	return slices.DeleteFunc(s.Locations.ListReplicas(b.group.id), func(server wire.ID) bool {
+		return server == s.Overlay.SelfID() || !s.Store.IsAvailable(server)
+	})
+}
+
+// watchTalker copies the frames of a hold to another replica when their talker falls silent. It may have crashed, and
+// this server would have their only copy until the lease has expired and the burst has settled.
+func (b *Burst) watchTalker() {
+	if b.isTalkerWatched {
+		return
+	}
+	s, frameCount, idleCount := b.service, b.info.PresentFrameCount, 0
+	var timer *clock.Timer
+	b.isTalkerWatched, timer = true, s.env.Scheduler.AfterFunc(silenceCheckInterval, func() {
+		if idleCount++; frameCount != b.info.PresentFrameCount {
+			frameCount, idleCount = b.info.PresentFrameCount, 0
+		}
+		if b.isHeld() && idleCount < maxIdleCheckCount {
+			timer.ResetAfter(silenceCheckInterval)
+			return
+		}
+		b.isTalkerWatched = false
+		if b.isHeld() && b.liveFrameCount == 0 && frameCount > b.silenceCopyThreshold && b.needsStoring() {
+			b.silenceCopyThreshold = frameCount + minRepeatedHandoverFrames
+			frames := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Audio: slices.Clone(b.frames.audio)}
+			s.sendFrames(frames, b.listHandoverReplicas(), s.getTime().Add(remoteHandoverPeriod), func(bool) {})
+		}
+	})
 }
 
 // sendFrames tries one of replicas after the other, and starts no call after deadline.

@@ -64,6 +64,9 @@ type lifeCycle struct {
 	retryCount int
 	// handoverThreshold is the number of present frames above which HandOverFrames sends the burst.
 	handoverThreshold uint32
+	// silenceCopyThreshold is the same for watchTalker, whose timer runs while isTalkerWatched is set.
+	silenceCopyThreshold uint32
+	isTalkerWatched      bool
 
 	// uploader waits for the outcome, with the request uploadID.
 	uploader         *transport.Session
@@ -158,6 +161,7 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 	if batch.Flags&wire.BatchEndsBurst != 0 {
 		b.liveFrameCount = batch.EndSequence()
 	}
+	b.watchTalker()
 	b.awaitUpload()
 }
 

@@ -137,3 +137,21 @@ func TestStopStoresTheFramesLocallyIfItsLinkIsTooSlowForThem(t *testing.T) {
 	restart.End()
 	f.requireFramesOfCrashedTalker(press)
 }
+
+func (f *recordingFixture) crashTalkerAndServer(delay time.Duration, serverIndex int) *sim.Press {
+	press := f.crashTalker()
+	f.RunFor(delay)
+	f.InjectServerFault(workload.ActionKill, f.Servers[serverIndex]).EndAfter(10 * time.Second)
+	return press
+}
+
+func TestCrashOfAReplicaKeepsTheFramesOfACrashedTalker(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 4 * time.Second} {
+		for serverIndex := range 3 {
+			t.Run(fmt.Sprint("server ", serverIndex, " after ", delay), func(t *testing.T) {
+				f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+				f.requireFramesOfCrashedTalker(f.crashTalkerAndServer(delay, serverIndex))
+			})
+		}
+	}
+}
