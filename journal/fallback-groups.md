@@ -1,15 +1,12 @@
 # Fallback groups
 
-Session 2.
+Session 2. [A later entry](fallback-without-its-range.md) covers lost ranges, replaced servers and sites without a majority.
 
 ## Still open
 
 - A handset learns of a cut only from a server of its own site. One that starts during the cut must be configured with such an address.
 - A console that reaches both sides moves to a connected gateway. It then has no card for the group, and hears it only through a standby in that site (fallback-2).
   The page takes floors, presses and receipts through one primary gateway, and would need a second for that group. A Go dispatcher has the group.
-- The range of a site that has lost all of its servers is never rebuilt, so nobody can prove access to its recordings, or say who heard them (fallback-3).
-  Any server could rebuild it after the removals, as one that grants nothing. That was not built.
-- If one of a site's two servers loses its disk, the group needs `fallback recover`, and a drain of either waits for that. Readiness does not show it (fallback-4).
 - When a rebooted second site returns, some handsets can leave the fallback, enter it again and leave it within 1 s (43 of 300 in one run).
 - Calls of one SIP account share its only press in the group. One is refused as `queue_full` while another talks, also for an emergency, whose alarm does not wait.
 - A single group without a majority starts no fallback, nor do servers that cannot vote while every site answers.

@@ -10,3 +10,5 @@
 - **Cost.** A stop sends each burst in progress once. Refused bursts can take up to 256 MB, beyond which they are dropped. Protocol version 3 has the call `handover`;
   beside replicas of `f440436`, the partial burst goes to the local store.
 - **Limit.** A crash of the replica within those 6 s still loses the frames, as does its stop while no replica or store can take them.
+- **Narrowed later.** The replica copies a hold's frames to another one when its talker has been silent for 0.8 to 1.2 s (`TestCrashOfAReplicaKeepsTheFramesOfACrashedTalker`).
+  Two crashes within that time still lose them. Closing that gap needs a second copy of every hold, on the handset's disk or on a server, which was not built.
