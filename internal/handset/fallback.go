@@ -177,7 +177,8 @@ func (m *fallbackMonitor) handleAnswer(session *transport.Session, answer *wire.
 	}
 }
 
-// selectOffer prefers the group of the configured site, then the current one, then that of the nearest server.
+// selectOffer prefers the configured site, then that of the current group, then that of the nearest server. In a site, it
+// prefers the lowest range, and so the site's group to a server's.
 func (m *fallbackMonitor) selectOffer() string {
 	var offers []fallbackAnswer
 	for _, server := range wire.SortedIDs(m.answers) {
@@ -191,8 +192,13 @@ func (m *fallbackMonitor) selectOffer() string {
 	rankOffer := func(offer fallbackAnswer) int {
 		return slices.Index([]bool{offer.Site == m.handset.config.Site, offer.FallbackGroup == m.state.Group, true}, true)
 	}
-	return slices.MinFunc(offers, func(a, b fallbackAnswer) int {
+	preferred := slices.MinFunc(offers, func(a, b fallbackAnswer) int {
 		return cmp.Or(cmp.Compare(rankOffer(a), rankOffer(b)), cmp.Compare(a.roundTrip, b.roundTrip))
+	})
+	// A server that is separated from the others of its site offers its own group. All crews must choose the same one.
+	offers = slices.DeleteFunc(offers, func(offer fallbackAnswer) bool { return offer.Site != preferred.Site })
+	return slices.MinFunc(offers, func(a, b fallbackAnswer) int {
+		return cmp.Compare(wire.GetPinnedRange(a.FallbackGroup), wire.GetPinnedRange(b.FallbackGroup))
 	}).FallbackGroup
 }
 

@@ -280,3 +280,18 @@ func TestSiteOfTwoServersKeepsAFallbackGroupIfOneFailsDuringTheCut(t *testing.T)
 		}
 	}
 }
+
+func TestCrewsStayInTheSitesFallbackGroupBesideAnIsolatedServer(t *testing.T) {
+	for isolatedIndex := range 3 {
+		t.Run(fmt.Sprint("server ", isolatedIndex), func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: 9, RangeCount: 16, HasFallbackGroups: true})
+			f.cutOffSite()
+			f.InjectServerFault(workload.ActionIsolate, f.ListSiteServers(0)[isolatedIndex])
+			f.RunFor(30 * time.Second)
+			for _, crew := range f.crews {
+				require.Equal(t, f.fallback.Name, crew.Core.Fallback().Group, crew.Name())
+			}
+			f.requireBurst(2 * time.Second)
+		})
+	}
+}
