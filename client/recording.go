@@ -164,6 +164,11 @@ func (h *InlineHandset) FetchRecording(group string, token uint64, done func(Rec
 	})
 }
 
+// SetPendingOutput is like Handset.SetPendingOutput.
+func (h *InlineHandset) SetPendingOutput(group string, token uint64, isPending bool) {
+	h.core.Recordings().SetPendingOutput(group, token, isPending)
+}
+
 // ReportUnheard is like Handset.ReportUnheard.
 func (h *InlineHandset) ReportUnheard(group string, token uint64, reason Reason) {
 	h.core.Recordings().ReportUnheard(group, token, recordingclient.Reason(reason))
@@ -203,6 +208,12 @@ func (h *Handset) ReportReplayed(group string, token uint64) {
 // ReportReplayedFrames is ReportReplayed for audio from another source, which had frameCount frames that are not nil.
 func (h *Handset) ReportReplayedFrames(group string, token uint64, frameCount int) {
 	h.runOnLoop(func() { h.inline.core.Recordings().ReportReplayedFrames(group, token, frameCount) })
+}
+
+// SetPendingOutput is for an application that queues the frames of OnFrame. While isPending is set, nothing of the burst
+// counts as heard, also after Close. Call ReportUnheard for each frame that is discarded before you clear it.
+func (h *Handset) SetPendingOutput(group string, token uint64, isPending bool) {
+	h.runOnLoop(func() { h.inline.SetPendingOutput(group, token, isPending) })
 }
 
 // ReportUnheard says that the user did not hear one of the frames that OnFrame delivered, for ReasonOtherGroup,

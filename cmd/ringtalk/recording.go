@@ -202,7 +202,11 @@ func printDeliveries(s *adminSession, group string, token uint64) error {
 				delivery.Handset, delivery.DisplayName, delivery.Outcome, formatExplanation(delivery))
 		}
 		totals := receipt.CountDeliveries(list.Deliveries)
-		fmt.Fprintf(w, "\nheard by %d of %d", totals.HeardCount, totals.MemberCount)
+		if len(list.Deliveries) > 0 && list.Deliveries[0].HasNoMemberList {
+			fmt.Fprintf(w, "\na fallback group has no member list; heard by %d", totals.HeardCount)
+		} else {
+			fmt.Fprintf(w, "\nheard by %d of %d", totals.HeardCount, totals.MemberCount)
+		}
 		if totals.AcknowledgedCount+totals.ReadBackCount > 0 {
 			fmt.Fprintf(w, ", acknowledged by %d, read back by %d", totals.AcknowledgedCount, totals.ReadBackCount)
 		}
@@ -220,5 +224,9 @@ func formatExplanation(delivery receipt.Delivery) string {
 	if delivery.Since.IsZero() {
 		return delivery.Explanation
 	}
-	return fmt.Sprintf("%s Since %s.", delivery.Explanation, formatLocalTime(delivery.Since))
+	label := "Its last report before the burst is of"
+	if delivery.MayChange {
+		label = "This can still change: its last report is of"
+	}
+	return fmt.Sprintf("%s %s %s.", delivery.Explanation, label, formatLocalTime(delivery.Since))
 }

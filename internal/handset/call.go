@@ -174,7 +174,7 @@ func (c *call) completeSubscribe(server wire.ID, request *wire.Subscribe) {
 		request.FeedKey, request.FeedIndex = feed.key, feed.index
 	}
 	c.relayLink.completeSubscribe(server, request)
-	c.handset.recordings.SendReceipts(server, c.group)
+	c.handset.recordings.SendReceipts(server, c.group, !request.IsEntry)
 }
 
 func (c *call) handleSubscriptionChange() {

@@ -1082,8 +1082,10 @@ type JoinInterval struct {
 	GrantedToken uint64 `protobuf:"varint,5,opt,name=granted_token,json=grantedToken,proto3" json:"granted_token,omitempty"`
 	// The run has no saved receipts, so it cannot repeat those of the previous run. From protocol version 5.
 	LacksSavedReceipts bool `protobuf:"varint,6,opt,name=lacks_saved_receipts,json=lacksSavedReceipts,proto3" json:"lacks_saved_receipts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Of RECEIPT_TYPE_JOIN_ENDED: the last known contact is this much later than the state's time. From protocol version 5.
+	ContactDelayMs uint32 `protobuf:"varint,7,opt,name=contact_delay_ms,json=contactDelayMs,proto3" json:"contact_delay_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JoinInterval) Reset() {
@@ -1156,6 +1158,13 @@ func (x *JoinInterval) GetLacksSavedReceipts() bool {
 		return x.LacksSavedReceipts
 	}
 	return false
+}
+
+func (x *JoinInterval) GetContactDelayMs() uint32 {
+	if x != nil {
+		return x.ContactDelayMs
+	}
+	return 0
 }
 
 type Receipt struct {
@@ -3251,14 +3260,16 @@ func (x *ArchiveCall_Search) GetLimit() uint32 {
 
 // The receipts for a burst, and the states before, during and after it: of one handset, or without it of all.
 type ArchiveCall_Receipts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Handset       []byte                 `protobuf:"bytes,2,opt,name=handset,proto3" json:"handset,omitempty"`
-	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
-	FromMs        int64                  `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	ToMs          int64                  `protobuf:"varint,5,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Handset []byte                 `protobuf:"bytes,2,opt,name=handset,proto3" json:"handset,omitempty"`
+	Token   uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	FromMs  int64                  `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs    int64                  `protobuf:"varint,5,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	// Also asks for each handset's first state after to_ms. From protocol version 5.
+	IncludesNextStates bool `protobuf:"varint,6,opt,name=includes_next_states,json=includesNextStates,proto3" json:"includes_next_states,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveCall_Receipts) Reset() {
@@ -3324,6 +3335,13 @@ func (x *ArchiveCall_Receipts) GetToMs() int64 {
 		return x.ToMs
 	}
 	return 0
+}
+
+func (x *ArchiveCall_Receipts) GetIncludesNextStates() bool {
+	if x != nil {
+		return x.IncludesNextStates
+	}
+	return false
 }
 
 // The definition in a ticket, if it is authentic.
@@ -3441,6 +3459,8 @@ type ArchiveCall_Reports struct {
 	Partner       []byte                 `protobuf:"bytes,2,opt,name=partner,proto3" json:"partner,omitempty"`
 	IsUrgent      bool                   `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	PartnerBootId uint64                 `protobuf:"fixed64,4,opt,name=partner_boot_id,json=partnerBootId,proto3" json:"partner_boot_id,omitempty"`
+	// An answer to an order waits until the index names the callee. From protocol version 5.
+	HasAnswers    bool `protobuf:"varint,5,opt,name=has_answers,json=hasAnswers,proto3" json:"has_answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3501,6 +3521,13 @@ func (x *ArchiveCall_Reports) GetPartnerBootId() uint64 {
 		return x.PartnerBootId
 	}
 	return 0
+}
+
+func (x *ArchiveCall_Reports) GetHasAnswers() bool {
+	if x != nil {
+		return x.HasAnswers
+	}
+	return false
 }
 
 // Applies the present retention to the stored records of group, or without it of all groups.
@@ -3739,7 +3766,7 @@ const file_recording_proto_rawDesc = "" +
 	"\vchunk_index\x18\x05 \x01(\rR\n" +
 	"chunkIndex\x12\x14\n" +
 	"\x05chunk\x18\x06 \x01(\fR\x05chunk\x12'\n" +
-	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xd4\x01\n" +
+	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xfe\x01\n" +
 	"\fJoinInterval\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1f\n" +
@@ -3748,7 +3775,8 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"last_token\x18\x04 \x01(\x04R\tlastToken\x12#\n" +
 	"\rgranted_token\x18\x05 \x01(\x04R\fgrantedToken\x120\n" +
-	"\x14lacks_saved_receipts\x18\x06 \x01(\bR\x12lacksSavedReceipts\"\xda\x03\n" +
+	"\x14lacks_saved_receipts\x18\x06 \x01(\bR\x12lacksSavedReceipts\x12(\n" +
+	"\x10contact_delay_ms\x18\a \x01(\rR\x0econtactDelayMs\"\xda\x03\n" +
 	"\aReceipt\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.ringtalk.ReceiptTypeR\x04type\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
@@ -3803,7 +3831,7 @@ const file_recording_proto_rawDesc = "" +
 	"\vBurstNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
-	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\x8b\r\n" +
+	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\xdf\r\n" +
 	"\vArchiveCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\x06locate\x18\v \x01(\v2\x1c.ringtalk.ArchiveCall.LookupR\x06locate\x126\n" +
@@ -3840,13 +3868,14 @@ const file_recording_proto_rawDesc = "" +
 	"\x06talker\x18\x02 \x01(\tR\x06talker\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x16\n" +
 	"\x06before\x18\x04 \x01(\fR\x06before\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\x1a~\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x1a\xb0\x01\n" +
 	"\bReceipts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x18\n" +
 	"\ahandset\x18\x02 \x01(\fR\ahandset\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x17\n" +
 	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x05 \x01(\x03R\x04toMs\x1a6\n" +
+	"\x05to_ms\x18\x05 \x01(\x03R\x04toMs\x120\n" +
+	"\x14includes_next_states\x18\x06 \x01(\bR\x12includesNextStates\x1a6\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x1aF\n" +
@@ -3854,12 +3883,14 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"hour_at_ms\x18\x01 \x01(\x03R\bhourAtMs\x12\x1d\n" +
 	"\n" +
-	"lacks_copy\x18\x02 \x01(\bR\tlacksCopy\x1a\x9c\x01\n" +
+	"lacks_copy\x18\x02 \x01(\bR\tlacksCopy\x1a\xbd\x01\n" +
 	"\aReports\x122\n" +
 	"\areports\x18\x01 \x03(\v2\x18.ringtalk.DeliveryReportR\areports\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\fR\apartner\x12\x1b\n" +
 	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\x12&\n" +
-	"\x0fpartner_boot_id\x18\x04 \x01(\x06R\rpartnerBootId\x1a\x1e\n" +
+	"\x0fpartner_boot_id\x18\x04 \x01(\x06R\rpartnerBootId\x12\x1f\n" +
+	"\vhas_answers\x18\x05 \x01(\bR\n" +
+	"hasAnswers\x1a\x1e\n" +
 	"\x06Extend\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +

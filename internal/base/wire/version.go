@@ -40,8 +40,9 @@ const (
 	// ProtocolVersion5 adds:
 	//
 	//   - BurstInfo.ticket_signature, and VoiceMessageRequest.group_version. Version 4 ignores both.
-	//   - DeliveryReport.part, Receipt.revision, lacks_saved_receipts, ArchiveResult.outages, refused and paged answers.
 	//   - HandsetChange.profile_fields.
+	//   - DeliveryReport.part, Receipt.revision, the outages and next states of Receipts, and the refusals, index
+	//     entries and pages of orders' answers.
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.

@@ -32,13 +32,17 @@ const (
 	deferredPreVoteLifetime = time.Second
 	// leaderQueryInterval is long because a query causes seven messages, and overload causes queries.
 	leaderQueryInterval = 500 * time.Millisecond
+	// A range that lacks a leader for longer than maxElectionDuration has probably lacked a majority.
+	maxElectionDuration = time.Second
 )
 
 // election is a replica's state for finding or becoming a leader.
 type election struct {
 	// leaderlessSince is zero while the replica has a live leader.
 	leaderlessSince clock.Time
-	role            raft.StateType
+	// leaderRegainedAt is the end of the latest time without one that exceeded maxElectionDuration.
+	leaderRegainedAt clock.Time
+	role             raft.StateType
 	// leaderBootID is the boot ID of the leader's server when this replica recognized it.
 	leaderBootID uint64
 	// timer starts the next campaign. It is stopped while the replica has a live leader.
@@ -171,8 +175,17 @@ func (r *Range) HasLostLeaderWithin(period time.Duration) bool {
 	return r.election.leaderlessSince != 0 && r.host.env.Scheduler.Since(r.election.leaderlessSince) < period
 }
 
+// HasRegainedLeaderWithin reports whether the replica has had a live leader for less than period, after more than an
+// election's time without one.
+func (r *Range) HasRegainedLeaderWithin(period time.Duration) bool {
+	return r.election.leaderRegainedAt != 0 && r.host.env.Scheduler.Since(r.election.leaderRegainedAt) < period
+}
+
 func (r *Range) updateElectionTimer() {
 	if r.hasLiveLeader() {
+		if r.election.leaderlessSince != 0 && !r.HasLostLeaderWithin(maxElectionDuration) {
+			r.election.leaderRegainedAt = r.host.env.Scheduler.Now()
+		}
 		r.election.leaderlessSince = 0
 	} else if r.election.leaderlessSince == 0 {
 		r.election.leaderlessSince = r.host.env.Scheduler.Now()

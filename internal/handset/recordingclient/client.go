@@ -115,6 +115,11 @@ type Client struct {
 	groups   map[wire.ID]*groupState
 	requests map[uint64]*request
 	lastID   uint64
+	// groupsByRound has the group of each receiptRound, whose ids lastID counts too.
+	groupsByRound map[uint64]*groupState
+	// serverInstances has the latest run of each server with which a handshake has ended.
+	serverInstances     map[wire.ID]uint64
+	hasRestoredReceipts bool
 	// holds has the uploads whose holds are in progress, at most one per group.
 	holds      []*upload
 	uploads    []*upload
@@ -166,6 +171,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 	c := &Client{
 		env: env, config: config, name: endpoint.Credentials().Name, startedAt: env.Scheduler.Now(),
 		groups: map[wire.ID]*groupState{}, requests: map[uint64]*request{}, partialDownloads: map[burstID]int{},
+		groupsByRound: map[uint64]*groupState{}, serverInstances: map[wire.ID]uint64{},
 	}
 	c.profileAt = c.startedAt
 	c.stateTimer, c.saveTimer = env.Scheduler.NewTimer(c.repeatStates), env.Scheduler.NewTimer(c.saveUploads)
@@ -173,9 +179,10 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)
 	handleReplies[wire.ListReply](c, endpoint, wire.KindListReply)
 	handleReplies[wire.DownloadReply](c, endpoint, wire.KindDownloadReply)
-	handleReplies[wire.ReceiptsReply](c, endpoint, wire.KindReceiptsReply)
 	handleReplies[wire.OrderStatusReply](c, endpoint, wire.KindOrderStatusReply)
 	transport.HandleProto(endpoint, wire.KindBurstNotice, transport.FromServers, c.handleNotice)
+	transport.HandleProto(endpoint, wire.KindReceiptsReply, transport.FromServers, c.handleReceiptsReply)
+	endpoint.OnEstablished(c.observeHandshake)
 	return c
 }
 

@@ -23,7 +23,7 @@ const (
 	maxUnreportedRangeCount = 4096
 	// amendmentDelay separates the queries after an amendment, and outlasts a server's cached answer.
 	amendmentDelay = 140 * time.Millisecond
-	// maxUnjoinedPeriodCount bounds listener.unjoinedPeriods.
+	// maxUnjoinedPeriodCount bounds the silent ones of listener.unjoinedPeriods.
 	maxUnjoinedPeriodCount = 256
 )
 
@@ -34,8 +34,8 @@ type listener struct {
 	// From unjoinedAt until joinedAt, the group was in the profile or had been left, and was not joined. It is zero
 	// before both.
 	unjoinedAt clock.Time
-	// unjoinedPeriods has those two instants for the latest joins that have ended, oldest first.
-	unjoinedPeriods [][2]clock.Time
+	// unjoinedPeriods has those two instants for the joins that have ended, oldest first.
+	unjoinedPeriods []unjoinedPeriod
 	// discardedUntil is the end of the latest period that unjoinedPeriods has discarded, or zero.
 	discardedUntil clock.Time
 	// isRefused says that the group has been closed, or the handset removed from it.
@@ -76,6 +76,10 @@ type listener struct {
 	departures  []*departure
 	// reportedTokens has the latest bursts of Config.OnMissed. One can be in the ranges of two joins.
 	reportedTokens []uint64
+	// sentCounts has the latest bursts with played frames, oldest first. Others up to maxDiscardedCountToken may have had
+	// some too.
+	sentCounts             []sentCount
+	maxDiscardedCountToken uint64
 	// amendmentCount is that of the latest refresh.
 	amendmentCount uint64
 }
@@ -133,10 +137,7 @@ func (c *Client) Leave(group wire.ID) {
 	}
 	state.addDeparture()
 	state.reviewProvisionalReceipts(true)
-	state.unjoinedPeriods = append(state.unjoinedPeriods, [2]clock.Time{state.unjoinedAt, state.joinedAt})
-	if len(state.unjoinedPeriods) > maxUnjoinedPeriodCount {
-		state.discardedUntil, state.unjoinedPeriods = state.unjoinedPeriods[0][1], state.unjoinedPeriods[1:]
-	}
+	state.addUnjoinedPeriod()
 	state.joinedAt, state.unjoinedAt, state.hasLatestToken, state.isResumed = 0, c.getTime(), false, false
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
 	if c.isClosing && c.config.ReportsPlayout {
@@ -147,6 +148,28 @@ func (c *Client) Leave(group wire.ID) {
 	}
 	state.queryEnded(state.latestToken)
 	state.startPolling()
+}
+
+// unjoinedPeriod is a time between two joins.
+type unjoinedPeriod struct {
+	start, end clock.Time
+	// isSilent says that the tokens which the servers named before and after it were equal.
+	isSilent bool
+}
+
+// addUnjoinedPeriod keeps the period before the present join. Above maxUnjoinedPeriodCount it discards a silent one, so
+// the others may reach one for each burst of maxUnreportedRangeCount.
+func (g *groupState) addUnjoinedPeriod() {
+	isSilent := g.hasLeft && g.rejoinToken == g.leftToken
+	if g.unjoinedPeriods = append(g.unjoinedPeriods, unjoinedPeriod{g.unjoinedAt, g.joinedAt, isSilent}); len(g.unjoinedPeriods) <= maxUnjoinedPeriodCount {
+		return
+	}
+	index := slices.IndexFunc(g.unjoinedPeriods, func(period unjoinedPeriod) bool { return period.isSilent })
+	if index >= 0 || len(g.unjoinedPeriods) > maxUnreportedRangeCount {
+		index = max(index, 0)
+		g.discardedUntil = max(g.discardedUntil, g.unjoinedPeriods[index].end)
+		g.unjoinedPeriods = slices.Delete(g.unjoinedPeriods, index, index+1)
+	}
 }
 
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/handset/exchange"
 )
 
 const (
@@ -17,11 +16,6 @@ const (
 	// maxOrderTokenCount bounds the orders of a group whose receipts are urgent.
 	maxOrderTokenCount = 16
 )
-
-// urgentReceiptPolicy allows for the write to two sites that precedes the reply.
-var urgentReceiptPolicy = exchange.Policy{
-	Backoff: 600 * time.Millisecond, PromptCount: 2, MaxInterval: receiptPolicy.MaxInterval,
-}
 
 // noteOrder makes the receipts for the burst with token urgent.
 func (g *groupState) noteOrder(token uint64) {
@@ -51,7 +45,7 @@ type Answer struct {
 	Age time.Duration
 }
 
-// AnswerOrder repeats answer like any receipt, also in the next run, and calls done once it is stored.
+// AnswerOrder repeats answer like any receipt, also in the next run, and calls done once it is stored or refused.
 func (c *Client) AnswerOrder(answer Answer, done func(error)) {
 	g := c.addNamedGroup(answer.Group)
 	switch {
@@ -67,14 +61,39 @@ func (c *Client) AnswerOrder(answer Answer, done func(error)) {
 			g.answerCallbacks = map[*wire.Receipt]func(error){}
 		}
 		g.answerCallbacks[receipt] = done
-		g.queueReceipt(queuedReceipt{receipt, c.getTime().Add(-max(answer.Age, 0))})
+		g.queueReceipt(receipt, c.getTime().Add(-max(answer.Age, 0)))
 		c.saveReceipts()
 	}
 }
 
-// FetchOrderStatus passes the status of one of the handset's own orders to done. It retries until a server answers or
-// cancel is called.
+// FetchOrderStatus passes the status of one of the handset's own orders to done. Its members end with all further
+// ones that have answered. It retries until a server answers or cancel is called.
 func (c *Client) FetchOrderStatus(group string, token uint64, done func(*wire.OrderStatusReply, error)) (cancel func()) {
-	build := func(id uint64) proto.Message { return &wire.OrderStatusRequest{Id: id, Group: group, Token: token} }
-	return startQuery(c.findGroup(group), wire.KindOrderStatusRequest, build, done)
+	var answers []*wire.OrderStatusReply_Member
+	var cancelPage, fetchPage func()
+	afterHandset := ""
+	build := func(id uint64) proto.Message {
+		return &wire.OrderStatusRequest{Id: id, Group: group, Token: token, AfterHandset: &afterHandset}
+	}
+	fetchPage = func() {
+		cancelPage = startQuery(c.findGroup(group), wire.KindOrderStatusRequest, build, func(page *wire.OrderStatusReply, err error) {
+			if answers = append(answers, page.GetAnswers()...); page.GetHasMoreAnswers() && len(page.Answers) > 0 {
+				afterHandset = answers[len(answers)-1].Handset
+				fetchPage()
+				return
+			}
+			if err == nil {
+				page.Members, page.Answers = append(page.Members, removeListed(answers, page.Members)...), nil
+			}
+			done(page, err)
+		})
+	}
+	fetchPage()
+	return func() { cancelPage() }
+}
+
+func removeListed(answers, listed []*wire.OrderStatusReply_Member) []*wire.OrderStatusReply_Member {
+	return slices.DeleteFunc(answers, func(answer *wire.OrderStatusReply_Member) bool {
+		return slices.ContainsFunc(listed, func(member *wire.OrderStatusReply_Member) bool { return member.Handset == answer.Handset })
+	})
 }

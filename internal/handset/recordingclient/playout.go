@@ -1,6 +1,7 @@
 package recordingclient
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -44,16 +45,20 @@ func (c *Client) ObserveBatch(peer wire.ID, batch *wire.FrameBatch) {
 	if batch.Flags&wire.BatchIsOrder != 0 {
 		state.noteOrder(batch.Token)
 	}
-	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > c.getTime()
+	isPlayable := hasPlayableFrame(batch, c.getTime())
 	if isPlayable {
 		state.recordPlayableToken(batch.Token)
 	}
 	if observed := state.openLiveRange(batch, isPlayable); observed != nil {
-		if observed.addBatch(c, batch); isPlayable && !state.isJoinUnreported {
+		if observed.addBatch(c, batch); isPlayable {
 			copy(c.liveBursts[1:], c.liveBursts[:])
 			c.liveBursts[0] = liveBurst{batch.Group, peer, batch.Token, observed}
 		}
 	}
+}
+
+func hasPlayableFrame(batch *wire.FrameBatch, now clock.Time) bool {
+	return len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
 }
 
 // openLiveRange returns the range of exactly the batch's token, or nil if that is resolved or precedes the join.
@@ -85,6 +90,11 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch, isPlayable bool) *tok
 }
 
 func (r *tokenRange) addBatch(c *Client, batch *wire.FrameBatch) {
+	isPlayable := hasPlayableFrame(batch, c.getTime())
+	if isPlayable && (!r.hasEnd || r.getPlayedCount() < r.frameCount) {
+		r.joinNumber = r.group.joinCount
+		r.invalidateSavedCount()
+	}
 	if count := len(batch.Frames); count > 0 { // After a stall of the talker, the last frame expires later than the others imply.
 		earlierDuration := time.Duration(batch.EndSequence()-1) * wire.FrameDuration
 		r.firstExpiry = max(r.firstExpiry, batch.Frames[count-1].Expiry.Add(-earlierDuration))
@@ -98,7 +108,7 @@ func (r *tokenRange) addBatch(c *Client, batch *wire.FrameBatch) {
 	r.lastArrival, r.frameCount = c.getTime(), max(r.frameCount, batch.EndSequence())
 	maxAge := time.Duration(batch.EndSequence())*wire.FrameDuration + floor.MaxFrameLifetime
 	r.precedesRun = r.precedesRun || r.lastArrival.Sub(c.startedAt) < maxAge
-	r.hasStart = r.hasStart || batch.FirstSequence == 0
+	r.hasStart = r.hasStart || batch.FirstSequence == 0 && (isPlayable || len(batch.Frames) == 0)
 	r.hasEnd = batch.Flags&wire.BatchEndsBurst != 0
 	switch {
 	case r.state == awaitingLastFrames:
@@ -143,6 +153,9 @@ func (c *Client) SetOutputQueue(isPending func(queuedBy clock.Time) bool) {
 	c.isOutputPending = isPending
 }
 
+// unheardReasons is in ascending precedence, which is that of the servers' answers.
+var unheardReasons = []Reason{ReasonOffline, ReasonFramesLost, ReasonOtherGroup, ReasonSoundOff, ReasonSuspended}
+
 // ReportUnheard says that the user did not hear one frame that was handed to the application. With
 // Config.ReportsPlayout it only gives the reason.
 func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
@@ -151,12 +164,33 @@ func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
 	if state == nil || token == 0 || c.isStandby || token > state.latestToken && !c.config.ReportsPlayout {
 		return
 	}
-	unheard := state.reopenToken(token)
+	unheard := state.reopenCount(token)
 	if unheard.isPlayedWhole() && !c.config.ReportsPlayout {
 		unheard.request.LimitDelay(playoutTimeout) // It waits for correctionTimeout.
 	}
-	if unheard.reason = reason; !c.config.ReportsPlayout {
-		unheard.unheardCount++
+	if !unheard.hasUnheardReason || slices.Index(unheardReasons, reason) > slices.Index(unheardReasons, unheard.reason) {
+		unheard.reason, unheard.hasUnheardReason = reason, true
+	}
+	if !c.config.ReportsPlayout {
+		if unheard.unheardCount++; unheard.receipt != nil && unheard.state != awaitingAnswer {
+			unheard.isReported = false
+			unheard.queryAfter(playoutTimeout) // The count that it has sent is too high.
+		}
+	}
+}
+
+// SetPendingOutput says whether frames of a burst that were handed to the application still wait for its output. The
+// burst has no count meanwhile.
+func (c *Client) SetPendingOutput(group string, token uint64, isPending bool) {
+	state := c.groups[wire.GroupID(group)]
+	if state == nil || token == 0 || c.isStandby || token > state.latestToken {
+		return
+	}
+	if isPending {
+		state.reopenCount(token).hasPendingOutput = true
+	} else if r := state.findTokenRange(token); r != nil && r.hasPendingOutput {
+		r.hasPendingOutput, r.isReported = false, false
+		r.queryAfter(0)
 	}
 }
 
@@ -168,6 +202,7 @@ func (c *Client) ReportPlayed(group string, token uint64, frameCount int) {
 	}
 	played := state.reopenToken(token)
 	played.deliveredCount = max(played.deliveredCount, uint32(min(max(frameCount, 0), wire.SequenceLimit)))
+	played.invalidateSavedCount()
 	played.hasPlayoutReport, played.isReported = true, false
 	played.queryAfter(0)
 }

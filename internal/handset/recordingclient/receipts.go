@@ -4,51 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/network/transport"
 )
 
 const (
-	// The receipts of a joined group share the datagram of its next refresh. They are sent alone
-	// only after joinedReceiptDelay, and those of any other group after unjoinedReceiptDelay.
-	joinedReceiptDelay   = 20 * time.Second
-	unjoinedReceiptDelay = time.Second
-	// minReceiptInterval is how long a server usually takes to make receipts durable.
-	minReceiptInterval = 3500 * time.Millisecond
 	// stateRepeatInterval keeps the state of a group that stays unjoined from expiring at the servers.
 	stateRepeatInterval = time.Hour
-	// maxReceiptCount bounds the unacknowledged receipts of a group. The oldest is then dropped.
-	maxReceiptCount = 16384
+	// After an outage of servers, the states are repeated about stateRenewalDelay later: they do not cover its bursts.
+	stateRenewalDelay = 2 * time.Second
 )
-
-// receiptPolicy allows for the 5 s that a server may take to make receipts durable.
-var receiptPolicy = exchange.Policy{Backoff: 7 * time.Second, MaxInterval: 7 * time.Second}
-
-// receiptQueue has a group's receipts until a server acknowledges them.
-type receiptQueue struct {
-	receipts []queuedReceipt
-	// sentReceiptCount is the length of the prefix of receipts that the current round carries.
-	sentReceiptCount int
-	receiptsSentAt   clock.Time
-	receiptRequest   *request
-	provisional      []provisionalReceipts
-	hasReportedState bool
-	// isJoinUnreported says that the latest join has been neither acknowledged nor sent by recordPlayableToken.
-	isJoinUnreported bool
-	// isReportingCrash says that receipts may have those of an earlier run that was not closed.
-	isReportingCrash bool
-	// orderTokens has the latest orders.
-	orderTokens []uint64
-	// answerCallbacks has the function to call when each answer of this run is stored.
-	answerCallbacks map[*wire.Receipt]func(error)
-}
-
-type queuedReceipt struct {
-	*wire.Receipt
-	createdAt clock.Time
-}
 
 // SetProfileGroups names the groups of which the handset is a member.
 func (c *Client) SetProfileGroups(names []string) {
@@ -81,34 +46,24 @@ func (c *Client) ReportReplayed(group string, token uint64) {
 
 // ReportReplayedFrames is ReportReplayed for a recording that had frameCount frames. Zero means all.
 func (c *Client) ReportReplayedFrames(group string, token uint64, frameCount int) {
-	if len(c.requests) < maxRequestCount && token != 0 {
-		c.findGroup(group).addReceipt(&wire.Receipt{
+	if state := c.addNamedGroup(group); state != nil && token != 0 {
+		state.addReceipt(&wire.Receipt{
 			Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: token,
 			ReplayedFrameCount: uint32(min(max(frameCount, 0), wire.SequenceLimit)),
 		})
 	}
 }
 
-// SendReceipts sends the receipts of group to server, for which a datagram is about to leave.
-func (c *Client) SendReceipts(server, group wire.ID) {
-	state := c.groups[group]
-	if state == nil {
+// observeHandshake repeats the states if a server has restarted.
+func (c *Client) observeHandshake(session *transport.Session) {
+	if !session.Peer().IsServer() {
 		return
 	}
-	state.reportAfterToken()
-	// Otherwise each parent of a join would store and acknowledge the same receipts.
-	if state.sentReceiptCount == 0 || c.env.Scheduler.Since(state.receiptsSentAt) > minReceiptInterval {
-		state.sendReceiptsTo(server)
+	server, instanceID := session.Peer().ID, session.AcceptorInstanceID()
+	if previous, isKnown := c.serverInstances[server]; isKnown && previous != instanceID && !c.isClosing {
+		c.stateTimer.ResetIfEarlier(c.getTime().Add(c.env.AddJitter(stateRenewalDelay)))
 	}
-}
-
-func (g *groupState) sendReceiptsTo(server wire.ID) {
-	if len(g.receipts) == 0 || !slices.Contains(g.servers, server) {
-		return
-	}
-	if session := g.client.config.Sessions.GetSession(server); session != nil {
-		g.transmitReceipts(session)
-	}
+	c.serverInstances[server] = instanceID
 }
 
 // SetHasOtherInstances suspends the states that say that the handset is not listening. The servers keep them per name.
@@ -147,101 +102,6 @@ func (g *groupState) reportState(state wire.ReceiptType) {
 		g.client.stateTimer.ResetIfEarlier(g.client.getTime().Add(stateRepeatInterval))
 	}
 	g.addReceipt(&wire.Receipt{Type: state, Join: g.identifyLatestJoin()})
-}
-
-func (g *groupState) addReceipt(receipt *wire.Receipt) {
-	g.queueReceipt(queuedReceipt{receipt, g.client.getTime()})
-}
-
-func (g *groupState) queueReceipt(receipt queuedReceipt) {
-	g.client.scheduleReceiptSave()
-	if g.receiptRequest == nil {
-		g.receiptRequest = newRequest(g, g.sendOverdueReceipts, g.handleReceiptsReply)
-	}
-	if len(g.receipts) == maxReceiptCount {
-		// Without a join, the servers would regard an earlier state as lasting.
-		isDispensable := func(queued queuedReceipt) bool { return queued.Type != wire.ReceiptType_RECEIPT_TYPE_JOINED }
-		index := max(slices.IndexFunc(g.receipts, isDispensable), 0)
-		g.receipts, g.sentReceiptCount = slices.Delete(g.receipts, index, index+1), max(g.sentReceiptCount-1, 0)
-	}
-	g.receipts = append(g.receipts, receipt)
-	if len(g.receipts) == 1 || receipt.Token == 0 || g.isUrgent(receipt) {
-		g.scheduleReceipts()
-	}
-}
-
-func (g *groupState) scheduleReceipts() {
-	g.sentReceiptCount = 0
-	switch {
-	case len(g.receipts) == 0:
-		g.isJoinUnreported, g.isReportingCrash = false, false
-		g.receiptRequest.close()
-	case slices.ContainsFunc(g.receipts, g.isUrgent):
-		g.receiptRequest.startRound(0)
-	case g.join == nil || countReceiptsOfRequest(g.receipts) < len(g.receipts):
-		g.receiptRequest.startRound(unjoinedReceiptDelay)
-	default:
-		g.receiptRequest.startRound(joinedReceiptDelay)
-	}
-}
-
-func (g *groupState) sendOverdueReceipts() {
-	policy := receiptPolicy
-	if slices.ContainsFunc(g.receipts, g.isUrgent) {
-		policy = urgentReceiptPolicy
-	}
-	if session := g.receiptRequest.beginAttempt(policy); session != nil {
-		g.transmitReceipts(session)
-	}
-}
-
-// countReceiptsOfRequest returns the length of the longest prefix of receipts that fits in one datagram.
-func countReceiptsOfRequest(receipts []queuedReceipt) int {
-	size := 0
-	for index, queued := range receipts {
-		// A receipt with a join takes up to three times the bytes of another.
-		if size++; queued.Join != nil {
-			size += 2
-		}
-		if size > wire.MaxReceiptsPerRequest {
-			return index
-		}
-	}
-	return len(receipts)
-}
-
-func (g *groupState) transmitReceipts(session *transport.Session) {
-	if g.sentReceiptCount == 0 {
-		g.sentReceiptCount = countReceiptsOfRequest(g.receipts)
-	}
-	g.receiptsSentAt = g.client.getTime()
-	request := &wire.ReceiptsRequest{Id: g.receiptRequest.id, Group: g.id.Bytes(), SentAt: int64(g.client.getTime())}
-	for _, queued := range g.receipts[:g.sentReceiptCount] {
-		if queued.HasTime() {
-			queued.AgeMs = uint64(g.client.env.Scheduler.Since(queued.createdAt).Milliseconds())
-		}
-		request.Receipts = append(request.Receipts, queued.Receipt)
-	}
-	request.IsUrgent = slices.ContainsFunc(g.receipts, g.isUrgent)
-	session.SendProtoWithOptions(wire.KindReceiptsRequest, request, transport.SendOptions{IsDeferrable: !request.IsUrgent})
-}
-
-func (g *groupState) handleReceiptsReply(reply *wire.ReceiptsReply) {
-	if reply != nil {
-		g.addProvisionalReceipts(g.receipts[:g.sentReceiptCount])
-		for _, queued := range g.receipts[:g.sentReceiptCount] {
-			if done := g.answerCallbacks[queued.Receipt]; done != nil {
-				delete(g.answerCallbacks, queued.Receipt)
-				defer done(nil) // It may add a receipt.
-			}
-		}
-	}
-	// The next run would date a saved state by its own wall clock. Any other receipt can be repeated without effect.
-	if slices.ContainsFunc(g.receipts[:g.sentReceiptCount], queuedReceipt.HasTime) {
-		g.client.scheduleReceiptSave()
-	}
-	g.receipts = slices.Delete(g.receipts, 0, g.sentReceiptCount)
-	g.scheduleReceipts()
 }
 
 // SetSuspended says whether a gateway's user has stopped running, and so can neither play nor report. Its joins end
@@ -293,15 +153,4 @@ func (g *groupState) queueLastReceipts() {
 	}
 	g.reviewProvisionalReceipts(true)
 	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)
-}
-
-// sendLastReceipts sends all receipts without waiting for a reply.
-func (g *groupState) sendLastReceipts() {
-	if len(g.receipts) == 0 {
-		return
-	}
-	for session := g.receiptRequest.selectSession(); session != nil && len(g.receipts) > 0; {
-		g.transmitReceipts(session)
-		g.handleReceiptsReply(nil)
-	}
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // A run saves the receipts that are due if it ends at once: those that no store is known to have, and the end of each
-// open join. It does so at the first frame of each burst, so the next run can state which tokens were not played.
+// open join. It does so at the first frame of each burst and after its last, so the next run can state which tokens were
+// not played, and how many frames of the others were.
 
 const (
 	savedReceiptsVersion = 1
@@ -71,11 +72,37 @@ func (g *groupState) encodeReceipts() *wire.SavedReceipts_Group {
 			end.ChangedAtMs, saved.Receipts = getDate(end), append(saved.Receipts, end.Receipt)
 		}
 	}
+	for _, open := range g.tokenRanges {
+		if open.isCountSaved && open.receipt == nil {
+			saved.Receipts = append(saved.Receipts, &wire.Receipt{
+				Type: missedReceiptTypes[open.getReason()], Token: open.lastToken, PlayedFrameCount: open.getPlayedCount(),
+				IsLowerBound: true, Join: g.identifyLatestJoin(),
+			})
+		}
+	}
 	for _, token := range g.listUncountedTokens() {
 		uncounted := &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOINED, Token: token, Join: g.identifyLatestJoin()}
 		saved.Receipts = append(saved.Receipts, uncounted)
 	}
 	return saved
+}
+
+// saveCount runs when no frame of r is waiting to be played, so that the next run can report how many were.
+func (r *tokenRange) saveCount() {
+	c := r.group.client
+	isCounted := r.lastArrival != 0 && r.receipt == nil && r.isPlayedCountKnown() && r.getReason() != ReasonVoiceMessage
+	if c.config.SaveReceipts != nil && !r.isCountSaved && isCounted && !r.isOutputPending() {
+		r.isCountSaved = true
+		c.saveReceipts()
+	}
+}
+
+// invalidateSavedCount runs before the count of r can change.
+func (r *tokenRange) invalidateSavedCount() {
+	if r.isCountSaved {
+		r.isCountSaved = false
+		r.group.client.saveReceipts()
+	}
 }
 
 // listUncountedTokens returns the bursts of which frames may be played before the next save, or have been played and not
@@ -106,6 +133,7 @@ func (c *Client) RestoreReceipts(state []byte) error {
 	case err != nil || checksum != computeChecksum(saved):
 		return fmt.Errorf("the saved receipts of %d bytes are damaged", len(state))
 	}
+	c.hasRestoredReceipts = c.hasRestoredReceipts || len(state) > 0
 	for _, group := range saved.Groups {
 		g := c.getOrCreateGroup(group.Name)
 		g.isReportingCrash = !slices.ContainsFunc(group.Receipts, func(receipt *wire.Receipt) bool {
@@ -115,7 +143,7 @@ func (c *Client) RestoreReceipts(state []byte) error {
 			// A wall clock that was set back must not date a state in this run.
 			createdAt := min(c.getTime().Add(time.UnixMilli(receipt.ChangedAtMs).Sub(c.env.WallClock())), c.startedAt)
 			receipt.ChangedAtMs = 0
-			g.queueReceipt(queuedReceipt{receipt, createdAt})
+			g.queueReceipt(receipt, createdAt)
 		}
 	}
 	return nil

@@ -82,6 +82,16 @@ type burstOutcome struct {
 	deliveredCount, unheardCount uint32
 	hasPlayoutReport             bool
 	reason                       Reason
+	// hasUnheardReason says that reason is from ReportUnheard.
+	hasUnheardReason bool
+	// hasPendingOutput is set by SetPendingOutput.
+	hasPendingOutput bool
+	// joinNumber is the latest join with a playable frame, and boundCount the latest count of reportBound.
+	joinNumber, boundCount uint32
+	// isNoticePostponed says that Config.OnMissed follows awaitingLastFrames.
+	isNoticePostponed bool
+	// isCountSaved says that the saved receipts have the present count.
+	isCountSaved bool
 	// endedAt is when a server first said that the hold had ended.
 	endedAt                          clock.Time
 	isReported, isCompletionReported bool
@@ -112,6 +122,8 @@ func (r *tokenRange) isPlayedCountKnown() bool {
 // getPlayoutEnd returns when no more of the burst will be counted as played, unless a further batch arrives.
 func (r *tokenRange) getPlayoutEnd() clock.Time {
 	switch {
+	case r.hasPendingOutput:
+		return r.group.client.getTime().Add(correctionTimeout)
 	case r.lastArrival == 0:
 		return r.expectedUntil
 	case !r.isPlayedCountKnown():
@@ -119,11 +131,27 @@ func (r *tokenRange) getPlayoutEnd() clock.Time {
 	case r.hasEnd && r.firstExpiry != 0:
 		return min(r.firstExpiry.Add(time.Duration(r.frameCount)*wire.FrameDuration),
 			r.lastArrival.Add(correctionTimeout))
+	case r.completeInfo != nil && r.firstExpiry != 0: // A server's answer can overtake the last batch.
+		lastExpiry := r.firstExpiry.Add(time.Duration(r.completeInfo.FrameCount) * wire.FrameDuration)
+		return max(min(lastExpiry, r.lastArrival.Add(correctionTimeout)), r.lastArrival.Add(playoutTimeout))
 	}
 	return r.lastArrival.Add(playoutTimeout)
 }
 
 func (r *tokenRange) isPlaying() bool { return r.group.client.getTime() < r.getPlayoutEnd() }
+
+// isPlayingBurst is isPlaying if complete describes the burst. Only a handset that has lost nothing waits for its end.
+func (r *tokenRange) isPlayingBurst(complete *wire.BurstInfo) bool {
+	described := *r
+	described.completeInfo = complete
+	return r.isPlaying() || r.getPlayedCount() >= r.frameCount && described.isPlaying()
+}
+
+// isOutputPending reports whether ReportUnheard can still follow for frames that the application has been given.
+func (r *tokenRange) isOutputPending() bool {
+	isPending := r.group.client.isOutputPending
+	return r.hasPendingOutput || isPending != nil && isPending(r.getPlayoutEnd())
+}
 
 // isCertainlyMissed reports whether more frames are unplayed than can be played before the burst's deadline.
 func (r *tokenRange) isCertainlyMissed() bool {
@@ -147,8 +175,11 @@ func (r *tokenRange) queryAfter(delay time.Duration) {
 // advance queries the range, unless its burst is still playing or has been played whole.
 func (r *tokenRange) advance() {
 	c := r.group.client
+	if !r.isPlaying() {
+		r.saveCount()
+	}
 	switch silence := c.env.Scheduler.Since(r.lastArrival); {
-	case r.isPlaying() && (r.completeInfo != nil || !r.isCertainlyMissed()):
+	case r.isPlaying() && (r.completeInfo != nil || r.hasPendingOutput || !r.isCertainlyMissed()):
 		r.request.Start(r.getPlayoutEnd().Sub(c.getTime()))
 	case r.completeInfo != nil:
 		r.applyInfo(r.completeInfo, false)
@@ -157,6 +188,7 @@ func (r *tokenRange) advance() {
 	case r.isPlayedWhole():
 		r.resolveAsLive()
 	default:
+		r.reportBound()
 		if session := r.request.beginAttempt(replyPolicy); session != nil {
 			session.SendProto(wire.KindListRequest, r.buildQuery())
 		}
@@ -182,12 +214,12 @@ func (r *tokenRange) buildQuery() *wire.ListRequest {
 }
 
 func (r *tokenRange) resolveAsLive() {
-	if isPending := r.group.client.isOutputPending; isPending != nil && isPending(r.getPlayoutEnd()) {
-		r.request.Start(r.getCorrectionTimeout()) // ReportUnheard can still follow.
+	if r.isOutputPending() {
+		r.request.Start(r.getCorrectionTimeout())
 		return
 	}
 	r.reportOutcome(r.frameCount)
-	r.group.addReceipt(&wire.Receipt{
+	r.queueCount(&wire.Receipt{
 		Type: wire.ReceiptType_RECEIPT_TYPE_LIVE, Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
 	})
 	r.remove()
@@ -213,7 +245,7 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 		r.request.retryElsewhere()
 	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 		r.remove()
-	case isOneBurst && reply.Bursts[0].IsComplete() && r.isPlaying():
+	case isOneBurst && reply.Bursts[0].IsComplete() && r.isPlayingBurst(reply.Bursts[0]):
 		r.completeInfo = reply.Bursts[0]
 		r.request.Start(0)
 	case isOneBurst:
@@ -273,7 +305,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	r.mayPrecedeAssignment = false // A later membership must not hide a burst that was listed.
 	age := time.Duration(info.AgeMs) * time.Millisecond
 	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt)
-	if r.reason == "" && r.lastArrival == 0 && r.completeInfo == nil && !r.isDuplicate() {
+	if r.reason == "" && r.joinNumber == 0 && !r.isCompletionReported && !r.isDuplicate() {
 		r.applyUnjoinedPeriods(info)
 	}
 	if info.HasEnded && r.endedAt == 0 {
@@ -286,11 +318,17 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.resolveAsLive()
 	case info.IsComplete() && r.isCompletionReported:
 		r.remove()
-		r.addMissedReceipt(info.FrameCount, r.mayPrecedeRun(info))
+		if r.addMissedReceipt(info.FrameCount, r.mayPrecedeRun(info)); r.isNoticePostponed {
+			r.reportMissed(info)
+		}
 	case info.IsComplete():
 		r.queryAfter(floor.MaxFrameLifetime)
 		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
-		r.reportMissed(info)
+		// A join that follows a leave gets the frames that have not expired.
+		if r.isNoticePostponed = r.group.hasLeft && c.env.Scheduler.Since(r.group.joinedAt) < slowJoinDuration ||
+			r.group.joinedAt == 0; !r.isNoticePostponed {
+			r.reportMissed(info)
+		}
 	case r.endedAt == 0 && r.group.expectsRefresh():
 		r.state = awaitingEnd
 		r.request.Stop()
@@ -314,18 +352,24 @@ func (r *tokenRange) applyUnjoinedPeriods(info *wire.BurstInfo) {
 	if c.config.ReportsPlayout { // The user of a gateway's handset may have been joined through another.
 		return
 	}
-	// Long after the join, a wrong wall clock could date the bursts of an outage before it, unless their tokens precede it.
-	isLate := age == 0 && c.env.Scheduler.Since(g.joinedAt) >= 2*maxParentLag
-	if age == 0 && (!isLate || info.Token <= g.leftToken) {
-		age = c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
+	isUnjoined := func(startedAt clock.Time) bool {
+		containsStart := func(period unjoinedPeriod) bool {
+			return period.start != 0 && period.start <= startedAt && startedAt < period.end
+		}
+		return containsStart(unjoinedPeriod{start: g.unjoinedAt, end: g.joinedAt}) || slices.ContainsFunc(g.unjoinedPeriods, containsStart)
 	}
-	startedAt := c.getTime().Add(-age)
-	containsStart := func(period [2]clock.Time) bool {
-		return period[0] != 0 && period[0] <= startedAt && startedAt < period[1]
-	}
-	if containsStart([2]clock.Time{g.unjoinedAt, g.joinedAt}) || slices.ContainsFunc(g.unjoinedPeriods, containsStart) {
-		r.reason, r.isReasonUncertain = ReasonOtherGroup, isLate
-	} else if g.discardedUntil != 0 && startedAt < g.discardedUntil {
+	// The age is too low after a replica's restart, and the date depends on the handset's wall clock.
+	agedAt, datedAt := c.getTime().Add(-age), c.getTime().Add(time.UnixMilli(info.StartedAtMs).Sub(c.env.WallClock()))
+	switch {
+	case age != 0 && isUnjoined(agedAt):
+		r.reason, r.isReasonUncertain = ReasonOtherGroup, false
+	case isUnjoined(datedAt):
+		// Long after the join, a wrong clock could date the bursts of an outage before it, unless their tokens precede it.
+		r.isReasonUncertain = age != 0 || c.env.Scheduler.Since(g.joinedAt) >= 2*maxParentLag
+		if !r.isReasonUncertain || info.Token <= max(g.leftToken, g.firstToken) || r.wasJoined {
+			r.reason = ReasonOtherGroup
+		}
+	case g.discardedUntil != 0 && min(agedAt, datedAt) < g.discardedUntil:
 		r.isReasonUncertain = true
 	}
 }
@@ -392,6 +436,23 @@ func (r *tokenRange) addMissedReceipt(frameCount uint32, mayPrecedeRun bool) {
 	r.addCountReceipt(mayPrecedeRun, false)
 }
 
+// reportBound reports the frames of the joins that can play no more of the burst, if no server has described it at once.
+// The count then depends on no further reply.
+func (r *tokenRange) reportBound() {
+	g, playedCount := r.group, r.getPlayedCount()
+	isRepeated := r.request.AttemptCount()+r.request.unavailableCount+r.retryCount+r.pollCount > 0
+	hasEnded := g.join == nil || g.joinCount > r.joinNumber || r.hasEnd || r.lastToken <= g.endedToken
+	if !isRepeated || !hasEnded || r.joinNumber == 0 || r.receipt != nil || playedCount == r.boundCount ||
+		!r.isPlayedCountKnown() || r.isPlaying() || r.isOutputPending() {
+		return
+	}
+	join := g.identifyLatestJoin()
+	join.Number, r.boundCount = r.joinNumber, playedCount
+	r.queueCount(&wire.Receipt{
+		Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: playedCount, IsLowerBound: true, Join: join,
+	})
+}
+
 // addCountReceipt reports the played count unless that repeats the previous receipt. The servers compare it with
 // whatever the burst has later. mayContinue says that the burst may be in progress. A gateway's user counts the frames
 // of its earlier runs too, so mayPrecedeRun does not apply to it.
@@ -407,9 +468,9 @@ func (r *tokenRange) addCountReceipt(mayPrecedeRun, mayContinue bool) {
 	isMoreExact := previous.GetIsLowerBound() && receipt.PlayedFrameCount > 0 && !proto.Equal(previous, receipt)
 	hasChanged := previous == nil || previous.PlayedFrameCount != receipt.PlayedFrameCount ||
 		previous.Type != receipt.Type && r.hasPlayoutReport
-	if r.isPlayedCountKnown() && (hasChanged || isMoreExact) {
+	if r.isPlayedCountKnown() && !r.hasPendingOutput && (hasChanged || isMoreExact) {
 		r.receipt = receipt
-		g.addReceipt(receipt)
+		r.queueCount(receipt)
 	}
 }
 

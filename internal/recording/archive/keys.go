@@ -36,6 +36,7 @@ const (
 	lineagePrefix = 'l' // -> AwaitedPeers.Lineage
 	failedPrefix  = 'v' // -> server ID and record version of each failed peer
 	expiredPrefix = 'e' // -> expiredBounds
+	outagePrefix  = 'o' // -> Write.Outages
 	lengthPrefix  = 'z' // segment -> the length of its file, had it never been truncated
 )
 

@@ -11,12 +11,13 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// For one burst, ListReceipts reads the states of up to maxStateHourCount hours with changes. After minStateHourCount
-// it also stops at maxStateBytes.
+// ListReceipts reads the states of up to maxStateHourCount hours with changes before a burst, and as many after it. It
+// also stops at maxStateBytes once it has read minEarlierHourCount or minLaterHourCount.
 const (
-	minStateHourCount = 24
-	maxStateHourCount = 7 * 24
-	maxStateBytes     = 4 << 20
+	minEarlierHourCount = 24
+	minLaterHourCount   = 1
+	maxStateHourCount   = 7 * 24
+	maxStateBytes       = 4 << 20
 )
 
 // mergeReport returns the union of two reports. Its receipts are sorted, so that equal sets are equal bytes.
@@ -67,20 +68,30 @@ func (a *Archive) ListReceipts(query *wire.ArchiveCall_Receipts) ([]*wire.Receip
 	burstErr := a.scanRecords(key, getPrefixEnd(key), Ascending, func(record *wire.ArchiveRecord) bool {
 		return selector.addReport(record.Report)
 	})
+	first, last := newRecordKey(statesPrefix, group, 0), getPrefixEnd(newRecordKey(statesPrefix, group, uint64(query.ToMs)))
+	earlierErr := a.scanRecords(first, last, Descending, selector.newStateVisitor(minEarlierHourCount))
+	var laterErr error
+	if query.IncludesNextStates {
+		end := getPrefixEnd(buildKey(statesPrefix, group[:]))
+		laterErr = a.scanRecords(last, end, Ascending, selector.newStateVisitor(minLaterHourCount))
+	}
+	receipts, decodeErr := selector.decodeSelected()
+	return receipts, cmp.Or(burstErr, earlierErr, laterErr, selector.err, decodeErr)
+}
+
+// newStateVisitor returns a function that adds the records of whole hours.
+func (s *receiptSelector) newStateVisitor(minHourCount int) func(*wire.ArchiveRecord) bool {
 	hour, hourCount, byteCount := int64(-1), 0, 0
-	first, last := newRecordKey(statesPrefix, group, 0), newRecordKey(statesPrefix, group, uint64(query.ToMs))
-	statesErr := a.scanRecords(first, getPrefixEnd(last), Descending, func(record *wire.ArchiveRecord) bool {
+	return func(record *wire.ArchiveRecord) bool {
 		if record.Report.HourAtMs != hour {
-			if hourCount == maxStateHourCount || hourCount >= minStateHourCount && byteCount > maxStateBytes {
+			if hourCount == maxStateHourCount || hourCount >= minHourCount && byteCount > maxStateBytes {
 				return false
 			}
 			hour, hourCount = record.Report.HourAtMs, hourCount+1
 		}
 		byteCount += len(record.Report.Receipts)
-		return selector.addReport(record.Report)
-	})
-	receipts, decodeErr := selector.decodeSelected()
-	return receipts, cmp.Or(burstErr, statesErr, selector.err, decodeErr)
+		return s.addReport(record.Report)
+	}
 }
 
 // receiptSelector keeps the encoded receipts that a query selects.
@@ -93,11 +104,12 @@ type receiptSelector struct {
 	err         error
 }
 
-// senderStates has the latest states of one handset before the burst.
+// senderStates has the latest states of one handset before the burst, and its first one after it.
 type senderStates struct {
 	isQueried        bool
 	lastChangeMillis int64
 	states           []encodedState
+	next             encodedState
 }
 
 type encodedState struct {
@@ -146,7 +158,11 @@ func (s *receiptSelector) addReceipt(encoded []byte, isState bool) error {
 	name, isID, changedAt, err := parseReceiptHeader(encoded)
 	sender, tolerance := s.getSender(name, isID), wire.StateDateTolerance.Milliseconds()
 	switch {
-	case err != nil, !sender.isQueried, changedAt > s.query.ToMs:
+	case err != nil, !sender.isQueried:
+	case changedAt > s.query.ToMs:
+		if s.query.IncludesNextStates && (sender.next.encoded == nil || changedAt < sender.next.changedAtMillis) {
+			sender.next = encodedState{changedAt, append(sender.next.encoded[:0], encoded...)}
+		}
 	case !isState || changedAt > s.query.FromMs:
 		s.selected = append(s.selected, bytes.Clone(encoded))
 	case changedAt >= sender.lastChangeMillis-tolerance:
@@ -174,6 +190,9 @@ func (s *receiptSelector) decodeSelected() (receipts []*wire.Receipt, err error)
 	for _, sender := range s.senderOrder {
 		for _, state := range sender.states {
 			s.selected = append(s.selected, state.encoded)
+		}
+		if sender.next.encoded != nil {
+			s.selected = append(s.selected, sender.next.encoded)
 		}
 	}
 	for _, encoded := range s.selected {

@@ -49,8 +49,9 @@ const (
 	ActionExpire
 	// ActionSetAwaitedPeers has no record. It replaces the list of the servers that must restore lost copies.
 	ActionSetAwaitedPeers
-	// ActionSetClockCorrections has no record either.
+	// ActionSetClockCorrections and ActionSetOutages have no record either.
 	ActionSetClockCorrections
+	ActionSetOutages
 )
 
 // Write is one change of the archive, and its outcome. The archive does not modify Record or Audio.
@@ -61,8 +62,8 @@ type Write struct {
 	Audio  []byte
 	// AwaitedPeers is the argument of ActionSetAwaitedPeers.
 	AwaitedPeers AwaitedPeers
-	// ClockCorrections is the opaque argument of ActionSetClockCorrections.
-	ClockCorrections []byte
+	// ClockCorrections and Outages are the opaque arguments of their actions.
+	ClockCorrections, Outages []byte
 
 	Err error
 	// HasChangedPartner says that the stored version named another partner.
@@ -98,6 +99,10 @@ func (t *transaction) applyWrite(write *Write) error {
 	}
 	if write.Action == ActionSetClockCorrections {
 		t.changes = append(t.changes, Change{[]byte{clockPrefix}, write.ClockCorrections})
+		return nil
+	}
+	if write.Action == ActionSetOutages {
+		t.changes = append(t.changes, Change{[]byte{outagePrefix}, write.Outages})
 		return nil
 	}
 	key := getRecordKey(write.Record)

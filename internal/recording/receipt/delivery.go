@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -41,16 +40,22 @@ const reportDuration = 15 * time.Second
 // Delivery answers whether one handset heard one burst.
 type Delivery struct {
 	Handset string `json:"handset"`
-	// DisplayName is the handset's display name at the time of the burst. The admin API sets it.
+	// DisplayName is the handset's display name at the time of the burst, unless its range did not answer.
 	DisplayName string  `json:"display_name,omitempty"`
 	Outcome     Outcome `json:"outcome"`
 	// StartedAt is the start of the burst.
 	StartedAt time.Time `json:"-"`
-	// Since is when the handset was closed, left the group or last had contact, if Outcome follows from that.
+	// Since is the time of the handset's last report, if Outcome follows from that or is unknown: when it was closed, left
+	// or joined the group, or last had contact.
 	Since time.Time `json:"since,omitzero"`
+	// MayChange means that the answer awaits a report of the handset or the answer of a server. Only a later replay, or an
+	// answer to an order, changes any other.
+	MayChange bool `json:"may_change,omitempty"`
 	// IsMembershipUnknown means that the directory did not name the burst's members, so a list may lack some.
 	IsMembershipUnknown bool `json:"is_membership_unknown,omitempty"`
-	// MayLackReports means that both servers that store a report of the handset may not have answered.
+	// HasNoMemberList is set for a fallback group, whose list has only the handsets that have reported on the burst.
+	HasNoMemberList bool `json:"has_no_member_list,omitempty"`
+	// MayLackReports means that servers which the answer depends on did not answer.
 	MayLackReports bool `json:"may_lack_reports,omitempty"`
 	// IsReplayed is also set if the handset had heard the burst live.
 	IsReplayed bool `json:"is_replayed"`
@@ -79,10 +84,20 @@ type evidence struct {
 	precedesDoubleLoss bool
 	// ambiguousDates surround the steps of the stores' clocks, and a present difference between two halves of them.
 	ambiguousDates []*wire.DateInterval
-	// members are those at the start of the burst, sorted. It is empty if they are unknown.
-	members []string
-	// isUnenrolled has the handsets that had no credentials during the burst.
-	isUnenrolled map[string]bool
+	// members are those at the start of the burst, sorted. It is empty if they are unknown or were not requested.
+	members             []string
+	isMembershipUnknown bool
+	// records has the directory's, and unreadRecords the handsets whose range did not answer.
+	records       map[string]*wire.HandsetRecord
+	unreadRecords map[string]bool
+	// mayLackChanges reports whether a handset's record was restored, and may lack an enrollment.
+	mayLackChanges func(handset string) bool
+	// readBackTalkers has the talker of each burst that a handset has named as its read-back, unless mayLackReadBacks.
+	readBackTalkers  map[uint64]string
+	mayLackReadBacks bool
+	// outageEndMillis, unless zero, is the end of an outage during the burst in which the report of a join may have been
+	// lost. Only a later state of a handset shows that it has repeated all of its reports.
+	outageEndMillis int64
 	// isRecent says that a handset with coverage may not have reported yet.
 	isRecent bool
 	// findRevocation, unless nil, reads the revocation list.
@@ -95,18 +110,23 @@ func (s *Service) FetchDelivery(group string, token uint64, handset string, done
 		done(Delivery{}, err)
 		return
 	}
-	s.collectEvidence(group, token, wire.HandsetID(handset).Bytes(), func(e *evidence, err error) {
+	s.findNamedBurst(group, token, func(info *wire.BurstInfo, err error) {
 		if err != nil {
 			done(Delivery{}, err)
 			return
 		}
-		if delivery := e.judge(handset); delivery.Outcome != OutcomeUnknown && delivery.Since.IsZero() {
-			delivery.IsMembershipUnknown = false // This answer needs no members, so none were requested.
-			done(delivery, nil)
-			return
-		}
-		s.addMembers(e, func() {
-			s.addUnenrolled(e, []string{handset}, func() { done(e.judge(handset), nil) })
+		e := s.newEvidence(info)
+		s.addReceipts(e, wire.HandsetID(handset).Bytes(), true, func(err error) {
+			if err != nil {
+				done(Delivery{}, err)
+				return
+			}
+			finish := func() { s.addRecords(e, []string{handset}, func() { done(e.judge(handset), nil) }) }
+			if delivery := e.judge(handset); delivery.MayChange || !delivery.Since.IsZero() || info.IsVoiceMessage() {
+				s.addMembers(e, finish)
+			} else {
+				finish() // A count needs no members.
+			}
 		})
 	})
 }
@@ -114,38 +134,46 @@ func (s *Service) FetchDelivery(group string, token uint64, handset string, done
 // FetchDeliveries is FetchDelivery for each member at the time of the burst and each handset that reported on
 // it, sorted by name. While the group's range has no majority, it has only the latter.
 func (s *Service) FetchDeliveries(group string, token uint64, done func([]Delivery, error)) {
-	s.collectEvidence(group, token, nil, func(e *evidence, err error) {
+	s.findNamedBurst(group, token, func(info *wire.BurstInfo, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
+		e := s.newEvidence(info)
 		s.addMembers(e, func() {
-			handsets := e.listHandsets()
-			s.addUnenrolled(e, handsets, func() {
-				var deliveries []Delivery
-				for _, handset := range handsets {
-					deliveries = append(deliveries, e.judge(handset))
-				}
-				done(deliveries, nil)
-			})
+			if !s.largeQueries.admit(len(e.members), func(release func()) {
+				s.judgeAll(e, func(deliveries []Delivery, err error) {
+					release()
+					done(deliveries, err)
+				})
+			}) {
+				done(nil, errTooManyQueries)
+			}
 		})
 	})
 }
 
-// collectEvidence reads the receipts of handset, or of all handsets if it is nil.
-func (s *Service) collectEvidence(group string, token uint64, handset []byte, done func(*evidence, error)) {
-	if err := directory.ValidateReference("group", group); err != nil {
-		done(nil, err)
-		return
-	}
-	s.findBurst(group, token, func(info *wire.BurstInfo, err error) {
+func (s *Service) judgeAll(e *evidence, done func([]Delivery, error)) {
+	s.addReceipts(e, nil, true, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		statesUntil := getPlayoutEndMillis(info) + wire.StateDateTolerance.Milliseconds()
-		s.collectReceipts(info, handset, statesUntil, done)
+		handsets := e.listHandsets()
+		s.addRecords(e, handsets, func() {
+			deliveries := make([]Delivery, 0, len(handsets))
+			s.visitInSlices(handsets, func(handset string) { deliveries = append(deliveries, e.judge(handset)) },
+				func() { done(deliveries, nil) })
+		})
 	})
+}
+
+func (s *Service) findNamedBurst(group string, token uint64, done func(*wire.BurstInfo, error)) {
+	if err := directory.ValidateReference("group", group); err != nil {
+		done(nil, err)
+		return
+	}
+	s.findBurst(group, token, done)
 }
 
 func (s *Service) findBurst(group string, token uint64, done func(*wire.BurstInfo, error)) {
@@ -162,39 +190,65 @@ func (s *Service) findBurst(group string, token uint64, done func(*wire.BurstInf
 	})
 }
 
-// collectReceipts also reads the handsets' states up to the Unix time statesUntil. Zero selects none.
-func (s *Service) collectReceipts(
-	info *wire.BurstInfo, handset []byte, statesUntil int64, done func(*evidence, error),
-) {
-	e := &evidence{
+func (s *Service) newEvidence(info *wire.BurstInfo) *evidence {
+	return &evidence{
 		info: info, receipts: map[wire.ID][]*wire.Receipt{},
 		precedesDoubleLoss: time.UnixMilli(info.StartedAtMs).Before(s.Store.FindDoubleLossTime()),
 		findRevocation:     s.Directory.FindEntry,
-		isRecent:           s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds(),
+		mayLackChanges: func(handset string) bool {
+			_, mayBeLost := s.Directory.GetLossTime(wire.HandsetID(handset))
+			return mayBeLost
+		},
 	}
-	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: &wire.ArchiveCall_Receipts{
-		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token,
-		FromMs: info.StartedAtMs, ToMs: statesUntil,
-	}}}
+}
+
+// addReceipts reads the receipts of handset, or of all handsets if it is nil.
+func (s *Service) addReceipts(e *evidence, handset []byte, includesStates bool, done func(error)) {
+	info := e.info
+	e.isRecent = s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds()
+	receipts := &wire.ArchiveCall_Receipts{
+		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token, FromMs: info.StartedAtMs,
+	}
+	if includesStates {
+		receipts.ToMs, receipts.IncludesNextStates = getLastStateMillis(info), true
+	}
+	var outageEnds []int64
+	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: receipts}}
 	s.Store.AskStores(replication.NewDispatcherQuery(info.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
 		e.ambiguousDates = append(e.ambiguousDates, result.AmbiguousDates...)
+		isDuringBurst := func(outage *wire.DateInterval) bool { return outage.FirstMs <= info.GetEndMillis() }
+		if slices.ContainsFunc(result.Outages, isDuringBurst) {
+			outageEnds = append(outageEnds, result.Outages[len(result.Outages)-1].LastMs)
+		}
 		for _, receipt := range result.Receipts {
-			sender := cmp.Or(wire.ParseID(handset), archive.GetHandset(receipt))
+			sender := archive.GetHandset(receipt)
 			e.receipts[sender] = append(e.receipts[sender], receipt)
 		}
 	}), func(silent []wire.ID) {
+		if s.Store.MayHaveLostReports(len(outageEnds)) {
+			e.outageEndMillis = slices.Min(outageEnds)
+		}
 		var err error
 		if e.hasSilentStore = s.Store.MayHaveRunSince(silent, info.StartedAtMs); s.Store.MayHideRecords(silent) {
 			e.unreachable, err = s.Store.NameServers(silent)
 			e.mayLackReports = s.Store.MayHideBothCopies(silent)
 		}
-		done(e, err)
+		s.addReadBackTalkers(e, func() { done(err) })
 	})
 }
 
+func (e *evidence) hasNoMemberList() bool {
+	_, isFallback := wire.ParseFallbackGroup(e.info.Group)
+	return isFallback
+}
+
 func (s *Service) addMembers(e *evidence, done func()) {
+	if e.hasNoMemberList() {
+		done()
+		return
+	}
 	s.Directory.FetchMembersAt(wire.GroupID(e.info.Group), e.info.GetAudienceVersion(), func(names []string, _ error) {
-		e.members = names
+		e.members, e.isMembershipUnknown = names, len(names) == 0
 		done()
 	})
 }

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type joinHistory struct {
 	info *wire.BurstInfo
 	// states has the last ones before the burst and those during it, oldest first.
 	states []*wire.Receipt
+	// next is the first state after those, or nil.
+	next *wire.Receipt
 	// playing has the joins that may have played the burst. That of a protocol version 3 handset is nil.
 	playing []*wire.JoinInterval
 	// hasLateJoin says that one of those began after the burst did, or has said that it received the burst.
@@ -31,6 +34,11 @@ func getPlayoutEndMillis(info *wire.BurstInfo) int64 {
 		return info.GetEndMillis() + assumedGrantDelay.Milliseconds()
 	}
 	return info.GetEndMillis() + wire.PlayoutAllowance.Milliseconds()
+}
+
+// getLastStateMillis returns the Unix time of the last state that can concern a burst.
+func getLastStateMillis(info *wire.BurstInfo) int64 {
+	return getPlayoutEndMillis(info) + wire.StateDateTolerance.Milliseconds()
 }
 
 func isSameJoin(a, b *wire.JoinInterval) bool {
@@ -50,7 +58,12 @@ func newJoinHistory(info *wire.BurstInfo, receipts []*wire.Receipt) joinHistory 
 			h.playing, h.hasLateJoin = append(h.playing, receipt.Join), true
 		}
 		// A server of protocol version 3 stores the end of a join without its tokens.
-		if receipt.Token == 0 && (receipt.Join != nil || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED) {
+		isState := receipt.Token == 0 && (receipt.Join != nil || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED)
+		if isState && receipt.ChangedAtMs > getLastStateMillis(info) {
+			if h.next == nil || receipt.ChangedAtMs < h.next.ChangedAtMs {
+				h.next = receipt
+			}
+		} else if isState {
 			if h.states = append(h.states, receipt); receipt.ChangedAtMs <= info.StartedAtMs {
 				lastChangeBefore, h.isComplete = max(lastChangeBefore, receipt.ChangedAtMs), true
 			}
@@ -94,11 +107,40 @@ func (h joinHistory) hasDateWithin(interval *wire.DateInterval) bool {
 
 // excludesBurst reports whether a receipt of join says that the burst's token is outside of its interval.
 func (h joinHistory) excludesBurst(join *wire.JoinInterval) bool {
-	return slices.ContainsFunc(h.states, func(state *wire.Receipt) bool {
-		isEnd := state.Type == wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED
-		return isSameJoin(state.Join, join) &&
+	isExcludedBy := func(state *wire.Receipt) bool {
+		isEnd := state.GetType() == wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED
+		return isSameJoin(state.GetJoin(), join) &&
 			(h.info.Token <= state.Join.AfterToken || isEnd && h.info.Token > state.Join.LastToken)
-	})
+	}
+	return isExcludedBy(h.next) || slices.ContainsFunc(h.states, isExcludedBy)
+}
+
+// findCoveringState returns the first state that is dated after the Unix time millis or follows the burst's hold, or
+// nil. A handset reports its states in order, so the stores then have all earlier ones that it still had.
+func (h joinHistory) findCoveringState(millis int64) *wire.Receipt {
+	for _, state := range h.states {
+		if afterToken := state.Join.GetAfterToken(); state.ChangedAtMs > millis || afterToken >= h.info.Token && afterToken != math.MaxUint64 {
+			return state
+		}
+	}
+	return h.next
+}
+
+// isRepeatedAfter reports whether the handset has repeated any report that was lost by the Unix time millis.
+func (h joinHistory) isRepeatedAfter(millis int64) bool {
+	later := h.findCoveringState(millis)
+	return later != nil && (!later.Join.GetLacksSavedReceipts() || later.Join.RunId == h.findLastState().GetJoin().GetRunId())
+}
+
+// findLastState returns the last state before the burst, or nil. The end of a join outranks a start with the same date.
+func (h joinHistory) findLastState() (last *wire.Receipt) {
+	for _, state := range h.states {
+		isSuperseded := state.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && isSameJoin(state.Join, last.GetJoin())
+		if state.ChangedAtMs <= h.info.StartedAtMs && !isSuperseded {
+			last = state
+		}
+	}
+	return last
 }
 
 // isExact reports whether bound, one of receipts, counts all frames: each join that may have played the burst is
@@ -151,7 +193,7 @@ func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 		found.state = cause
 		return found, true
 	}
-	return finding{OutcomeOffline, "was out of contact or not running", h.states[0]}, true
+	return finding{OutcomeOffline, "was out of contact or not running", cmp.Or(h.findLastState(), h.states[0])}, true
 }
 
 // isEndedBeforeBurst reports whether a join followed idle before the burst. Within one run the joins' numbers decide,

@@ -19,25 +19,26 @@ type finding struct {
 	outcome Outcome
 	// phrase follows the handset's name.
 	phrase string
-	// state is the receipt from whose date the outcome follows, or nil.
+	// state is the handset's last report if the outcome follows from that or is unknown, and otherwise nil.
 	state *wire.Receipt
 }
 
 // judge combines the receipts of handset. A count of played frames outranks what follows from its joins.
 func (e *evidence) judge(handset string) Delivery {
-	receipts := e.receipts[wire.HandsetID(handset)]
+	receipts := removeRevisedCounts(e.receipts[wire.HandsetID(handset)])
 	replayedCount, isReplayed := e.countReplayedFrames(receipts)
 	delivery := Delivery{
-		Handset: handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
-		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), IsMembershipUnknown: len(e.members) == 0,
-		MayLackReports: e.mayLackReports, PlayedFrameCount: e.countPlayedFrames(receipts),
+		Handset: handset, DisplayName: e.getDisplayName(handset), FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
+		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), PlayedFrameCount: e.countPlayedFrames(receipts),
+		IsMembershipUnknown: e.isMembershipUnknown, HasNoMemberList: e.hasNoMemberList(),
 	}
 	if e.info.IsVoiceMessage() {
-		return e.judgeVoiceMessage(delivery)
+		return e.markChanges(e.judgeVoiceMessage(delivery), false)
 	}
-	live := e.explainLiveAudio(delivery, receipts)
+	joins := newJoinHistory(e.info, receipts)
+	live := e.explainLiveAudio(delivery, receipts, joins)
 	if delivery.Outcome = live.outcome; live.state != nil {
-		delivery.Since = time.UnixMilli(live.state.ChangedAtMs).UTC()
+		delivery.Since = time.UnixMilli(live.state.ChangedAtMs + int64(live.state.Join.GetContactDelayMs())).UTC()
 	}
 	switch phrase := &live.phrase; {
 	case live.outcome == OutcomeLive || live.outcome == OutcomeTalker:
@@ -56,9 +57,37 @@ func (e *evidence) judge(handset string) Delivery {
 	}
 	delivery.Explanation = fmt.Sprintf("%s %s.", handset, live.phrase)
 	if e.info.IsOrder {
-		delivery.addAnswers(receipts)
+		delivery.addAnswers(receipts, e.readBackTalkers)
 	}
+	isLastReport := live.state != nil && !delivery.IsHeard() && joins.findCoveringState(getPlayoutEndMillis(e.info)) == nil
+	return e.markChanges(delivery, isLastReport)
+}
+
+// markChanges says what can still change delivery. isLastReport means that no report of the handset follows the burst.
+func (e *evidence) markChanges(delivery Delivery, isLastReport bool) Delivery {
+	isUnknown := delivery.Outcome == OutcomeUnknown
+	delivery.MayLackReports = e.mayLackReports || e.mayLackReadBacks ||
+		isUnknown && (len(e.unreachable) > 0 || e.unreadRecords[delivery.Handset])
+	isSettled := delivery.IsHeard() && e.info.IsComplete() && !e.isRecent || delivery.Outcome == OutcomeTalker
+	delivery.MayChange = isUnknown || isLastReport || delivery.MayLackReports || e.isMembershipUnknown ||
+		!isSettled && (e.isRecent || len(e.unreachable) > 0 || !e.info.IsComplete())
 	return delivery
+}
+
+// removeRevisedCounts omits the counts that the handset has lowered since.
+func removeRevisedCounts(receipts []*wire.Receipt) []*wire.Receipt {
+	var revision, playedCount uint32
+	for _, receipt := range receipts {
+		if receipt.Revision > revision || receipt.Revision == revision && receipt.PlayedFrameCount > playedCount {
+			revision, playedCount = receipt.Revision, receipt.PlayedFrameCount
+		}
+	}
+	if revision == 0 {
+		return receipts
+	}
+	return slices.DeleteFunc(slices.Clone(receipts), func(receipt *wire.Receipt) bool {
+		return receipt.Revision < revision && receipt.PlayedFrameCount > playedCount
+	})
 }
 
 func hasReceipt(receipts []*wire.Receipt, receiptType wire.ReceiptType) bool {
@@ -88,32 +117,34 @@ func (e *evidence) countPlayedFrames(receipts []*wire.Receipt) (frameCount int) 
 	return frameCount
 }
 
-func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt) finding {
+func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt, joins joinHistory) finding {
 	_, isMember := slices.BinarySearch(e.members, delivery.Handset)
 	isOutsider := len(e.members) > 0 && !isMember
-	joins := newJoinHistory(e.info, receipts)
 	gap := e.explainGap(delivery.Handset, joins)
 	// A handset that was no member at the grant had no join then.
 	joins.isComplete = (joins.isComplete || isOutsider) && gap == ""
 	absence, isAbsent := joins.explainAbsence()
+	if isAbsent && e.outageEndMillis != 0 && !joins.isRepeatedAfter(min(e.outageEndMillis, getPlayoutEndMillis(e.info))) {
+		isAbsent, gap = false, "servers could not store reports during the burst, and no later report covers that time"
+	}
 	counts := selectCounts(receipts, joins)
 	if isAbsent && delivery.PlayedFrameCount == 0 {
 		counts = slices.DeleteFunc(counts, (*wire.Receipt).GetIsLowerBound)
 	}
-	switch reported := e.explainCounts(delivery, counts); {
-	case reported.phrase != "":
+	switch reported, missingAccess := e.explainCounts(delivery, counts), e.explainMissingAccess(delivery.Handset, len(receipts) > 0); {
+	case reported.phrase != "" && (missingAccess == "" || reported.outcome != OutcomeUnknown || delivery.PlayedFrameCount > 0):
 		return reported
 	case isOutsider && !joins.hasLateJoin:
 		phrase := "was not a member of the group at the start of the burst, and has reported nothing"
 		return finding{outcome: OutcomeNotMember, phrase: phrase}
+	case missingAccess != "" && !joins.hasLateJoin:
+		return finding{outcome: OutcomeOffline, phrase: missingAccess}
 	case isAbsent:
-		// A join is lost if the handset and the servers that received its report crash before any store has it.
-		absence.phrase += " (unless a later report is missing)"
 		return absence
-	case e.isUnenrolled[delivery.Handset]:
-		return finding{outcome: OutcomeOffline, phrase: "had not enrolled a device"}
+	case gap == "" && e.unreadRecords[delivery.Handset]:
+		gap = "it has reported nothing about it, and the range with its record did not answer"
 	}
-	return finding{outcome: OutcomeUnknown, phrase: unknownPhrase + cmp.Or(gap, "it has reported nothing about it")}
+	return finding{OutcomeUnknown, unknownPhrase + cmp.Or(gap, "it has reported nothing about it"), joins.findLastState()}
 }
 
 // explainGap returns why a receipt of handset may be missing, or the empty string.

@@ -1,10 +1,12 @@
 package receipt
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
@@ -13,11 +15,12 @@ import (
 )
 
 const (
-	// maxListedMemberCount bounds OrderStatusReply.members.
+	// maxListedMemberCount bounds OrderStatusReply.members, and maxAnswerPageSize its answers, in bytes.
 	maxListedMemberCount = 24
-	// A status takes about 3 µs of the event loop per member. It is reused for statusLifetimePerMember, so a talker
-	// that polls takes at most about 1% of that loop.
-	statusLifetimePerMember = 250 * time.Microsecond
+	maxAnswerPageSize    = 32 << 10
+	// A status takes up to 3 µs of the event loop per member that has reported. It is reused for statusLifetimePerMember,
+	// which is a second at 40,000 members.
+	statusLifetimePerMember = 25 * time.Microsecond
 	// maxStatusWaiterCount bounds the retransmissions that wait for one query.
 	maxStatusWaiterCount = 8
 )
@@ -26,14 +29,15 @@ const (
 func (d Delivery) IsHeard() bool { return d.Outcome == OutcomeLive || d.Outcome == OutcomeReplayed }
 
 // addAnswers sets the earliest acknowledgement and read-back among receipts. A retransmission stores another copy.
-func (d *Delivery) addAnswers(receipts []*wire.Receipt) {
+// A read-back counts only if talkers, which has later bursts by their token, names the handset.
+func (d *Delivery) addAnswers(receipts []*wire.Receipt, talkers map[uint64]string) {
 	for _, receipt := range receipts {
 		answeredAt := time.UnixMilli(receipt.AnsweredAtMs).UTC()
 		switch {
 		case !receipt.IsAnswer():
 		case receipt.ReadBackToken == 0 && (d.AcknowledgedAt.IsZero() || answeredAt.Before(d.AcknowledgedAt)):
 			d.AcknowledgedAt = answeredAt
-		case receipt.ReadBackToken > receipt.Token && (d.ReadBackAt.IsZero() || answeredAt.Before(d.ReadBackAt)):
+		case talkers[receipt.ReadBackToken] == d.Handset && (d.ReadBackAt.IsZero() || answeredAt.Before(d.ReadBackAt)):
 			d.ReadBackAt, d.ReadBackToken = answeredAt, receipt.ReadBackToken
 		}
 	}
@@ -51,26 +55,31 @@ type Totals struct{ MemberCount, HeardCount, AcknowledgedCount, ReadBackCount in
 // CountDeliveries omits the talker, and the handsets that were no members.
 func CountDeliveries(deliveries []Delivery) (totals Totals) {
 	for _, delivery := range deliveries {
-		if !delivery.isListener() {
-			continue
-		}
-		if totals.MemberCount++; delivery.IsHeard() {
-			totals.HeardCount++
-		}
-		if !delivery.AcknowledgedAt.IsZero() {
-			totals.AcknowledgedCount++
-		}
-		if delivery.ReadBackToken != 0 {
-			totals.ReadBackCount++
-		}
+		totals.add(delivery)
 	}
 	return totals
 }
 
+func (t *Totals) add(delivery Delivery) {
+	if !delivery.isListener() {
+		return
+	}
+	if t.MemberCount++; delivery.IsHeard() {
+		t.HeardCount++
+	}
+	if !delivery.AcknowledgedAt.IsZero() {
+		t.AcknowledgedCount++
+	}
+	if delivery.ReadBackToken != 0 {
+		t.ReadBackCount++
+	}
+}
+
+func (d Delivery) hasAnswered() bool { return !d.AcknowledgedAt.IsZero() || d.ReadBackToken != 0 }
+
 func (d Delivery) isListener() bool {
 	// A member that was added during the order can answer it before it has reported its playout.
-	hasAnswered := !d.AcknowledgedAt.IsZero() || d.ReadBackToken != 0
-	return d.Outcome != OutcomeTalker && (d.Outcome != OutcomeNotMember || hasAnswered)
+	return d.Outcome != OutcomeTalker && (d.Outcome != OutcomeNotMember || d.hasAnswered())
 }
 
 type burstKey struct {
@@ -87,8 +96,7 @@ type statusQuery struct {
 // handleStatusRequest answers only the order's talker, and only while that may fetch the burst.
 func (s *Service) handleStatusRequest(session *transport.Session, request *wire.OrderStatusRequest) {
 	reply := func(status *wire.OrderStatusReply) {
-		status.Id = request.Id
-		session.SendProto(wire.KindOrderStatusReply, status)
+		session.SendProto(wire.KindOrderStatusReply, selectPage(status, request))
 	}
 	refuse := func(refusal wire.RecordingRefusal) { reply(&wire.OrderStatusReply{Refusal: refusal}) }
 	checkBurst := func(entitlement directory.Entitlement, info *wire.BurstInfo, err error) {
@@ -119,6 +127,29 @@ func (s *Service) handleStatusRequest(session *transport.Session, request *wire.
 		})
 }
 
+// selectPage returns the reply to request. status has all answers.
+func selectPage(status *wire.OrderStatusReply, request *wire.OrderStatusRequest) *wire.OrderStatusReply {
+	page := &wire.OrderStatusReply{
+		Id: request.Id, Refusal: status.Refusal, MemberCount: status.MemberCount, HeardCount: status.HeardCount,
+		AcknowledgedCount: status.AcknowledgedCount, ReadBackCount: status.ReadBackCount, IsPartial: status.IsPartial,
+		Members: status.Members,
+	}
+	if request.AfterHandset == nil {
+		return page
+	}
+	first := sort.Search(len(status.Answers), func(index int) bool { return status.Answers[index].Handset > *request.AfterHandset })
+	end := first
+	for size := 0; end < len(status.Answers) && size < maxAnswerPageSize; end++ {
+		size += proto.Size(status.Answers[end])
+	}
+	page.Answers, page.HasMoreAnswers = status.Answers[first:end], end < len(status.Answers)
+	// An answer that members has too would double the size of a small group's status.
+	if !page.HasMoreAnswers && first == 0 && int(status.MemberCount) <= maxListedMemberCount {
+		page.Answers = nil
+	}
+	return page
+}
+
 func (s *Service) readStatus(info *wire.BurstInfo, done func(*wire.OrderStatusReply)) {
 	key := burstKey{info.Group, info.Token}
 	if running := s.statusQueries[key]; running != nil {
@@ -140,45 +171,61 @@ func (s *Service) readStatus(info *wire.BurstInfo, done func(*wire.OrderStatusRe
 		}
 	}
 	// The states of a large group far exceed its receipts, and say only why a member has not heard the burst.
-	s.collectReceipts(info, nil, 0, func(e *evidence, err error) {
-		if err != nil {
-			finish(&wire.OrderStatusReply{Refusal: unavailable})
-			return
-		}
-		s.addMembers(e, func() { finish(e.describeOrder()) })
+	e := s.newEvidence(info)
+	s.addMembers(e, func() {
+		s.addReceipts(e, nil, false, func(err error) {
+			if err != nil {
+				finish(&wire.OrderStatusReply{Refusal: unavailable})
+				return
+			}
+			summary := &orderSummary{evidence: e}
+			s.visitInSlices(e.listHandsets(), summary.addHandset, func() { finish(summary.describe()) })
+		})
 	})
 }
 
-func (e *evidence) describeOrder() *wire.OrderStatusReply {
-	var deliveries []Delivery
-	for _, handset := range e.listHandsets() {
-		delivery := e.judge(handset)
-		// A member that has played all that the servers have may still lack the end of the order.
-		hasEnd := hasReceipt(e.receipts[wire.HandsetID(handset)], wire.ReceiptType_RECEIPT_TYPE_LIVE)
-		if delivery.IsHeard() && !hasEnd && !e.info.IsComplete() {
-			delivery.Outcome = OutcomeFramesLost
-		}
-		if delivery.isListener() {
-			deliveries = append(deliveries, delivery)
-		}
+// orderSummary collects the status of an order from its handsets, in the order of their names.
+type orderSummary struct {
+	*evidence
+	totals Totals
+	// listed has the first members that have not heard the order, that have not acknowledged it, and that have.
+	listed  [3][]*wire.OrderStatusReply_Member
+	answers []*wire.OrderStatusReply_Member
+}
+
+func (o *orderSummary) addHandset(handset string) {
+	delivery, receipts := Delivery{Handset: handset, Outcome: OutcomeUnknown}, o.receipts[wire.HandsetID(handset)]
+	if len(receipts) > 0 || handset == o.info.Talker {
+		delivery = o.judge(handset)
 	}
-	totals := CountDeliveries(deliveries)
-	status := &wire.OrderStatusReply{
-		MemberCount: uint32(totals.MemberCount), HeardCount: uint32(totals.HeardCount),
-		AcknowledgedCount: uint32(totals.AcknowledgedCount), ReadBackCount: uint32(totals.ReadBackCount),
+	// A member that has played all that the servers have may still lack the end of the order.
+	if delivery.IsHeard() && !hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_LIVE) && !o.info.IsComplete() {
+		delivery.Outcome = OutcomeFramesLost
+	}
+	o.totals.add(delivery)
+	listed := &o.listed[slices.Index([]bool{!delivery.IsHeard(), delivery.AcknowledgedAt.IsZero(), true}, true)]
+	if !delivery.isListener() || len(*listed) == maxListedMemberCount && !delivery.hasAnswered() {
+		return
+	}
+	member := &wire.OrderStatusReply_Member{
+		Handset: handset, Outcome: string(delivery.Outcome), ReadBackToken: delivery.ReadBackToken,
+		AcknowledgedAtMs: max(delivery.AcknowledgedAt.UnixMilli(), 0), ReadBackAtMs: max(delivery.ReadBackAt.UnixMilli(), 0),
+	}
+	if len(*listed) < maxListedMemberCount {
+		*listed = append(*listed, member)
+	}
+	if delivery.hasAnswered() {
+		o.answers = append(o.answers, member)
+	}
+}
+
+func (o *orderSummary) describe() *wire.OrderStatusReply {
+	members := slices.Concat(o.listed[:]...)
+	return &wire.OrderStatusReply{
+		MemberCount: uint32(o.totals.MemberCount), HeardCount: uint32(o.totals.HeardCount),
+		AcknowledgedCount: uint32(o.totals.AcknowledgedCount), ReadBackCount: uint32(o.totals.ReadBackCount),
 		// One silent store suffices, because a server that has been cut off may not know the other one yet.
-		IsPartial: len(e.members) == 0 || e.hasSilentStore || len(e.unreachable) > 0,
+		IsPartial: o.isMembershipUnknown || o.hasSilentStore || len(o.unreachable) > 0 || o.mayLackReadBacks,
+		Members:   members[:min(len(members), maxListedMemberCount)], Answers: o.answers,
 	}
-	rankDelivery := func(delivery Delivery) int {
-		return slices.Index([]bool{!delivery.IsHeard(), delivery.AcknowledgedAt.IsZero(), true}, true)
-	}
-	slices.SortStableFunc(deliveries, func(a, b Delivery) int { return cmp.Compare(rankDelivery(a), rankDelivery(b)) })
-	for _, delivery := range deliveries[:min(len(deliveries), maxListedMemberCount)] {
-		status.Members = append(status.Members, &wire.OrderStatusReply_Member{
-			Handset: delivery.Handset, Outcome: string(delivery.Outcome), ReadBackToken: delivery.ReadBackToken,
-			AcknowledgedAtMs: max(delivery.AcknowledgedAt.UnixMilli(), 0),
-			ReadBackAtMs:     max(delivery.ReadBackAt.UnixMilli(), 0),
-		})
-	}
-	return status
 }

@@ -18,12 +18,13 @@ import (
 
 const (
 	// maxReceiptCount bounds what one handset can write per receiptCountInterval. It repeats the others later.
-	maxReceiptCount      = 1024
+	maxReceiptCount      = 4096
 	receiptCountInterval = 4 * time.Second
 	// Servers send their reports at multiples of reportInterval on the wall clock, so that a store
 	// merges those of several servers with one write.
 	reportInterval = 3 * time.Second
-	// urgentReportInterval replaces reportInterval for the receipts of orders, whose talkers wait for them.
+	// urgentReportInterval replaces reportInterval for the receipts of orders, whose talkers wait for them, and for
+	// those that are late.
 	urgentReportInterval = 100 * time.Millisecond
 	// maxReportBytes bounds the receipts that wait for their stores.
 	maxReportBytes = 16 << 20
@@ -90,13 +91,15 @@ type acknowledgement struct {
 	// isAnswer is set for an answer to an order, whose user is told that it is stored. Its handset repeats it until it
 	// has both copies, and queries find one of them.
 	isAnswer bool
+	// refusedAnswerTokens is that of the reply.
+	refusedAnswerTokens []uint64
 }
 
 func (a acknowledgement) send() {
 	if a.session.IsClosed() {
 		return
 	}
-	reply := &wire.ReceiptsReply{Id: a.requestID}
+	reply := &wire.ReceiptsReply{Id: a.requestID, RefusedAnswerTokens: a.refusedAnswerTokens}
 	a.session.SendProtoWithOptions(wire.KindReceiptsReply, reply, transport.SendOptions{IsDeferrable: true})
 }
 
@@ -130,7 +133,11 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 				finish()
 			})
 		}, func() {
+			reply := acknowledgement{session: session, requestID: request.Id, group: id}
 			receipts := slices.DeleteFunc(request.Receipts, func(receipt *wire.Receipt) bool {
+				if expiries[receipt] <= sentAt && receipt.IsAnswer() {
+					reply.refusedAnswerTokens = append(reply.refusedAnswerTokens, receipt.Token)
+				}
 				return expiries[receipt] <= sentAt
 			})
 			isAtRisk := s.Overlay.Self().State != overlay.StateActive || q.refusedCount > 0
@@ -140,8 +147,7 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
 				s.scheduleReportFlush(lane)
 			}
-			reply := acknowledgement{session, request.Id, id, slices.ContainsFunc(receipts, (*wire.Receipt).IsAnswer)}
-			if mustBeDurable {
+			if reply.isAnswer = slices.ContainsFunc(receipts, (*wire.Receipt).IsAnswer); mustBeDurable {
 				batch := s.getReportBatch(lane, id)
 				batch.acknowledgements = append(batch.acknowledgements, reply)
 			} else {
@@ -247,6 +253,7 @@ func (s *Service) storeReports(batch *reportBatch) {
 	var stores []wire.ID
 	copies.Send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
 		request := &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes(), IsUrgent: batch.isUrgent}
+		request.HasAnswers = slices.ContainsFunc(batch.acknowledgements, func(a acknowledgement) bool { return a.isAnswer })
 		s.Store.SendReports(server, request, func(refusal wire.RecordingRefusal) {
 			if refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED {
 				stores = append(stores, server)

@@ -32,6 +32,9 @@ type Service struct {
 	env           machine.Environment
 	reports       reportQueue
 	statusQueries map[burstKey]*statusQuery
+	largeQueries  largeQueries
+	// recordCache is nil while it is empty.
+	recordCache map[string]cachedRecord
 }
 
 // New registers the service with layers.

@@ -69,7 +69,8 @@ func (s *Store) Call(server wire.ID, request *wire.ArchiveCall, done ReplyFunc) 
 func (s *Store) serveCall(caller wire.ID, request *wire.ArchiveCall, send ReplyFunc) {
 	reply := func(result *wire.ArchiveResult) {
 		if id := wire.ParseID(request.Locate.GetGroup()); request.Locate != nil && s.Locations.HasCurrentReplica(id) {
-			result.IsLocated = true
+			// A handset repeats a lookup, but nothing tells a dispatcher that a further store has receipts.
+			result.IsLocated = request.GetReceipts() == nil || !s.Locations.MayLackRecentStores(id)
 			result.Stores = location.ListStores(s.Locations.GetLocation(id),
 				request.Locate.AfterToken, request.Locate.LastToken)
 		}
@@ -82,11 +83,21 @@ func (s *Store) serveCall(caller wire.ID, request *wire.ArchiveCall, send ReplyF
 	case *wire.ArchiveCall_Search_:
 		s.serveSearch(method.Search, reply)
 	case *wire.ArchiveCall_Receipts_:
-		s.serveReceipts(method.Receipts, reply)
+		s.serveReceipts(method.Receipts, func(result *wire.ArchiveResult) {
+			result.Outages = s.listOutages(method.Receipts)
+			reply(result)
+		})
 	case *wire.ArchiveCall_Digests_:
 		s.serveDigests(caller, method.Digests, reply)
 	case *wire.ArchiveCall_Reports_:
-		s.serveReports(caller, method.Reports, reply)
+		s.serveReports(caller, method.Reports, func(result *wire.ArchiveResult) {
+			for _, report := range method.Reports.Reports {
+				if method.Reports.HasAnswers && report.Token != 0 {
+					s.Locations.PublishSoon(wire.ParseID(report.Group))
+				}
+			}
+			reply(result)
+		})
 	case *wire.ArchiveCall_Extend_:
 		s.serveExtend(method.Extend, reply)
 	case *wire.ArchiveCall_CatchUp_:

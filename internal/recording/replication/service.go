@@ -77,6 +77,7 @@ type Store struct {
 	lost    lostServers
 	awaited awaitedCopies
 	expiry  expiry
+	outages outageHistory
 }
 
 // NewStore starts to open volume. SetCache must follow before the first message or timer.
@@ -88,6 +89,7 @@ func NewStore(env machine.Environment, layers Layers, volume archive.Volume) *St
 	s.initializeRepair()
 	s.initializeLostServers()
 	s.initializeAwaitedCopies()
+	s.loadOutages()
 	env.Scheduler.AfterFunc(firstScrubDelay, s.runScrub)
 	s.catchUp.timer = env.Scheduler.NewTimer(s.pollCatchUp)
 	return s

@@ -187,13 +187,15 @@ func (q *Query) listUnrestoredStores() []wire.ID {
 	})
 }
 
-// RunIfIndexed calls run once if every query of group asks one of stores, because it is a replica or the index names it.
-// A store that is no replica cannot enter the index while the range has no majority.
+// RunIfIndexed calls run once if every query of group asks one of stores, because the index names it. A store
+// cannot enter the index while the range has no majority.
 func (s *Store) RunIfIndexed(group wire.ID, stores []wire.ID, run func()) {
 	replicas := s.Locations.ListReplicas(group)
 	isStore := func(server wire.ID) bool { return slices.Contains(stores, server) }
 	asksEveryone := group.IsFallbackGroup() && !s.Directory.IsMajorityAlive(s.Locations.LocateRange(group).ListVoters())
-	if asksEveryone || slices.ContainsFunc(replicas, isStore) {
+	// A replica must be indexed too, because its range can move. One of protocol version 4 publishes only then.
+	isReplicaSufficient := group.IsFallbackGroup() || s.Overlay.ClusterVersion() < wire.ProtocolVersion5
+	if asksEveryone || isReplicaSufficient && slices.ContainsFunc(replicas, isStore) {
 		run()
 		return
 	}

@@ -131,18 +131,9 @@ func (s recordingSource) Fetch(group string, token uint64) (query.Recording, err
 func (s recordingSource) FetchDeliveries(group string, token uint64) ([]receipt.Delivery, error) {
 	entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: fmt.Sprint("token ", token)}
 	getStart := func(list []receipt.Delivery) time.Time { return list[0].StartedAt } // It has at least the talker.
-	list, err := awaitBurst(s.request, entry, getStart,
-		func(service *recording.Service, done func([]receipt.Delivery, error)) {
-			service.Receipts.FetchDeliveries(group, token, done)
-		})
-	if err != nil {
-		return nil, err
-	}
-	var fields []displayNameField
-	for index, delivery := range list {
-		fields = append(fields, displayNameField{delivery.Handset, delivery.StartedAt, &list[index].DisplayName})
-	}
-	return list, s.request.fillDisplayNames(fields)
+	return awaitBurst(s.request, entry, getStart, func(service *recording.Service, done func([]receipt.Delivery, error)) {
+		service.Receipts.FetchDeliveries(group, token, done)
+	})
 }
 
 // displayNameField receives the display name that handset had at instant.

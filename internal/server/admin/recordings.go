@@ -90,7 +90,7 @@ func (h *Handler) addRecordingRoutes() {
 		if err != nil {
 			return nil, err
 		}
-		return &delivery, r.fillDisplayNames([]displayNameField{{handset, delivery.StartedAt, &delivery.DisplayName}})
+		return &delivery, nil
 	}))
 }
 

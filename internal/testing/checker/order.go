@@ -14,7 +14,7 @@ import (
 
 const (
 	// A status may be reused for statusAgePerMember, and may have been requested up to statusQueryDuration before that.
-	statusAgePerMember  = 250 * time.Microsecond
+	statusAgePerMember  = 25 * time.Microsecond
 	statusQueryDuration = time.Second
 	// The deadlines after the release at which the talker's status should count every listener that heard the order.
 	dueStatusDeadline  = 2 * time.Second

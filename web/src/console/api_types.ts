@@ -101,7 +101,9 @@ export interface Delivery {
   display_name?: string;
   outcome: string;
   since?: string;
+  may_change?: boolean;
   is_membership_unknown?: boolean;
+  has_no_member_list?: boolean;
   may_lack_reports?: boolean;
   is_replayed: boolean;
   played_frame_count: number;

@@ -55,7 +55,11 @@ func (h NameHistory) IsUnknown(handset string) bool {
 // GetDisplayName returns the display name that handset had at instant. It is empty if there was none, or if the
 // handset's range did not answer.
 func (h NameHistory) GetDisplayName(handset string, instant time.Time) string {
-	record := h.records[handset]
+	return GetDisplayNameAt(h.records[handset], instant)
+}
+
+// GetDisplayNameAt returns the display name that the handset of record, which may be nil, had at instant.
+func GetDisplayNameAt(record *wire.HandsetRecord, instant time.Time) string {
 	for _, former := range record.GetFormerNames() {
 		if instant.UnixMilli() < former.ReplacedAtMs {
 			return former.DisplayName

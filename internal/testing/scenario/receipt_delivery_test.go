@@ -1,0 +1,316 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/recordingclient"
+	"ringtalk/internal/recording/receipt"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func (f *recordingFixture) sendOrder() *sim.Press {
+	f.t.Helper()
+	press := f.members[0].PressButton(f.group, sim.PressConfig{Priority: handset.PriorityHigh, IsOrder: true, Duration: time.Second})
+	f.requireWithin(6*time.Second, press.IsEnded)
+	return press
+}
+
+func (f *recordingFixture) fetchOrderStatus(order *sim.Press) *wire.OrderStatusReply {
+	f.t.Helper()
+	talker := f.members[0]
+	status, err := awaitCall(f.fixture, talker.Call, func(done func(*wire.OrderStatusReply, error)) {
+		talker.Core.Recordings().FetchOrderStatus(f.group.Name, order.Token, done)
+	})
+	require.NoError(f.t, err)
+	return status
+}
+
+func (f *recordingFixture) answerOrder(listener *sim.Handset, order *sim.Press, readBackToken uint64) error {
+	f.t.Helper()
+	_, err := awaitCall(f.fixture, listener.Call, func(done func(bool, error)) {
+		answer := recordingclient.Answer{Group: f.group.Name, Token: order.Token, ReadBackToken: readBackToken}
+		listener.Core.Recordings().AnswerOrder(answer, func(err error) { done(true, err) })
+	})
+	return err
+}
+
+// The listener's report of its join is only in the memory of servers when they crash, and the listener crashes too.
+func TestHeardIsNotOfflineForAListenerWhoseJoinNoStoreHas(t *testing.T) {
+	for _, hasSavedReceipts := range []bool{true, false} {
+		t.Run(fmt.Sprint("saved receipts ", hasSavedReceipts), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			talker, listener, closed := f.members[0], f.members[1], f.members[2]
+			closure, laterClosure := f.InjectHandsetFault(workload.ActionDrain, listener), f.InjectHandsetFault(workload.ActionDrain, closed)
+			f.RunFor(20 * time.Second)
+			press := f.startTalking(talker)
+			const reportInterval = 3 * time.Second
+			f.RunFor(reportInterval - time.Duration(f.WallClock().UnixNano())%reportInterval)
+			closure.End()
+			f.requireWithin(2*time.Second, func() bool { return listener.PlayedFrames > 10 })
+			crash := f.InjectHandsetFault(workload.ActionKill, listener)
+			f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+			press.ReleaseButton()
+			f.RunFor(time.Minute)
+			assert.Equal(t, receipt.OutcomeUnknown, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+
+			if !hasSavedReceipts {
+				listener.SavedReceipts = nil
+			}
+			crash.End()
+			laterClosure.End()
+			f.requireOutcome(listener, press, receipt.OutcomeUnknown)
+			f.requireOutcome(closed, press, receipt.OutcomeOffline)
+		})
+	}
+}
+
+func TestHeardIsNotOfflineForAListenerWhoseJoinTheStoresRefused(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	closure := f.InjectHandsetFault(workload.ActionDrain, listener)
+	f.RunFor(20 * time.Second)
+	press := f.startTalking(f.members[0])
+	setFull := func(isFull bool) {
+		for _, server := range f.Servers {
+			server.Recordings.SetFull(isFull)
+		}
+	}
+	setFull(true)
+	closure.End()
+	f.RunFor(2 * time.Second)
+	require.Positive(t, listener.PlayedFrames)
+	f.InjectHandsetFault(workload.ActionKill, listener)
+	f.RunFor(12 * time.Second)
+	setFull(false)
+	f.RunFor(10 * time.Second)
+	press.ReleaseButton()
+	f.requireOutcome(listener, press, receipt.OutcomeUnknown)
+}
+
+func TestAnswerFromALastReportMayChangeUntilTheNextOne(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	closure := f.InjectHandsetFault(workload.ActionDrain, listener)
+	f.RunFor(10 * time.Second)
+	press := f.storeBurst(f.members[0])
+	for _, mayChange := range []bool{true, false} {
+		f.requireOutcome(listener, press, receipt.OutcomeOffline)
+		assert.Equal(t, mayChange, f.fetchDelivery(press.Token, listener.Name()).MayChange)
+		assert.False(t, f.fetchDelivery(press.Token, f.members[2].Name()).MayChange)
+		if mayChange {
+			closure.End()
+		}
+	}
+}
+
+func TestAnswerThatASilentStoreMakesUnknownLacksReports(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	f.InjectHandsetFault(workload.ActionDrain, listener)
+	f.RunFor(10 * time.Second)
+	press := f.storeBurst(f.members[0])
+	f.requireOutcome(listener, press, receipt.OutcomeOffline)
+	f.InjectServerFault(workload.ActionKill, f.Servers[2])
+	f.RunFor(3 * time.Second)
+	delivery := f.fetchDelivery(press.Token, listener.Name())
+	require.Equal(t, receipt.OutcomeUnknown, delivery.Outcome)
+	assert.True(t, delivery.MayLackReports)
+	assert.False(t, delivery.Since.IsZero(), "the last report is named")
+}
+
+func TestEventOfAnUnjoinedBurstSaysOtherGroupAfterHundredsOfJoins(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press, reason := f.reportUnjoinedBurst(5*time.Second, 260)
+	f.requireOutcome(f.members[1], press, receipt.OutcomeOtherGroup)
+	assert.Equal(t, handset.Reason(recordingclient.ReasonOtherGroup), reason)
+}
+
+func TestReportsAreNotDelayedByThoseOfALongDeadZone(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	listener := f.members[1]
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	var presses []*sim.Press
+	for range 400 {
+		presses = append(presses, f.members[0].PressButton(f.group, sim.PressConfig{Duration: 100 * time.Millisecond}))
+		f.requireWithin(6*time.Second, presses[len(presses)-1].IsEnded)
+	}
+	deadZone.End()
+	f.RunFor(8 * time.Second)
+	played := f.talk(f.members[0])
+	f.RunFor(answerDeadline)
+	assert.Equal(t, receipt.OutcomeLive, f.fetchDelivery(played.Token, listener.Name()).Outcome)
+	for _, missed := range []*sim.Press{presses[0], presses[200], presses[399]} {
+		assert.Equal(t, receipt.OutcomeOffline, f.fetchDelivery(missed.Token, listener.Name()).Outcome)
+	}
+}
+
+func TestRevokedHandsetWasOffline(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	earlier, revoked := f.storeBurst(f.members[0]), f.members[1]
+	f.RunFor(20 * time.Second)
+	f.RevokeHandset(f.Servers[0], revoked, func(directory.Outcome) {})
+	f.RunFor(25 * time.Second)
+	press := f.storeBurst(f.members[0])
+	f.requireOutcome(revoked, press, receipt.OutcomeOffline)
+	assert.Contains(t, f.fetchDelivery(press.Token, revoked.Name()).Explanation, "revoked")
+	f.requireOutcome(revoked, earlier, receipt.OutcomeLive)
+}
+
+func TestPausedHandsetWasOffline(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	pause := f.InjectHandsetFault(workload.ActionPause, f.members[1])
+	press := f.storeBurst(f.members[0])
+	f.RunFor(2 * time.Second)
+	pause.End()
+	f.requireOutcome(f.members[1], press, receipt.OutcomeOffline)
+}
+
+func TestFramesThatAreDiscardedAfterTheReceiptAreNotHeard(t *testing.T) {
+	for _, laterBurstCount := range []int{0, 5} {
+		t.Run(fmt.Sprint(laterBurstCount, " later bursts"), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			listener, order := f.members[1], f.sendOrder()
+			f.requireOutcome(listener, order, receipt.OutcomeLive)
+			for range laterBurstCount {
+				f.talk(f.members[0])
+			}
+			// The later reason has the lower precedence.
+			for index, reason := range []recordingclient.Reason{recordingclient.ReasonFramesLost, recordingclient.ReasonSoundOff} {
+				listener.Call(func() {
+					listener.Core.Recordings().ReportUnheard(f.group.Name, order.Token, reason)
+					listener.Core.Recordings().ReportUnheard(f.group.Name, order.Token, recordingclient.ReasonFramesLost)
+				})
+				f.requireOutcome(listener, order, receipt.Outcome(reason))
+				assert.Equal(t, order.FrameCount-2*(index+1), f.fetchDelivery(order.Token, listener.Name()).PlayedFrameCount)
+				notice := f.requireEvent(listener, handset.EventBurstMissed, order.Token, time.Second)
+				assert.Equal(t, order.FrameCount-2*(index+1), notice.PlayedFrameCount)
+				assert.Equal(t, handset.Reason(reason), notice.Reason)
+			}
+			assert.EqualValues(t, len(f.members)-2, f.fetchOrderStatus(order).HeardCount)
+		})
+	}
+}
+
+func TestBurstWithPendingOutputIsNotHeardYet(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	played, discarded, closed, crashed := f.members[1], f.members[2], f.members[3], f.members[4]
+	for _, listener := range f.members[1:5] {
+		listener.OnFrame = func(frame handset.Frame) { listener.Core.Recordings().SetPendingOutput(frame.Group, frame.Token, true) }
+	}
+	order := f.sendOrder()
+	f.requireOutcome(played, order, receipt.OutcomeUnknown)
+	discarded.Call(func() {
+		discarded.Core.Leave(f.group.Name)
+		discarded.Core.Recordings().ReportUnheard(f.group.Name, order.Token, recordingclient.ReasonFramesLost)
+	})
+	for _, listener := range []*sim.Handset{played, discarded} {
+		listener.Call(func() { listener.Core.Recordings().SetPendingOutput(f.group.Name, order.Token, false) })
+	}
+	f.InjectHandsetFault(workload.ActionDrain, closed).EndAfter(5 * time.Second)
+	f.InjectHandsetFault(workload.ActionKill, crashed).EndAfter(5 * time.Second)
+	f.requireOutcome(played, order, receipt.OutcomeLive)
+	f.requireOutcome(discarded, order, receipt.OutcomeFramesLost)
+	f.requireEvent(discarded, handset.EventBurstMissed, order.Token, time.Second)
+	f.requireOutcome(closed, order, receipt.OutcomeUnknown)
+	f.requireOutcome(crashed, order, receipt.OutcomeUnknown)
+}
+
+func TestReadBackMustBeALaterBurstOfItsHandset(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	earlier, order := f.storeBurst(f.members[3]), f.sendOrder()
+	reply := f.talk(f.members[1])
+	for index, token := range []uint64{reply.Token, reply.Token, earlier.Token, reply.Token + 1} {
+		require.NoError(t, f.answerOrder(f.members[index+1], order, token))
+	}
+	assert.EqualValues(t, 1, f.fetchOrderStatus(order).ReadBackCount)
+	assert.Equal(t, reply.Token, f.fetchDelivery(order.Token, f.members[1].Name()).ReadBackToken)
+	assert.Zero(t, f.fetchDelivery(order.Token, f.members[2].Name()).ReadBackToken)
+}
+
+func TestAnswerThatIsNotStoredIsNotConfirmed(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	outsider, order := f.AddHandsets(1, handset.RelayConfig{})[0], f.sendOrder()
+	assert.ErrorIs(t, f.answerOrder(outsider, order, 0), recordingclient.ErrNoRecording)
+}
+
+func TestAnswerOnAReplicaIsConfirmedOnlyOnceTheIndexNamesAStore(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	require.NoError(t, f.answerOrder(f.members[1], f.sendOrder(), 0))
+	location := f.FindController(f.group).Node.Recordings.Store.Locations.GetLocation(wire.GroupID(f.group.Name))
+	assert.NotEmpty(t, location.GetStores())
+}
+
+func TestOrderStatusListsEveryAnswer(t *testing.T) {
+	f := &recordingFixture{fixture: startConfiguredCluster(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})}
+	var members []*sim.Handset
+	for index := range 320 { // Their names fill two pages.
+		members = append(members, f.AddHandset(sim.HandsetConfig{Name: fmt.Sprintf("crew-%0120d", index), Site: index % 3}))
+	}
+	f.createGroup(false, members)
+	order, expected := f.sendOrder(), map[string]bool{}
+	for _, listener := range members[1:] { // A simulated user acknowledges each order.
+		expected[listener.Name()] = true
+	}
+	f.RunFor(5 * time.Second)
+	status, acknowledged := f.fetchOrderStatus(order), map[string]bool{}
+	for _, member := range status.Members {
+		if member.AcknowledgedAtMs != 0 {
+			acknowledged[member.Handset] = true
+		}
+	}
+	assert.Equal(t, expected, acknowledged)
+	assert.Len(t, status.Members, len(members)-1)
+}
+
+func TestLargeGroupHasAPromptOrderStatusAndCompleteAnswers(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	var names []string
+	for index := range 30_000 {
+		names = append(names, fmt.Sprint("spare-", index))
+	}
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(names...)})
+	f.RunFor(10 * time.Second)
+	order := f.sendOrder()
+	require.Zero(t, f.fetchOrderStatus(order).HeardCount)
+	f.RunFor(3 * time.Second)
+	assert.EqualValues(t, len(f.members)-1, f.fetchOrderStatus(order).HeardCount)
+
+	server, answeredCount := f.Servers[0], 0
+	for range 6 {
+		server.Call(func() {
+			server.Node.Recordings.Receipts.FetchDeliveries(f.group.Name, order.Token, func(deliveries []receipt.Delivery, err error) {
+				answeredCount++
+				assert.NoError(t, err)
+				assert.Equal(t, len(names)+len(f.members)-1, receipt.CountDeliveries(deliveries).MemberCount)
+			})
+		})
+	}
+	f.requireWithin(10*time.Second, func() bool { return answeredCount == 6 })
+}
+
+func TestFallbackGroupHasNoMemberListAndNoOutage(t *testing.T) {
+	f := startFallbackFixture(t, sim.Config{ServerCount: 3, HasFallbackGroups: true})
+	cut := f.cutOffSite()
+	press := f.crews[0].PressButton(f.fallback, sim.PressConfig{Duration: time.Second})
+	f.RunFor(5 * time.Second)
+	cut.End()
+	f.RunFor(time.Minute)
+	deliveries, err := awaitCall(f.fixture, f.Servers[0].Call, func(done func([]receipt.Delivery, error)) {
+		f.Servers[0].Node.Recordings.Receipts.FetchDeliveries(f.fallback.Name, press.Token, done)
+	})
+	require.NoError(t, err)
+	require.Positive(t, receipt.CountDeliveries(deliveries).HeardCount)
+	for _, delivery := range deliveries {
+		assert.True(t, delivery.HasNoMemberList)
+		assert.False(t, delivery.IsMembershipUnknown || delivery.MayChange)
+	}
+}
