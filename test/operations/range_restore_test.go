@@ -39,7 +39,7 @@ func TestDelayedImportIsRefusedAfterALaterAttempt(t *testing.T) {
 	snapshot, err := operator.ExportRange(newContext(t), 0)
 	require.NoError(t, err)
 	require.NoError(t, operator.ImportRange(newContext(t), 0, snapshot))
-	err = operator.Call(newContext(t), http.MethodPut, "/v1/ranges/0/snapshot?base_generation=0", snapshot, nil)
+	err = operator.Call(httpapi.WithBaseGeneration(newContext(t), 0), http.MethodPut, "/v1/ranges/0/snapshot", snapshot, nil)
 	require.Equal(t, http.StatusConflict, httpapi.GetStatus(err))
 }
 

@@ -200,6 +200,9 @@ func (c *Caller) callServer(
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(OperationIDHeader, operationID)
+	if generation := ctx.Value(baseGenerationKey{}); generation != nil {
+		request.Header.Set(BaseGenerationHeader, fmt.Sprint(generation))
+	}
 	if c.config.Credentials != nil {
 		token := signToken(c.config.Credentials,
 			time.Now().Add(requestTokenLifetime), digestRequest(method, path, body))

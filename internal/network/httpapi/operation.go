@@ -26,6 +26,16 @@ func HasOutdatedBase(err error) bool {
 	return isResponse && (response.Reason == ReasonOutdatedBase || response.Reason == ReasonPartlyOutdated)
 }
 
+// BaseGenerationHeader has the generation that the import of a range must replace.
+const BaseGenerationHeader = "Ringtalk-Base-Generation"
+
+type baseGenerationKey struct{}
+
+// WithBaseGeneration gives the requests of the result a BaseGenerationHeader.
+func WithBaseGeneration(ctx context.Context, generation uint64) context.Context {
+	return context.WithValue(ctx, baseGenerationKey{}, generation)
+}
+
 type attemptCountKey struct{}
 
 // WithAttemptCount returns a context for one Call, which adds the number of servers that it tries to count.

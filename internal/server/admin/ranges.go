@@ -24,8 +24,6 @@ const (
 	rangesPath  = "/v1/ranges"
 	rangePath   = rangesPath + "/{id}"
 	repairsPath = rangesPath + "/repairs"
-
-	baseGenerationParameter = "base_generation"
 )
 
 func (h *Handler) addRangeRoutes() {
@@ -71,18 +69,19 @@ func (h *Handler) fetchGeneration(r *request, rangeID wire.RangeID) (any, error)
 }
 
 func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
-	baseGeneration, err := parseParameter(r, baseGenerationParameter, func(text string) (*uint64, error) {
+	var baseGeneration *uint64
+	if text := r.Header.Get(httpapi.BaseGenerationHeader); text != "" {
 		generation, err := strconv.ParseUint(text, 10, 64)
-		return &generation, err
-	})
-	if err != nil {
-		return nil, err
+		if err != nil {
+			return nil, httpapi.NewError(http.StatusBadRequest, "%s is %.40q, expected a number", httpapi.BaseGenerationHeader, text)
+		}
+		baseGeneration = &generation
 	}
 	var snapshot []byte
 	if err := r.decodeBody(&snapshot); err != nil {
 		return nil, err
 	}
-	snapshot, err = h.correctSnapshot(r, rangeID, snapshot)
+	snapshot, err := h.correctSnapshot(r, rangeID, snapshot)
 	if err == nil {
 		snapshot, err = h.keepFirstOperator(r, rangeID, snapshot)
 	}
@@ -180,6 +179,6 @@ func (c *Client) ImportRange(ctx context.Context, rangeID wire.RangeID, snapshot
 	if err != nil {
 		return err
 	}
-	path := fmt.Sprint(formatRangePath(rangeID, "snapshot"), "?", baseGenerationParameter, "=", generation)
-	return c.Call(ctx, http.MethodPut, path, snapshot, nil)
+	ctx = httpapi.WithBaseGeneration(ctx, generation)
+	return c.Call(ctx, http.MethodPut, formatRangePath(rangeID, "snapshot"), snapshot, nil)
 }
