@@ -54,3 +54,14 @@ func (o *Overlay) MeasureLeastAge(date time.Time) time.Duration {
 	lower, _ := o.findMiddleClocks()
 	return min(o.MeasureAge(date), time.Unix(0, int64(o.env.Scheduler.Now().Add(lower.offset))).Sub(date))
 }
+
+// ExtendForClockError returns retention for a record that GetRingTime dates now. It adds the time by which that may be
+// behind, if half of the known clocks show a later time. It leaves a retention of zero or less unchanged.
+func (o *Overlay) ExtendForClockError(retention time.Duration) time.Duration {
+	_, upper := o.findMiddleClocks()
+	lag := time.Unix(0, int64(o.env.Scheduler.Now().Add(upper.offset))).Sub(o.GetRingTime())
+	if retention <= 0 || lag <= maxClockDeviation {
+		return retention
+	}
+	return retention + lag
+}

@@ -38,7 +38,7 @@ func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
 	command.GrantedAtMs = s.ring.GetRingTime().UnixMilli()
 	command.TracksRecordings = true
 	if group := s.directory.GetGroup(groupID); group != nil {
-		command.RetentionS = int64(s.directory.ResolveRetention(group.Retention) / time.Second)
+		command.RetentionS = int64(s.ring.ExtendForClockError(s.directory.ResolveRetention(group.Retention)) / time.Second)
 	}
 	command.TicketKey = f.selectTicketKey(groupID)
 }

@@ -104,7 +104,7 @@ func (f *rangeFloors) buildMessageCommand(groupID wire.ID, request transmission,
 			Priority: min(max(entry.Priority, 1), allowed.maxPriority), FrameLimit: request.VoiceMessage.FrameCount,
 			HasEnded: true, StartedAtMs: nowMillis,
 			CapturedAtMs: computeCaptureMillis(nowMillis, request.VoiceMessage),
-			ExpiresAtMs:  nowMillis + s.directory.ResolveRetention(group.Retention).Milliseconds(),
+			ExpiresAtMs:  nowMillis + s.ring.ExtendForClockError(s.directory.ResolveRetention(group.Retention)).Milliseconds(),
 		},
 	}
 }
