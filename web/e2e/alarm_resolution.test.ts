@@ -148,3 +148,29 @@ test("an acknowledgement and a resolution say that no second site has confirmed 
   await cluster.startServers(...lostServers);
   await dispatcher.page.locator(".owned-row").waitFor({ state: "detached" });
 });
+
+test("acknowledged alarms are listed newest first, mark their tile, and leave a dialog its list", async () => {
+  await resolveAll();
+  await cluster.runCommand("group", "create", "Ridge", "Dispatch 6");
+  const dispatcher = await fixture.signIn("Dispatch 6", { role: "dispatcher" });
+  const importAlarm = async (handset: string) => {
+    const alarm = { handset, id: "1", sequence: 1, group: "Ridge", received_at: new Date() };
+    await cluster.callApi("POST", "/v1/alarms/import", [alarm]);
+    await dispatcher.waitForText(".alarm-row", handset);
+  };
+  for (const handset of ["Crew A", "Crew B", "Crew C"]) {
+    await importAlarm(handset);
+    await clickInRow(dispatcher, ".alarm-row", "Acknowledge");
+    await dispatcher.waitForText(".owned-row:first-child", handset);
+  }
+  await dispatcher.waitUntilOnScreen(".owned-row:last-child");
+  await dispatcher.waitForText(".tile", "Unresolved alarm");
+  await checkLayout(dispatcher.page, "console-owned-alarms");
+  await dispatcher.page.setViewportSize({ width: 1366, height: 768 });
+  await dispatcher.clickButton("New incident");
+  await dispatcher.waitUntilOnScreen("dialog .choice");
+  for (const handset of ["Crew D", "Crew E"]) await importAlarm(handset);
+  await checkLayout(dispatcher.page, "console-alarms-and-dialog");
+  await dispatcher.waitUntilOnScreen("dialog .choice");
+  await resolveAll();
+});

@@ -6,7 +6,8 @@ import { Fixture } from "./fixture";
 import { installNetworkFaults } from "./network";
 import { User } from "./user";
 
-const { cluster } = new Fixture(3);
+const fixture = new Fixture(3);
+const { cluster } = fixture;
 
 /** Chromium writes localStorage to its disk no sooner than 5 s after a change. */
 const CRASH_DELAY_MS = 3000;
@@ -57,4 +58,42 @@ test("a sign-in and its unsent alarm survive an immediate crash of the browser",
   await expect
     .poll(async () => JSON.stringify(await cluster.runCommand("alarm", "list")))
     .toContain("Truck 2");
+});
+
+/** Signs in name as the only crew of a dispatcher, with a profile that is on disk. */
+async function startCrew(name: string): Promise<[User, User]> {
+  await cluster.runCommand("group", "create", name, name, `${name} dispatcher`);
+  const enrolled = await startBrowser(`${cluster.getUrl()}/#code=${await cluster.addHandset(name)}`);
+  await enrolled.waitForText(".display", `${name}Floor is free`);
+  await enrolled.page.context().close();
+  return Promise.all([
+    startBrowser(cluster.getUrl()),
+    fixture.signIn(`${name} dispatcher`, { role: "dispatcher" }),
+  ]);
+}
+
+test("an unsent acknowledgement of an order survives a crash of the browser", async () => {
+  const [crew, dispatcher] = await startCrew("Truck 3");
+  await dispatcher.holdButton("Order");
+  await dispatcher.keepTalking(25);
+  await dispatcher.page.mouse.up();
+  await crew.waitForText(".notice", "Order from");
+  await crew.setCoverage(false);
+  await crew.clickButton("Acknowledge");
+  await crew.waitForText(".notice", "NOT CONFIRMED yet");
+  await crew.page.waitForTimeout(CRASH_DELAY_MS);
+  await killBrowser(crew);
+  await startBrowser(cluster.getUrl());
+  await dispatcher.waitForText(".notice", "1 acknowledged");
+});
+
+test("a page whose browser has crashed during a burst does not report that it played nothing", async () => {
+  const [crew, dispatcher] = await startCrew("Truck 4");
+  await dispatcher.pressTalkKey();
+  await dispatcher.keepTalking(CRASH_DELAY_MS / 20);
+  await killBrowser(crew);
+  await dispatcher.releaseTalkKey();
+  const restarted = await startBrowser(cluster.getUrl());
+  await restarted.selectTab("History");
+  await restarted.waitForText("[aria-label=Missed]", "Partly missed");
 });

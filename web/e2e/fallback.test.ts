@@ -47,3 +47,31 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
   await dana.clickButton("Listen");
   await dana.waitForText(".display h1", "Line");
 });
+
+test("a crew learns of a burst that it missed in a fallback group that has ended, and finds that group", async () => {
+  await cluster.runCommand("group", "create", "Hill", "Van", "Eve");
+  const [van, eve] = await Promise.all([
+    fixture.signIn("Van"),
+    fixture.signIn("Eve", { role: "dispatcher" }),
+  ]);
+  const otherServers = ["south-1", "west-1"];
+  for (const server of otherServers) cluster.signalServer(server, "SIGSTOP");
+  for (const user of [van, eve]) await user.waitForText(".display", "Fallback north-1Floor is free");
+  await van.page.goto(`${cluster.getUrl()}/healthz`);
+  await eve.pressTalkKey();
+  await eve.keepTalking(25);
+  await eve.releaseTalkKey();
+  for (const server of otherServers) cluster.signalServer(server, "SIGCONT");
+  await eve.page.locator(`[aria-label="${GROUP}"]`).waitFor({ state: "detached", timeout: 60_000 });
+
+  await van.page.goto(cluster.getUrl());
+  await van.waitForText(".notice", "You missed 1 burst");
+  await van.selectTab("History");
+  await van.waitForText("optgroup", "Fallback north-1");
+  await eve.selectTab("Recordings");
+  await eve.clickButton("Group");
+  await eve.page.getByRole("dialog").getByRole("searchbox").fill("fallback north");
+  await eve.clickButton(GROUP);
+  await eve.page.getByTitle("Who heard this?").first().click();
+  await eve.waitForText("dialog", "A fallback group has no member list");
+});

@@ -105,3 +105,39 @@ test("a spent sign-in link leaves a signed-in device its Talk and Emergency", as
   await tab.waitUntilReady();
   await tab.pressTalkKey();
 });
+
+test.each([
+  ["is wrong", "Truck 11", "That sign-in link is not valid."],
+  ["cannot be checked", "Truck 12", "Floor is free"],
+])(
+  "a sign-in link that %s leaves a signed-in device its Talk and Emergency",
+  async (cause, name, expectedText) => {
+    await cluster.runCommand("group", "create", name, name);
+    const user = await fixture.signIn(name);
+    const link = `${cluster.getUrl()}/#code=0000-0000-0000-0000-0000`;
+    if (cause !== "is wrong") await user.page.context().route("**/v1/enrollment", () => undefined);
+    await user.pressTalkKey();
+    await user.page.goto(link);
+    await user.keepTalking(50);
+    await user.releaseTalkKey();
+    const tab = await fixture.openTab(user, link);
+    await tab.waitForText("main", expectedText);
+    await tab.pressTalkKey();
+  },
+);
+
+test("a small screen shows the acknowledgement of an alarm before the earlier notices", async () => {
+  for (const group of ["Home", "Control"]) await cluster.runCommand("group", "create", group, "Truck 13");
+  const user = await fixture.signIn("Truck 13");
+  await cluster.runCommand("handset", "profile", "Truck 13", "--home=Home", "--emergency=Control");
+  await user.waitForText(".card .badge", "Home");
+  await user.page.setViewportSize({ width: 375, height: 553 });
+  await user.raiseAlarm();
+  await user.waitForText(".notice", "Alarm sent");
+  const alarms = await cluster.runCommand<{ handset: string; id: string }[]>("alarm", "list");
+  const { id = "" } = alarms.find(({ handset }) => handset === "Truck 13") ?? {};
+  await cluster.runCommand("alarm", "acknowledge", "Truck 13", id, "1");
+  await user.waitUntilOnScreen(".notice:has-text('Alarm acknowledged')");
+  await user.clickButton("OK");
+  await user.waitForText(".notice", "Talk now goes to Control");
+});

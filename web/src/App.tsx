@@ -1,9 +1,9 @@
 import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { AudioDevices } from "./audio/devices";
 import { Console } from "./console/Console";
-import { deleteAccount, loadAccount, watchAccount } from "./core/account/account";
+import { deleteAccount, loadAccount, saveAccount, watchAccount } from "./core/account/account";
 import type { Account } from "./core/account/account_format";
-import { isOwnCode } from "./core/account/enrollment";
+import { describeLinkFailure, enrollAccount, isOwnCode } from "./core/account/enrollment";
 import { deleteIdentity } from "./core/account/identity";
 import { requestPersistentStorage } from "./core/base/storage";
 import { Session } from "./core/session";
@@ -11,9 +11,12 @@ import { DialogHost } from "./ui/Dialog";
 import { ErrorBoundary } from "./ui/ErrorBoundary";
 import { Handset } from "./ui/Handset";
 import { Header } from "./ui/Header";
-import { SignIn } from "./ui/SignIn";
+import { SignIn, SigningIn } from "./ui/SignIn";
 import { ToastProvider } from "./ui/Toast";
 import { useTalkKeys } from "./ui/talk_keys";
+
+/** A new tab with a sign-in link waits this long for the link's account before it starts the stored one. */
+const LINK_TIMEOUT_MS = 1500;
 
 /**
  * Returns the enrollment code of a sign-in link, unless this tab's account was enrolled with it. Removes it from
@@ -28,6 +31,7 @@ function takeLinkCode(): string | undefined {
 export function App({ devices }: { devices: AudioDevices }) {
   const [linkCode, setLinkCode] = useState(takeLinkCode);
   const [account, setAccount] = useState(loadAccount);
+  const [isAwaitingLink, setAwaitingLink] = useState(Boolean(linkCode));
   // An ordinary effect runs after the first paint, and would miss a link that is opened before then.
   useLayoutEffect(() => {
     addEventListener("hashchange", () => {
@@ -45,8 +49,22 @@ export function App({ devices }: { devices: AudioDevices }) {
   const signIn = (signedInAccount: Account) => {
     setAccount(signedInAccount);
     setLinkCode(undefined);
+    setAwaitingLink(false);
   };
-  if (linkCode !== undefined || !account)
+  // A link that is wrong, spent or cannot be checked must not take Talk and Emergency from a signed-in device.
+  useEffect(() => {
+    if (!linkCode || !account) return;
+    const timer = setTimeout(() => setAwaitingLink(false), LINK_TIMEOUT_MS);
+    enrollAccount(linkCode).then(signIn, (failure: unknown) => {
+      account.groupNotice = `${describeLinkFailure(failure)} You are still signed in as ${account.name}.`;
+      saveAccount(account);
+      setLinkCode(undefined);
+      setAwaitingLink(false);
+    });
+    return () => clearTimeout(timer);
+  }, [linkCode]);
+  if (account && linkCode && isAwaitingLink) return <SigningIn />;
+  if (linkCode === "" || !account)
     return <SignIn key={linkCode} linkCode={linkCode ?? ""} previous={account} onSignIn={signIn} />;
 
   const signOut = () => {

@@ -44,6 +44,7 @@ const (
 	//   - DeliveryReport.part, Receipt.revision, the outages and next states of Receipts, and the refusals, index
 	//     entries and pages of orders' answers.
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
+	//   - the deadline of a page's press, which a gateway of version 4 ignores.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

@@ -69,8 +69,6 @@ type alarmAction struct {
 	sequence uint64
 	// acknowledger is nil if the action only marks the alarm as shown.
 	acknowledger *session
-	// needsResolution is false for the page of an earlier release, whose acknowledgement also resolves the alarm.
-	needsResolution bool
 	// querier is set if the action only asks whether the alarm is acknowledged, which a page does with sequence zero.
 	querier *console
 }
@@ -124,7 +122,7 @@ func (b *alarmBoard) addAction(s *session, message pageMessage) {
 	if dispatcher := watcher.dispatcher.Load(); dispatcher != nil {
 		action := alarmAction{key: alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}, sequence: message.Alarm.Sequence}
 		if message.Type == "acknowledge_alarm" {
-			action.acknowledger, action.needsResolution = s, message.Alarm.NeedsResolution
+			action.acknowledger = s
 		} else if action.sequence == 0 {
 			action.querier = watcher
 		}
@@ -243,7 +241,7 @@ func (b *alarmBoard) applyAction(action alarmAction, origin actionOrigin) {
 	default:
 		acknowledgement := &wire.AlarmAction{
 			Handset: action.key.Handset, Id: action.key.ID, Sequence: action.sequence,
-			IsAcknowledgement: true, NeedsResolution: action.needsResolution,
+			IsAcknowledgement: true, NeedsResolution: true,
 		}
 		config.Alarms.ApplyAction(dispatcher, acknowledgement, func(_ alarm.Info, err error) {
 			if err != nil {

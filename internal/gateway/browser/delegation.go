@@ -32,7 +32,6 @@ func (p *page) requestDelegation() error {
 	p.delegationRequestedAt.Store(new(time.Now()))
 	p.sendMessage(gatewayMessage{
 		"type": "delegation_request", "request": request.Message(), "version": protocolVersion,
-		"acceptsFragments": true, // A cached page of the previous release requires it.
 	})
 	return nil
 }
@@ -47,10 +46,12 @@ func (p *page) readCredentials(hello pageMessage) (*client.Credentials, error) {
 	switch {
 	case hello.Type != "hello":
 		return nil, fmt.Errorf("the first message is %q, expected a hello", hello.Type)
-	case hello.Version == protocolVersion:
-		return p.completeDelegation(hello.Delegation)
+	case hello.Version != protocolVersion:
+		return nil, fmt.Errorf("%w %d, expected %d; reload the page", errUnknownVersion, hello.Version, protocolVersion)
+	case !hello.StatesOutput:
+		return nil, fmt.Errorf("%w: the hello lacks statesOutput; reload the page", errUnknownVersion)
 	}
-	return nil, fmt.Errorf("%w %d, expected %d; reload the page", errUnknownVersion, hello.Version, protocolVersion)
+	return p.completeDelegation(hello.Delegation)
 }
 
 var errUnknownVersion = errors.New("unknown protocol version")

@@ -55,7 +55,7 @@ func (p testPage) signDelegation(credentials *client.Credentials) map[string]any
 
 func (p testPage) sendHello(version int, delegation any) {
 	require.NoError(p.t, wsjson.Write(p.ctx, p.socket, map[string]any{
-		"type": "hello", "version": version, "instance": "7", "delegation": delegation,
+		"type": "hello", "version": version, "instance": "7", "delegation": delegation, "statesOutput": true,
 		"selection": client.Selection{Selected: "north"},
 	}))
 }
@@ -141,6 +141,12 @@ func TestGateway(t *testing.T) {
 		page.sendHello(2, page.signDelegation(crew))
 		page.readUntil(`"rejection":"version"`)
 	})
+	t.Run("a page that does not state its output is told to reload", func(t *testing.T) {
+		page := dialGateway(t, urls[0])
+		hello := map[string]any{"type": "hello", "version": 3, "instance": "7", "delegation": page.signDelegation(crew)}
+		require.NoError(t, wsjson.Write(page.ctx, page.socket, hello))
+		page.readUntil(`"rejection":"version"`)
+	})
 	t.Run("a download works once and has only the page's authority", func(t *testing.T) {
 		page := attachPage(t, urls[0], crew)
 		page.sendText(`{"type":"download","path":"/v1/status"}`)
@@ -195,6 +201,19 @@ func TestGateway(t *testing.T) {
 			require.NoError(t, page.socket.CloseNow())
 		}
 	})
+}
+
+func TestPressAfterItsDeadlineIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster, talker, _ := startCall(t)
+	page := attachPage(t, cluster.ListURLs()[0], talker)
+	var pong struct{ Now int64 }
+	require.NoError(t, json.Unmarshal([]byte(page.readUntil(`"pong"`)), &pong))
+	const pressFormat = `{"type":"press","group":"north","request":%d,"priority":3,"deadline":%d}`
+	page.sendText(fmt.Sprintf(pressFormat, 1, pong.Now-1))
+	require.Contains(t, page.readUntil(`"request":1`), `"refused"`)
+	page.sendText(fmt.Sprintf(pressFormat, 2, pong.Now+testTimeout.Milliseconds()))
+	require.Contains(t, page.readUntil(`"request":2`), `"type":"granted","group":"north","token":"1"`)
 }
 
 func checkHTTPRoutes(t *testing.T, url string) {

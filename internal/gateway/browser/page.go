@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	helloTimeout = 5 * time.Second
 	// readTimeout closes the WebSocket of a page that has stopped sending its ping every 4 or 8 s.
 	readTimeout = 15 * time.Second
 	// maxMessageSize bounds one message from a page whose credentials no server has accepted yet.
@@ -65,7 +64,7 @@ func (p *page) receiveHello() (*session, error) {
 	if err := p.requestDelegation(); err != nil {
 		return nil, err
 	}
-	_, content, err := p.socket.Read(helloTimeout)
+	_, content, err := p.socket.Read(readTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -73,7 +73,7 @@ type pageMessage struct {
 type helloFields struct {
 	Version  int    `json:"version"`
 	Instance uint64 `json:"instance,string"`
-	// StatesOutput is false for a page of the previous release, which omits Output even while its sound is off.
+	// StatesOutput is false for an earlier page with the same Version, which a gateway refuses.
 	StatesOutput bool `json:"statesOutput"`
 	// LastTokens has (group, token) pairs. A "mode" has it too.
 	LastTokens [][2]string `json:"lastTokens"`
@@ -97,6 +97,8 @@ type pressFields struct {
 	// DeclinedToken belongs to a "press" whose grant was pre-empted before it reached the page.
 	DeclinedToken uint64 `json:"declinedToken,string"`
 	IsOrder       bool   `json:"isOrder"`
+	// DeadlineMillis belongs to "press". The page no longer waits for an answer then. An earlier release omits it.
+	DeadlineMillis *float64 `json:"deadline"`
 }
 
 type callFields struct {
@@ -153,8 +155,7 @@ type EventFields struct {
 	Ticket      []byte           `json:"ticket,omitempty"`
 	Alarm       *client.Alarm    `json:"alarm,omitempty"`
 	Recording   *recordingFields `json:"recording,omitempty"`
-	// RequestsConfirmation asks the page to answer a "burst_ended" with "confirm_end" once it has played the burst. A
-	// gateway of protocol version 3 would reject that message.
+	// RequestsConfirmation asks the page to answer a "burst_ended" with "confirm_end" once it has played the burst.
 	RequestsConfirmation bool `json:"requestsConfirmation,omitempty"`
 }
 

@@ -47,6 +47,13 @@ func (a *audioOutput) GetSilence() time.Duration {
 // openPress uses Resume for new presses too. The page numbers them, so it can move a press even if
 // this gateway fails before it answers.
 func (s *session) openPress(press pressFields) {
+	if press.DeadlineMillis != nil && float64(convertToMillis(client.Now())) > *press.DeadlineMillis {
+		// A page repeats a press that it has moved and still holds.
+		s.page.sendEvent(EventFields{
+			Type: client.EventRefused, Group: press.Group, Request: press.Request, Reason: client.ReasonNoQuorum,
+		})
+		return
+	}
 	s.handset.Post(func(inline *client.InlineHandset) {
 		inline.Abandon(press.Group)
 		inline.DeclineGrant(press.Group, press.Request, press.DeclinedToken)

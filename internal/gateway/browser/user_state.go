@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/base/wire"
 )
 
 const (
@@ -27,9 +26,7 @@ var statesByOutput = map[string]client.UserState{"sound_off": client.UserSoundOf
 type userMonitor struct {
 	mutex            sync.Mutex
 	stated, reported client.UserState
-	// defaultState applies while the page states no output.
-	defaultState client.UserState
-	isStandby    bool
+	isStandby        bool
 	// isListening says that neither stated nor reported is another state, so that a usual ping changes nothing.
 	isListening atomic.Bool
 	// probedAt and answeredAt are the times of the latest WebSocket ping and of its pong.
@@ -74,12 +71,7 @@ func (s *session) probeBrowser() {
 }
 
 func (s *session) applyOutput(message pageMessage) {
-	s.changeUser(func(m *userMonitor) {
-		if message.Type == "hello" && !message.StatesOutput {
-			m.defaultState = client.UserState(wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN)
-		}
-		m.stated = max(statesByOutput[message.Output], m.defaultState)
-	})
+	s.changeUser(func(m *userMonitor) { m.stated = statesByOutput[message.Output] })
 }
 
 // checkUsers notices the pages that have gone silent.

@@ -36,7 +36,7 @@ func TestSilentPageIsSuspendedOnlyIfItsBrowserAnswers(t *testing.T) {
 			hasState := func(name string, state presence.State) bool {
 				return slices.ContainsFunc(group.Presence, func(member presence.Member) bool {
 					return member.Handset == name && member.State == state && member.ContactAgeMillis != nil &&
-						member.IsSoundUnknown == (state == presence.Listening) // The hello lacks statesOutput.
+						!member.IsSoundUnknown
 				})
 			}
 			return hasState("talker", talker) && hasState("listener", listener)

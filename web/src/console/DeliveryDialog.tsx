@@ -1,13 +1,16 @@
+import { Play } from "lucide-preact";
 import { useEffect, useState } from "preact/hooks";
 import { sortByName } from "../core/base/search";
 import { formatBothNames } from "../core/group/display_names";
-import type { RecordingInfo } from "../core/protocol/protocol";
+import { FALLBACK_PREFIX, type RecordingInfo } from "../core/protocol/protocol";
+import { describeReadBack, replayRecording } from "../core/replay";
 import { Dialog } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
+import { useReportOutcome } from "../ui/Toast";
 import { formatGroupName } from "../view/fallback_view";
 import { describeError, formatCount, formatTime } from "../view/text";
-import type { AdminApi } from "./admin_api";
 import type { Delivery } from "./api_types";
+import type { ConsoleContext } from "./context";
 
 /** From the worst to the best. */
 const CATEGORIES = [
@@ -26,8 +29,15 @@ const CATEGORY_BY_OUTCOME: Record<string, (typeof CATEGORIES)[number]> = {
 };
 
 /** Says of each member of a burst whether it heard that. Each request is audited, so it is not polled. */
-export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo; onClose: () => void }) {
-  const { api, recording, onClose } = props;
+export function DeliveryDialog(
+  props: Pick<ConsoleContext, "session" | "api"> & { recording: RecordingInfo; onClose: () => void },
+) {
+  const { session, api, recording, onClose } = props;
+  const reportOutcome = useReportOutcome();
+  const playReadBack = ({ handset, read_back_token = "", read_back_at = "" }: Delivery) => {
+    const readBack = describeReadBack(recording.group, read_back_token, handset, read_back_at);
+    reportOutcome(replayRecording(session, readBack, api.fetchRecording(readBack)));
+  };
   const [checkCount, setCheckCount] = useState(0);
   const [answer, setAnswer] = useState<{ deliveries?: Delivery[]; error?: string; checkCount: number }>();
   useEffect(() => {
@@ -50,7 +60,7 @@ export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo;
     >
       <div class="section-heading" aria-busy={answer?.checkCount !== checkCount}>
         <p class="row-text" aria-label="Totals">
-          {deliveries ? <Totals deliveries={deliveries} /> : !answer && "Loading…"}
+          {deliveries ? <Totals group={recording.group} deliveries={deliveries} /> : !answer && "Loading…"}
         </p>
         <button class="button" onClick={() => setCheckCount(checkCount + 1)}>
           Check again
@@ -61,8 +71,14 @@ export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo;
           {answer.error}
         </p>
       )}
-      {deliveries?.some((delivery) => delivery.is_membership_unknown) && (
-        <p class="warning">The group has no majority, so members that sent no report are missing here.</p>
+      {FALLBACK_PREFIX.test(recording.group) ? (
+        <p class="muted">
+          A fallback group has no member list, so handsets that sent no report are missing here.
+        </p>
+      ) : (
+        deliveries?.some((delivery) => delivery.is_membership_unknown) && (
+          <p class="warning">The group has no majority, so members that sent no report are missing here.</p>
+        )
       )}
       {deliveries?.some((delivery) => delivery.may_lack_reports) && (
         <p class="warning">Some servers did not answer, so more members may have heard it than are shown.</p>
@@ -74,7 +90,7 @@ export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo;
           source={deliveries}
           getText={({ handset, display_name = "" }) => [handset, display_name]}
           emptyText="No members are known."
-          renderItem={renderDelivery}
+          renderItem={(delivery) => renderDelivery(delivery, playReadBack)}
         />
       )}
     </Dialog>
@@ -99,15 +115,16 @@ function sortDeliveries(deliveries: Delivery[]): Delivery[] {
   return sortByName(deliveries, getLabel).sort((a, b) => getRank(a) - getRank(b));
 }
 
-function Totals({ deliveries }: { deliveries: Delivery[] }) {
+function Totals({ group, deliveries }: { group: string; deliveries: Delivery[] }) {
   const listeners = deliveries.filter(({ outcome }) => outcome !== "talker");
   const heardCount = listeners.filter(isHeard).length;
   const isUncertain = listeners.some(
     (listener) => listener.may_lack_reports ?? listener.outcome === "unknown",
   );
-  const total = deliveries.some((delivery) => delivery.is_membership_unknown)
-    ? "an unknown number of listeners"
-    : formatCount(listeners.length, "listener");
+  const total =
+    FALLBACK_PREFIX.test(group) || deliveries.some((delivery) => delivery.is_membership_unknown)
+      ? "an unknown number of listeners"
+      : formatCount(listeners.length, "listener");
   const parts = CATEGORIES.toReversed().flatMap((category) => {
     const count = listeners.filter((listener) => getCategory(listener) === category).length;
     return count > 0 ? `${count.toLocaleString("en")} ${category}` : [];
@@ -123,16 +140,21 @@ function Totals({ deliveries }: { deliveries: Delivery[] }) {
   );
 }
 
-function renderDelivery(delivery: Delivery) {
+function renderDelivery(delivery: Delivery, playReadBack: (delivery: Delivery) => void) {
   const { handset, explanation, since } = delivery;
   return (
     <div key={handset} class="row card">
       <div class="row-text">
         <strong>{getLabel(delivery)}</strong>
         <small class={isHeard(delivery) ? undefined : "warning"}>
-          {explanation} {since && `Since ${formatTime(since)}.`}
+          {explanation} {since && `Last report: ${formatTime(since)}.`}
         </small>
       </div>
+      {delivery.read_back_token && (
+        <button class="button" onClick={() => playReadBack(delivery)}>
+          <Play /> Read-back
+        </button>
+      )}
     </div>
   );
 }

@@ -64,6 +64,9 @@ function GroupTile({ session, api, group }: ConsoleContext & { group: string }) 
     <GroupCard session={session} group={group} class="tile">
       <div class="tile-badges">
         {session.alarms.board.hasAlarmInGroup(group) && <span class="badge emergency">Alarm</span>}
+        {session.alarms.board.hasOwnedAlarmInGroup(group) && (
+          <span class="badge incident">Unresolved alarm</span>
+        )}
         <GroupBadge session={session} group={group} />
         {queueLength > 0 && <span class="badge">{queueLength} queued</span>}
       </div>

@@ -1,6 +1,9 @@
 import { X } from "lucide-preact";
+import { searchItems } from "../core/base/search";
 import { formatBothNames } from "../core/group/display_names";
+import { FALLBACK_PREFIX } from "../core/protocol/protocol";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
+import { formatGroupName } from "../view/fallback_view";
 import { formatCount } from "../view/text";
 import type { AdminApi, NameKind } from "./admin_api";
 import type { SearchMatch } from "./api_types";
@@ -14,10 +17,20 @@ interface NamePickerProps {
   existing?: string[];
   /** Also offers closed incidents, deleted groups, and revoked or deleted handsets, which may have recordings. */
   includesFormer?: boolean;
+  /** Fallback groups, which are in no directory. A search offers those that match. */
+  fallbackGroups?: string[];
 }
 
 /** Searches all groups, tags or handsets of the overlay. */
-export function NamePicker({ api, kind, chosen, onToggle, existing = [], includesFormer }: NamePickerProps) {
+export function NamePicker({
+  api,
+  kind,
+  chosen,
+  onToggle,
+  existing = [],
+  includesFormer,
+  fallbackGroups = [],
+}: NamePickerProps) {
   const fetchPage: PageFetcher<SearchMatch> = async (text, cursor) => {
     const { matches, has_more, unanswered_range_count, includes_former } = await api.searchNames(
       kind,
@@ -32,8 +45,17 @@ export function NamePicker({ api, kind, chosen, onToggle, existing = [], include
     const name = text.trim();
     const offersTypedName =
       mayLackFormer && name && !cursor && !has_more && !items.some((match) => match.name === name);
+    const fallbackMatches = searchItems(
+      name && !has_more ? fallbackGroups : [],
+      (group) => [group, formatGroupName(group)],
+      name,
+    );
+    // The name of a replaced server's group has a suffix.
+    const isOtherFallback =
+      fallbackGroups.length > 0 && fallbackMatches.length === 0 && FALLBACK_PREFIX.test(name);
+    const otherNames = new Set([...fallbackMatches, ...(offersTypedName || isOtherFallback ? [name] : [])]);
     return {
-      items: offersTypedName ? [...items, { name, handset_count: NaN }] : items,
+      items: [...items, ...[...otherNames].map((other) => ({ name: other, handset_count: NaN }))],
       nextCursor: has_more ? items.at(-1)?.name : undefined,
       warning: isPartial ? `Some servers did not answer, so ${kind}s may be missing here.` : undefined,
     };
@@ -63,7 +85,8 @@ export function NamePicker({ api, kind, chosen, onToggle, existing = [], include
   );
 }
 
-function describeMatch(kind: NameKind, { handset_count, is_former }: SearchMatch): string {
+function describeMatch(kind: NameKind, { name, handset_count, is_former }: SearchMatch): string {
+  if (kind === "group" && FALLBACK_PREFIX.test(name)) return "fallback group";
   if (Number.isNaN(handset_count)) return "as typed; may not exist";
   if (is_former) return kind === "group" ? "closed" : "former";
   return kind === "handset" ? "" : formatCount(handset_count, "handset");

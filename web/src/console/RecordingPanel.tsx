@@ -8,6 +8,7 @@ import { PARTIAL_HISTORY_TEXT, RecordingRow } from "../ui/History";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
 import { useStoredFields } from "../ui/stored_fields";
 import { useReportOutcome } from "../ui/Toast";
+import { listFallbackGroups } from "../view/fallback_view";
 import { formatTime } from "../view/text";
 import { parseTimeRange } from "../view/time_range";
 import { DeliveryDialog } from "./DeliveryDialog";
@@ -65,6 +66,7 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
           kind="group"
           label="Group"
           value={fields.group}
+          fallbackGroups={listFallbackGroups(session.account.servers)}
           onChange={(group) => setFields({ group })}
         />
         <NameField
@@ -102,7 +104,12 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
         />
       )}
       {inspected && (
-        <DeliveryDialog api={api} recording={inspected} onClose={() => setInspected(undefined)} />
+        <DeliveryDialog
+          session={session}
+          api={api}
+          recording={inspected}
+          onClose={() => setInspected(undefined)}
+        />
       )}
     </section>
   );
@@ -136,12 +143,13 @@ interface NameFieldProps {
   api: AdminApi;
   kind: NameKind;
   label: string;
+  fallbackGroups?: string[];
   /** Empty selects all. */
   value: string;
   onChange: (name: string) => void;
 }
 
-function NameField({ api, kind, label, value, onChange }: NameFieldProps) {
+function NameField({ api, kind, label, fallbackGroups, value, onChange }: NameFieldProps) {
   const [isOpen, setOpen] = useState(false);
   const chooseName = (name: string) => {
     onChange(name);
@@ -162,7 +170,14 @@ function NameField({ api, kind, label, value, onChange }: NameFieldProps) {
       </div>
       {isOpen && (
         <Dialog title={label} onClose={() => setOpen(false)}>
-          <NamePicker api={api} kind={kind} chosen={[value]} onToggle={chooseName} includesFormer />
+          <NamePicker
+            api={api}
+            kind={kind}
+            chosen={[value]}
+            onToggle={chooseName}
+            fallbackGroups={fallbackGroups}
+            includesFormer
+          />
         </Dialog>
       )}
     </div>

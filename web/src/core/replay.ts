@@ -1,5 +1,6 @@
 import { decodeBase64 } from "./base/bytes";
-import type { RecordingInfo } from "./protocol/protocol";
+import type { BurstChunk } from "./floor/burst_store";
+import { Priority, type RecordingInfo } from "./protocol/protocol";
 import {
   listRecordings,
   RecordingError,
@@ -38,6 +39,25 @@ export async function replayRecording(
   }
 }
 
+/** Returns what replayRecording needs of a read-back, of which only a receipt is known. */
+export function describeReadBack(
+  group: string,
+  token: string,
+  talker: string,
+  startedAt: string,
+): RecordingInfo {
+  return {
+    group,
+    token,
+    talker,
+    startedAt,
+    priority: Priority.normal,
+    frameCount: 0,
+    isComplete: false,
+    isAvailable: true,
+  };
+}
+
 /** Plays the oldest missed burst that can be played. Returns a text for the user if it skipped any. */
 export async function replayOldestMissedBurst(session: Session): Promise<string | undefined> {
   const oldest = session.reception.catchUp.findOldestPlayable();
@@ -65,4 +85,21 @@ export async function replayLatestRecording(session: Session, group: string): Pr
     token = page.nextToken;
   } while (token !== "0");
   throw new Error(`${group} has no recordings of other talkers.`);
+}
+
+export type OwnSpeech = Pick<BurstChunk, "group" | "startedAt" | "payloads">;
+
+const replayedSpeech = new WeakSet<OwnSpeech>();
+
+/** Plays the device's copy of one of candidates: each in turn, with repeated calls. */
+export async function replayOwnSpeech(session: Session, candidates: OwnSpeech[]): Promise<void> {
+  if (candidates.every((candidate) => replayedSpeech.has(candidate)))
+    candidates.forEach((candidate) => replayedSpeech.delete(candidate));
+  const speech = candidates.find((candidate) => !replayedSpeech.has(candidate));
+  if (!speech) return;
+  replayedSpeech.add(speech);
+  const { group, startedAt, payloads } = speech;
+  const name = { group, token: "0", talker: session.account.name, startedAt, priority: Priority.normal };
+  const recording = { ...name, frameCount: payloads.length, isComplete: true, isAvailable: true };
+  await session.speaker.replay.start(recording, Promise.resolve([...payloads]), () => undefined);
 }

@@ -6,6 +6,7 @@ import type { Account } from "./account/account_format";
 import { CertificateRenewal } from "./account/certificate_renewal";
 import { MissingKeyError, signDelegation } from "./account/identity";
 import { AlarmCenter } from "./alarm/alarm_center";
+import { isOpen } from "./alarm/alarms";
 import { readClock } from "./base/clock";
 import { OtherTabs } from "./base/other_tabs";
 import { PrivateCalls } from "./call/private_calls";
@@ -20,9 +21,11 @@ import { isCallGroup } from "./group/call_groups";
 import { DisplayNames } from "./group/display_names";
 import { FloorWatch } from "./group/floor_watch";
 import { Membership, type MembershipListener } from "./group/membership";
+import type { HeardBurst } from "./group/talk_group";
 import { GivenOrders } from "./order/given_orders";
 import { HeardOrders } from "./order/heard_orders";
 import {
+  FALLBACK_PREFIX,
   Priority,
   type Floor,
   type Frame,
@@ -70,6 +73,8 @@ export class Session implements ConnectionListener, MembershipListener {
   private lastOnlineAt = this.startedAt;
   private nextRefreshAt = 0;
   private isFrozen = false;
+  /** The latest press, and the order that it reads back. */
+  private transmission: { press: Press; order: HeardBurst | undefined } | undefined;
 
   constructor(
     readonly account: Account,
@@ -77,6 +82,7 @@ export class Session implements ConnectionListener, MembershipListener {
     readonly microphone: Microphone,
   ) {
     const { signal } = this.lifetime;
+    this.rejection = account.lostAccess;
     this.otherTabs = new OtherTabs(account.name, signal);
     this.pool = new ConnectionPool(
       { name: location.host, site: "", url: location.origin },
@@ -88,9 +94,11 @@ export class Session implements ConnectionListener, MembershipListener {
     this.membership = new Membership(account, this);
     this.floors = new FloorWatch(this.pool, this.membership);
     this.outcomes = new BurstOutcomes(account);
-    this.heardOrders = new HeardOrders(account, this.membership, this.pool);
     this.givenOrders = new GivenOrders(account, this.pool);
-    this.membership.onChoice = () => this.returnToSelection();
+    this.membership.onChoice = () => {
+      this.returnToSelection();
+      this.followUserMove();
+    };
     this.reception = new Reception(account, this.membership, speaker);
     this.privateCalls = new PrivateCalls(
       account,
@@ -99,6 +107,10 @@ export class Session implements ConnectionListener, MembershipListener {
       this.pool,
     );
     this.alarms = new AlarmCenter(account.name, this.pool, this, signal);
+    const { selected } = this.membership.selection;
+    if (selected && this.alarms.own.activeAlarms.at(-1)?.group === selected)
+      this.membership.talk.startEmergency(selected);
+    this.heardOrders = new HeardOrders(account, this.membership, this.pool);
     this.transmitter = new Transmitter(
       microphone,
       (tone) => this.playTone(tone),
@@ -110,6 +122,14 @@ export class Session implements ConnectionListener, MembershipListener {
     const { recorder } = this.transmitter;
     recorder.messages.attachStore(new BurstStore(getBurstOwnerId(account), signal, MESSAGE_DATABASE));
     recorder.messages.onStored = (group, token) => this.reception.catchUp.tokens.closeToken(group, token);
+    recorder.messages.findAudience = (group) => {
+      const { selected, incidents } = this.membership.selection;
+      const replacedGroup = FALLBACK_PREFIX.test(group) ? selected : undefined;
+      const openedAtMs = incidents?.find(
+        (incident) => incident.group === (replacedGroup ?? group),
+      )?.openedAtMs;
+      return { replacedGroup, incidentOpenedAt: openedAtMs ? new Date(openedAtMs).toISOString() : undefined };
+    };
     recorder.mayTalkIn = (group) =>
       !this.hasLostAccess && !isCallGroup(group) && !this.membership.isReceiveOnly(group);
     for (const type of ["online", "offline"])
@@ -152,14 +172,14 @@ export class Session implements ConnectionListener, MembershipListener {
     return this.speaker.isBlocked ? "sound_off" : undefined;
   }
 
-  /** The group of the next press. Equals client.Selection.GetTalkGroup. */
+  /** The group that gets the user's speech. */
   get talkGroup(): string | undefined {
-    return this.membership.calls.current?.group ?? this.groupAfterCall;
+    return this.membership.talk.group || undefined;
   }
 
-  get groupAfterCall(): string | undefined {
-    const { fallback, selection } = this.membership;
-    return fallback.redirect(this.heardOrders.findAwaitedReadBack()?.group ?? selection.selected);
+  /** A dispatcher queues ahead of crews. */
+  private get talkPriority(): Priority {
+    return this.membership.isDispatcher ? Priority.high : Priority.normal;
   }
 
   isJoined(group: string): boolean {
@@ -175,14 +195,29 @@ export class Session implements ConnectionListener, MembershipListener {
 
   /** Requests the floor of talkGroup while control, such as a key or a button, is down. */
   pressTalk(control: string): void {
-    // A dispatcher queues ahead of crews.
-    this.pressControl(control, this.membership.isDispatcher ? Priority.high : Priority.normal);
+    this.pressControl(control, this.talkPriority);
   }
 
   /** Moves Talk to a private call with peer, or rejects with a text for the user. */
   async startCall(peer: string): Promise<void> {
-    if (await this.privateCalls.startCall(peer)) this.playTone("privateCall");
-    this.notifyChange();
+    this.transmitter.suspendPress(this.talkPriority);
+    try {
+      if (await this.privateCalls.startCall(peer)) this.playTone("privateCall");
+    } catch (error) {
+      if (!this.transmitter.waitingPress) this.playTone("refused");
+      throw error;
+    } finally {
+      this.updateTalkGroup();
+      this.notifyChange();
+    }
+  }
+
+  /** A press in progress was meant for the call, and so ends too. */
+  endCall(): void {
+    this.transmitter.suspendPress(this.talkPriority);
+    this.transmitter.refuseWaitingPress();
+    this.privateCalls.endCall();
+    this.updateTalkGroup();
   }
 
   /** Is pressTalk for an order. */
@@ -194,11 +229,17 @@ export class Session implements ConnectionListener, MembershipListener {
   pressEmergency(control: string | undefined): void {
     this.returnToSelection();
     this.membership.selectEmergencyGroup();
-    this.alarms.raiseAlarm(this.membership.talkGroup ?? "");
-    if (control === undefined) return;
+    this.alarms.raiseAlarm(this.talkGroup ?? "");
+    if (control === undefined) {
+      this.followUserMove();
+      return;
+    }
     // A request that cannot pre-empt would only give up the hold, or the queue position, of the open one.
     const { press } = this.transmitter;
-    const limit = press?.isOpen ? this.membership.priorityLimits.get(press.group) : undefined;
+    const limit =
+      press?.isOpen && press.group === this.talkGroup
+        ? this.membership.priorityLimits.get(press.group)
+        : undefined;
     const keepsPress = press && limit && (press.token !== 0n || limit <= press.priority);
     this.pressControl(control, keepsPress ? press.priority : Priority.emergency);
   }
@@ -242,8 +283,9 @@ export class Session implements ConnectionListener, MembershipListener {
     return this.reception.catchUp.tokens.ranges;
   }
 
-  signDelegation(request: string) {
-    return signDelegation(this.account, request).catch((error: unknown) => {
+  signDelegation(request: string, gatewayUrl: string) {
+    const hasAlarm = this.alarms.own.alarms.some(isOpen);
+    return signDelegation(this.account, request, gatewayUrl, hasAlarm).catch((error: unknown) => {
       console.warn("Signing a delegation failed:", error);
       if (error instanceof MissingKeyError) this.rejection = "missing_key";
       if (error instanceof RangeError) this.rejection = "clock";
@@ -257,13 +299,14 @@ export class Session implements ConnectionListener, MembershipListener {
 
   handleFrame(frame: Frame, expiry: number): void {
     this.reception.handleFrame(frame, expiry, this.transmitter.isTalking);
+    if (isCallGroup(frame.group)) this.membership.updateTalkGroup();
   }
 
   handleMessage(connection: Connection, message: GatewayMessage): void {
     switch (message.type) {
       case "event": {
         const { event } = message;
-        if (event.type === "connected" || event.rejection) this.rejection = event.rejection;
+        if (event.type === "connected" || event.rejection) this.setRejection(event.rejection);
         if (event.alarm) this.alarms.applyReports([event.alarm], false);
         this.transmitter.handleEvent(connection, event);
         if (event.type === "joined" && this.reception.getReceiver(event.group).refusalReason)
@@ -297,23 +340,69 @@ export class Session implements ConnectionListener, MembershipListener {
     this.nextRefreshAt = 0;
   }
 
+  private setRejection(rejection: Rejection | undefined): void {
+    this.rejection = rejection;
+    const lostAccess = rejection === "revoked" || rejection === "expired" ? rejection : undefined;
+    if (lostAccess === this.account.lostAccess) return;
+    this.account.lostAccess = lostAccess;
+    saveAccount(this.account);
+  }
+
   private returnToSelection(): void {
     this.privateCalls.endCall();
     this.heardOrders.skipReadBack();
   }
 
   private pressControl(control: string, priority: Priority, requestsOrder = false): void {
-    // Speech that is meant for a private call must not reach the group.
-    if (this.privateCalls.pendingPeer !== undefined) this.playTone("refused");
-    else if (this.talkGroup) this.transmitter.pressButton(control, this.talkGroup, priority, requestsOrder);
+    const group = this.privateCalls.attempt ? undefined : this.talkGroup;
+    if (this.talkGroup) this.membership.talk.beginTransmission(priority === Priority.emergency);
+    this.transmitter.pressButton(control, group, priority, requestsOrder);
+    this.updateTalkGroup();
+  }
+
+  /** Continues a press in the group to which the user has just moved Talk, as a further burst. */
+  private followUserMove(): void {
+    if (this.transmitter.press?.group !== this.talkGroup) this.transmitter.suspendPress(this.talkPriority);
+    this.updateTalkGroup();
+  }
+
+  /** Moves Talk while the user is not transmitting, and starts a press that has waited for its group. */
+  private updateTalkGroup(): void {
+    const { membership, transmitter, privateCalls } = this;
+    const { talk } = membership;
+    const { own } = this.alarms;
+    if (own.activeAlarms.length === 0) {
+      if (own.isWithdrawnIn(talk.group)) talk.withdrawEmergency();
+      else talk.acknowledgeEmergency(readClock());
+    }
+    if (privateCalls.expireFailure(transmitter.isButtonDown)) this.playTone("callEnded");
+    if (!transmitter.isButtonDown && !transmitter.isPressInUse) talk.endTransmission(readClock());
+    membership.updateTalkGroup();
+    membership.calls.checkTimeouts();
+    if (!transmitter.waitingPress || (privateCalls.attempt && !privateCalls.attempt.failure)) return;
+    // An emergency that precedes the first profile waits for its group.
+    const isEmergency = transmitter.waitingPress.priority === Priority.emergency;
+    if (isEmergency && !membership.isConfirmed && !this.talkGroup) return;
+    if (isEmergency) membership.selectEmergencyGroup();
+    if (privateCalls.attempt || !this.talkGroup) {
+      transmitter.refuseWaitingPress();
+      return;
+    }
+    talk.beginTransmission(isEmergency);
+    transmitter.resumePress(this.talkGroup);
   }
 
   private handlePressChange(press: Press): void {
+    if (press !== this.transmission?.press && press === this.transmitter.press) {
+      const order = this.membership.talk.beginTransmission(press.priority === Priority.emergency);
+      this.transmission = { press, order };
+    }
     if (press.phase === "requesting") this.updatePrimary();
     if (this.status !== "online") this.transmitter.handleOffline();
     if (press.phase === "holding") this.reception.handleOwnHold(press.group, press.token);
     if (press.reason && !this.transmitter.recorder.isRecording) this.headsetButton.release();
-    this.heardOrders.handlePress(press);
+    if (press === this.transmission?.press && this.transmission.order)
+      this.heardOrders.handlePress(press, this.transmission.order);
     this.givenOrders.handlePress(press);
     this.notifyChange();
   }
@@ -376,14 +465,17 @@ export class Session implements ConnectionListener, MembershipListener {
     this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
     this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, this.hasLostAccess);
     const { messages } = this.transmitter.recorder;
-    if (this.status === "online") messages.sendMessages(this.pool);
+    messages.withholdEmergencies((group) => this.alarms.own.isWithdrawnIn(group));
+    const fallback = this.membership.fallback.state;
+    if (this.status === "online")
+      messages.sendMessages(this.pool, fallback.isActive ? fallback.group : undefined);
     for (const uploads of [this.transmitter.bursts, messages.uploads]) {
       const isUplinkBusy = isButtonDown || this.pool.connections.some(({ unsentUpload }) => unsentUpload);
       uploads.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
     }
     this.speaker.replay.advance(isButtonDown);
     this.updateOrders();
-    this.membership.calls.checkTimeouts(press?.isOpen ? press.group : undefined);
+    this.updateTalkGroup();
     if (readClock() < this.nextRefreshAt) return;
     this.reception.catchUp.saveChanges(readClock());
     this.membership.expireChanges();
@@ -404,19 +496,20 @@ export class Session implements ConnectionListener, MembershipListener {
     const { lastHeard, catchUp } = this.reception;
     if (lastHeard?.burst.isOrder && lastHeard.burst.isAudible) {
       const { talker, token, startedAt } = lastHeard.burst;
-      this.heardOrders.notePlaying({
-        group: lastHeard.group,
-        token: String(token),
-        talker,
-        startedAt: startedAt.toISOString(),
-      });
+      this.heardOrders.notePlaying(
+        {
+          group: lastHeard.group,
+          token: String(token),
+          talker,
+          startedAt: startedAt.toISOString(),
+        },
+        false,
+      );
     }
     // An order that the user plays from the history, and had not missed, asks for no answer.
     const replay = this.speaker.replay.current;
     if (replay?.phase === "playing" && replay.recording.isOrder && catchUp.isMissed(replay.recording))
-      this.heardOrders.notePlaying(replay.recording);
-    const awaited = this.membership.calls.current && this.heardOrders.findAwaitedReadBack();
-    if (awaited && this.heardOrders.isPlaying(awaited)) this.membership.calls.endCall();
+      this.heardOrders.notePlaying(replay.recording, true);
     if (this.status !== "online") return;
     void this.heardOrders.sendAnswers();
     this.givenOrders.pollStatuses();

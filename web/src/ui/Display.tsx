@@ -2,7 +2,7 @@ import { isCallGroup } from "../core/group/call_groups";
 import type { Session } from "../core/session";
 import { describeGroupName } from "../view/call_view";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
-import { describeLatestActivity, findLastBurst } from "../view/page_view";
+import { describeLatestActivity } from "../view/page_view";
 import { formatCaptureTime } from "../view/voice_message_view";
 import { CallButton } from "./CallButton";
 import { LevelMeter } from "./LevelMeter";
@@ -41,6 +41,11 @@ export function Display({ session }: { session: Session }) {
   const view = viewGroup(session, group);
   const activity = describeLatestActivity(session, group);
   const showsActivity = view.detail === undefined || session.transmitter.recentFailure !== undefined;
+  // The telephone calls only the handset that the display names.
+  const holder =
+    session.reception.getReceiver(group).activeBurst?.talker ?? session.getFloor(group)?.holder?.handset;
+  const isHolderNamed = ["receiving", "emergency", "held"].includes(view.state);
+  const namedTalker = isHolderNamed ? holder : showsActivity ? activity.talker : undefined;
   const { isTalking } = session.transmitter;
   const outputAnalyser = session.reception.getReceiver(group).activeBurst && session.speaker.analyser;
   return (
@@ -67,7 +72,7 @@ export function Display({ session }: { session: Session }) {
         {showsActivity ? activity.text : view.detail}
       </p>
       {!isCallGroup(group) && !session.transmitter.press?.isOpen && (
-        <CallButton session={session} handset={findLastBurst(session, group)?.talker} />
+        <CallButton session={session} handset={namedTalker} />
       )}
       <LevelMeter analyser={isTalking ? session.microphone.analyser : outputAnalyser} state={view.state} />
     </div>

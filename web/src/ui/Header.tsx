@@ -66,7 +66,7 @@ export function Header({ session, onSignOut }: { session: Session; onSignOut: ()
           {session.alarms.own.alarms.some(isWithdrawalUnsent) && (
             <p class="error">Your withdrawal has NOT been sent.</p>
           )}
-          {session.transmitter.bursts.pendingCount + session.transmitter.recorder.messages.unstoredCount >
+          {session.transmitter.bursts.kept.length + session.transmitter.recorder.messages.unstoredCount >
             0 && <UnstoredSpeechWarning name={session.account.name} />}
           <p>Signing in again requires a new enrollment code.</p>
         </Confirmation>

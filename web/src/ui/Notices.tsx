@@ -70,7 +70,7 @@ export function Notices({ session }: { session: Session }) {
 }
 
 function NoticeRow({ notice }: { notice: Notice }) {
-  const { kind, Icon, text, detail, action } = notice;
+  const { kind, Icon, text, detail, action, secondaryAction } = notice;
   const button = useRef<HTMLButtonElement>(null);
   const isSettled = useSettled(action?.label, button);
   return (
@@ -80,6 +80,11 @@ function NoticeRow({ notice }: { notice: Notice }) {
         {text}
         {detail && <small>{detail}</small>}
       </span>
+      {secondaryAction && (
+        <button class="button" onClick={secondaryAction.run}>
+          {secondaryAction.label}
+        </button>
+      )}
       {action && (
         <button ref={button} class="button" disabled={!isSettled} onClick={action.run}>
           {action.label}

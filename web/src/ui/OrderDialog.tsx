@@ -1,8 +1,7 @@
 import { Play } from "lucide-preact";
 import type { GivenOrder } from "../core/account/account_format";
 import type { OrderMember } from "../core/order/given_orders";
-import { Priority } from "../core/protocol/protocol";
-import { replayRecording } from "../core/replay";
+import { describeReadBack, replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
 import { describeOrderMember, hasHeard, viewGivenOrder } from "../view/order_view";
 import { Dialog } from "./Dialog";
@@ -21,9 +20,9 @@ export function OrderDialog({
   const reportOutcome = useReportOutcome();
   const { status } = session.givenOrders.getProgress(order);
   const playReadBack = ({ handset, readBackToken = "", readBackAt = "" }: OrderMember) => {
-    const recording = { group: order.group, token: readBackToken, talker: handset, startedAt: readBackAt };
-    const state = { priority: Priority.normal, frameCount: 0, isComplete: false, isAvailable: true };
-    reportOutcome(replayRecording(session, { ...recording, ...state }));
+    reportOutcome(
+      replayRecording(session, describeReadBack(order.group, readBackToken, handset, readBackAt)),
+    );
   };
   const action = {
     label: "Remove the notice",

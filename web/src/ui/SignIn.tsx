@@ -1,7 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { getBurstOwnerId } from "../core/account/account";
 import type { Account } from "../core/account/account_format";
-import { enrollAccount, isSpentCodeError } from "../core/account/enrollment";
+import { enrollAccount } from "../core/account/enrollment";
 import { hasSavedBursts } from "../core/floor/burst_store";
 import { describeError } from "../view/text";
 import { Brand, UnstoredSpeechWarning } from "./Header";
@@ -23,12 +23,6 @@ export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
     setPending(true);
     setError("");
     enrollAccount(code).then(onSignIn, (failure: unknown) => {
-      if (previous && !event && isSpentCodeError(failure)) {
-        // A spent link must not take Talk and Emergency from a device that is signed in.
-        previous.groupNotice = `That sign-in link has been used. You are still signed in as ${previous.name}.`;
-        onSignIn(previous);
-        return;
-      }
       setError(describeError(failure));
       setPending(false);
     });
@@ -69,12 +63,21 @@ export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
       <button class="button primary" disabled={isPending}>
         {isPending ? "Signing in…" : "Sign in"}
       </button>
-      {!isPending && previous && (
+      {previous && (
         <button type="button" class="button" onClick={() => onSignIn(previous)}>
           Continue as {previous.name}
         </button>
       )}
     </form>
+  );
+}
+
+export function SigningIn() {
+  return (
+    <div class="sign-in">
+      <Brand />
+      <h1>Signing in…</h1>
+    </div>
   );
 }
 

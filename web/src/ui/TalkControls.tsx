@@ -83,7 +83,10 @@ function TalkButton({ session }: { session: Session }) {
   const icon = isReceiveOnly || isRefused ? <MicOff /> : <Mic />;
   const restriction = group === undefined ? "No group" : "Listen only";
   const isPrivate = isCallGroup(group ?? "");
-  const groupPurpose = session.heardOrders.findAwaitedReadBack() ? "Hold to read back" : "Hold to talk";
+  const groupPurpose =
+    session.heardOrders.findAwaitedReadBack()?.group === group ? "Hold to read back" : "Hold to talk";
+  const { attempt } = session.privateCalls;
+  const attemptLabel = attempt && (attempt.failure ? "No call" : "Calling…");
   const purpose = isPrivate ? "Hold to talk privately" : groupPurpose;
   const memberLabel = isReceiveOnly ? restriction : purpose;
   const idleLabel = isRefused ? "No access" : memberLabel;
@@ -106,9 +109,11 @@ function TalkButton({ session }: { session: Session }) {
       ) : (
         icon
       )}
-      <strong>{view?.prompt ?? idleLabel}</strong>
-      {group !== getDisplayedGroup(session) ? (
-        <span class="truncate">in {describeGroupName(session, group ?? "")}</span>
+      <strong>
+        {view?.prompt ?? (session.transmitter.waitingPress ? "Keep holding" : (attemptLabel ?? idleLabel))}
+      </strong>
+      {group !== undefined && !attempt && group !== getDisplayedGroup(session) ? (
+        <span class="truncate">in {describeGroupName(session, group)}</span>
       ) : (
         <kbd>{loadTalkKey() ?? "Space"}</kbd>
       )}

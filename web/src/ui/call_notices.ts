@@ -2,7 +2,7 @@ import { Phone, PhoneIncoming, PhoneMissed } from "lucide-preact";
 import { isCallGroup } from "../core/group/call_groups";
 import { replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
-import { describeCurrentCall } from "../view/call_view";
+import { describeCallAttempt, describeCurrentCall } from "../view/call_view";
 import { formatCount, formatTime } from "../view/text";
 import type { Notice, NoticeHandlers } from "./notice";
 
@@ -10,12 +10,9 @@ import type { Notice, NoticeHandlers } from "./notice";
 export function listCallNotices(session: Session, { reportOutcome }: NoticeHandlers): Notice[] {
   const { names, privateCalls } = session;
   const { current, unanswered } = session.membership.calls;
-  const texts =
-    privateCalls.pendingPeer === undefined
-      ? current && describeCurrentCall(session, current)
-      : { text: `Calling ${names.lookUp(privateCalls.pendingPeer)}…` };
+  const texts = describeCallAttempt(session) ?? (current && describeCurrentCall(session, current));
   const common = { kind: "call", needsAction: true } as const;
-  const end = { label: "End call", run: () => privateCalls.endCall() };
+  const end = { label: privateCalls.attempt?.failure ? "OK" : "End call", run: () => session.endCall() };
   return [
     ...(texts ? [{ id: "call", ...common, Icon: Phone, ...texts, action: end }] : []),
     ...unanswered.map(({ group, peer }) => ({
@@ -34,7 +31,7 @@ export function listMissedCallNotices(session: Session, { reportOutcome }: Notic
   const missed = catchUp.missedBursts.filter(
     (burst) => isCallGroup(burst.group) && !burst.isOrder && !burst.wasReplayed,
   );
-  return [...new Set(missed.map(({ group }) => group))].flatMap((group) => {
+  const notices = [...new Set(missed.map(({ group }) => group))].flatMap((group): Notice | [] => {
     const bursts = missed.filter((burst) => burst.group === group);
     const oldest = bursts.at(-1);
     if (!oldest) return [];
@@ -45,10 +42,29 @@ export function listMissedCallNotices(session: Session, { reportOutcome }: Notic
     return {
       id: `missed call ${group}`,
       kind: "warning",
+      needsAction: true,
       Icon: PhoneMissed,
       text: `${subject} from ${session.names.lookUp(oldest.talker)} at ${formatTime(oldest.startedAt)}`,
       detail: bursts.length > 1 ? `And ${formatCount(bursts.length - 1, "later burst")}` : undefined,
       action: session.speaker.replay.current ? undefined : action,
     };
   });
+  const { account, membership, names } = session;
+  const listed = [...missed, ...membership.calls.unanswered];
+  const unanswered = account.unansweredCalls?.filter(
+    (call) => !listed.some(({ group }) => group === call.group),
+  );
+  return [
+    ...notices,
+    ...(unanswered ?? []).toReversed().map(({ group, talker, startedAt }): Notice => ({
+      id: `missed call ${group}`,
+      kind: "warning",
+      needsAction: true,
+      Icon: PhoneMissed,
+      text: `Missed call from ${names.lookUp(talker)} at ${formatTime(startedAt)}`,
+      detail: "You did not answer. History has its recordings.",
+      action: { label: "OK", run: () => membership.setUnansweredCall(group) },
+      secondaryAction: { label: "Call back", run: () => reportOutcome(session.startCall(talker)) },
+    })),
+  ];
 }

@@ -6,12 +6,21 @@ import type { Alarm } from "../core/protocol/protocol";
 export interface Notice {
   id: string;
   kind: "danger" | "warning" | "success" | "call";
-  /** Whether the user must say or do something because of it. It then precedes all but the dangers. */
+  /** Whether it is about the user's own alarm. */
+  isOwnAlarm?: boolean;
+  /** Whether the user must say or do something because of it. */
   needsAction?: boolean;
   Icon: LucideIcon;
   text: string;
   detail?: string;
-  action?: { label: string; run: () => void };
+  action?: NoticeAction;
+  /** Precedes action. */
+  secondaryAction?: NoticeAction;
+}
+
+export interface NoticeAction {
+  label: string;
+  run: () => void;
 }
 
 export interface NoticeHandlers {

@@ -1,13 +1,17 @@
 // Each notice is derived from the present state whenever it is rendered, so none can become outdated.
 import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap } from "lucide-preact";
+import type { BurstOutcome } from "../core/account/account_format";
 import { isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarm/alarms";
+import { readUptime } from "../core/base/clock";
 import { isCallGroup } from "../core/group/call_groups";
 import { getAlarmKey, type Alarm } from "../core/protocol/protocol";
-import { replayOldestMissedBurst } from "../core/replay";
+import { getBurstKey } from "../core/recording/catch_up";
+import { replayOldestMissedBurst, replayOwnSpeech } from "../core/replay";
 import type { Session } from "../core/session";
 import { describeFallback, formatGroupName } from "../view/fallback_view";
 import {
   describeBurstOutcome,
+  describeLostAccess,
   describeOwnAlarm,
   describeTalkGroupChange,
   viewConnection,
@@ -16,7 +20,7 @@ import { formatCount, formatTime } from "../view/text";
 import { listCallNotices, listMissedCallNotices } from "./call_notices";
 import { isUpdateInstalled } from "./installation";
 import type { Notice, NoticeHandlers } from "./notice";
-import { listOrderNotices } from "./order_notices";
+import { listGivenOrderNotices, listOrderNotices } from "./order_notices";
 import { listVoiceMessageNotices } from "./voice_message_notices";
 
 const RELOAD_ACTION = { label: "Reload", run: () => location.reload() };
@@ -34,34 +38,49 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
     ...alarms.filter(isWithdrawalLate),
   ]);
   const otherAlarms = alarms.filter((alarm) => !urgentAlarms.has(alarm) && !alarm.isWithdrawalDismissed);
-  return [
+  const notices = [
     ...[...urgentAlarms].map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     ...listVoiceMessageNotices(session, handlers),
+    buildFullDeviceNotice(session, handlers),
     buildConnectionNotice(session),
     ...listCallNotices(session, handlers),
     buildFallbackNotice(session),
     buildAlarmWatchNotice(session),
-    ...otherAlarms
-      .filter((alarm) => !alarm.isWithdrawn)
-      .map((alarm) => buildAlarmNotice(session, alarm, handlers)),
+    ...otherAlarms.map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     ...session.alarms.board.lateWithdrawals.map((alarm) => buildWithdrawalNotice(session, alarm)),
     ...listOrderNotices(session, handlers),
     buildTalkGroupNotice(session),
-    ...buildOutcomeNotices(session),
-    ...otherAlarms
-      .filter((alarm) => alarm.isWithdrawn)
-      .map((alarm) => buildAlarmNotice(session, alarm, handlers)),
-    buildIncidentNotice(session),
     ...listMissedCallNotices(session, handlers),
+    ...listGivenOrderNotices(session, handlers),
     buildReplayNotice(session) ?? buildMissedNotice(session, handlers),
+    ...buildOutcomeNotices(session, handlers),
+    buildIncidentNotice(session),
     buildUpdateNotice(session),
-  ]
-    .filter((notice) => notice !== undefined)
-    .sort((a, b) => rankNotice(b) - rankNotice(a));
+  ].filter((notice) => notice !== undefined);
+  return sortNotices(notices);
 }
 
-function rankNotice({ kind, needsAction = false }: Notice): number {
-  return kind === "danger" ? 2 : Number(needsAction);
+/** By getNewsKey, when each of the present notices was first listed. */
+let listingTimes = new Map<string, number>();
+
+function getNewsKey({ id, text, isOwnAlarm }: Notice): string {
+  return isOwnAlarm ? `${id} ${text}` : id;
+}
+
+/** News of the user's own alarm yields only to a later notice that is a danger or needs action. */
+function sortNotices(notices: Notice[]): Notice[] {
+  const now = readUptime();
+  listingTimes = new Map(notices.map(getNewsKey).map((key) => [key, listingTimes.get(key) ?? now]));
+  const getTime = (notice: Notice) => listingTimes.get(getNewsKey(notice)) ?? now;
+  const alarmTime = Math.max(...notices.filter(({ isOwnAlarm }) => isOwnAlarm).map(getTime));
+  const getRank = (notice: Notice) => {
+    const { kind, isOwnAlarm, needsAction } = notice;
+    const [isDanger, followsAlarm] = [kind === "danger", getTime(notice) > alarmTime];
+    const earlierRanks = [true, kind !== "success", needsAction, isDanger, isOwnAlarm];
+    const laterRanks = [followsAlarm && needsAction, followsAlarm && isDanger, isOwnAlarm && isDanger];
+    return [...earlierRanks, ...laterRanks].lastIndexOf(true);
+  };
+  return notices.sort((a, b) => getRank(b) - getRank(a));
 }
 
 function buildAlarmNotice(session: Session, alarm: Alarm, { confirmWithdrawal }: NoticeHandlers): Notice {
@@ -75,6 +94,7 @@ function buildAlarmNotice(session: Session, alarm: Alarm, { confirmWithdrawal }:
   return {
     id: alarm.id,
     kind: isOpen(alarm) ? openKind : closedKind,
+    isOwnAlarm: true,
     Icon: Siren,
     text:
       describeOwnAlarm(session, alarm) +
@@ -132,24 +152,55 @@ function buildTalkGroupNotice(session: Session): Notice | undefined {
 }
 
 /** Bursts with the same outcome share a notice, since on a slow link every burst has one. */
-function buildOutcomeNotices({ outcomes }: Session): Notice[] {
-  const unseen = outcomes.unseen.toReversed();
-  return [...new Set(unseen.map(describeBurstOutcome))].map((text) => {
-    const bursts = unseen.filter((outcome) => describeBurstOutcome(outcome) === text);
-    const [latest = ""] = bursts.map(
-      ({ group, startedAt }) => `${formatGroupName(group)} at ${formatTime(startedAt)}`,
+function buildOutcomeNotices(session: Session, { reportOutcome }: NoticeHandlers): Notice[] {
+  const { outcomes, transmitter } = session;
+  const byText = new Map<string, BurstOutcome[]>();
+  for (const outcome of outcomes.unseen.toReversed()) {
+    const text = describeBurstOutcome(outcome, describeLostAccess(session));
+    if (!byText.get(text)?.push(outcome)) byText.set(text, [outcome]);
+  }
+  return [...byText].map(([text, bursts]) => {
+    const [latest = ""] = bursts
+      .slice(0, 1)
+      .map(({ group, startedAt }) => `${formatGroupName(group)} at ${formatTime(startedAt)}`);
+    const keys = new Set(bursts.map(getBurstKey));
+    const copies = transmitter.bursts.kept.filter(
+      (copy) => copy.storage !== "storing" && keys.has(getBurstKey(copy)),
     );
+    const refusedCopies = copies.filter(({ refusal }) => refusal !== undefined);
+    const dismiss = () => {
+      refusedCopies.forEach((copy) => transmitter.bursts.discardBurst(copy));
+      outcomes.dismissOutcomes(bursts);
+    };
+    const play = { label: "Play", run: () => reportOutcome(replayOwnSpeech(session, copies)) };
     return {
       id: text,
       kind: "warning",
-      needsAction: bursts.some(({ isTruncated, hasGap }) => isTruncated || hasGap),
+      needsAction:
+        refusedCopies.length > 0 || bursts.some(({ isTruncated, hasGap }) => isTruncated || hasGap),
       Icon: Mic,
       text,
       detail:
         bursts.length > 1 ? `${latest}, and ${formatCount(bursts.length - 1, "earlier burst")}` : latest,
-      action: { label: "OK", run: () => bursts.forEach((outcome) => outcomes.dismissOutcome(outcome)) },
+      action: { label: refusedCopies.length > 0 ? "Discard" : "OK", run: dismiss },
+      secondaryAction: copies.length > 0 ? play : undefined,
     };
   });
+}
+
+function buildFullDeviceNotice(session: Session, { reportOutcome }: NoticeHandlers): Notice | undefined {
+  const { bursts } = session.transmitter;
+  const [oldest] = bursts.kept;
+  if (!oldest || !bursts.isFull) return undefined;
+  return {
+    id: "device full",
+    kind: "danger",
+    Icon: Mic,
+    text: `Talk is refused: this device is full with ${formatCount(bursts.kept.length, "burst")} that the servers have not stored.`,
+    detail: `The oldest is from ${formatGroupName(oldest.group)} at ${formatTime(oldest.startedAt)}.`,
+    action: { label: "Discard oldest", run: () => bursts.discardBurst(oldest) },
+    secondaryAction: { label: "Play", run: () => reportOutcome(replayOwnSpeech(session, [oldest])) },
+  };
 }
 
 function buildIncidentNotice({ account, membership }: Session): Notice | undefined {
@@ -169,19 +220,18 @@ function buildReplayNotice({ speaker }: Session): Notice | undefined {
 function buildMissedNotice(session: Session, { reportOutcome }: NoticeHandlers): Notice | undefined {
   const { catchUp } = session.reception;
   // Missed orders, calls and voice messages have notices of their own.
-  if (
-    catchUp.missedBursts.every(
-      (burst) =>
-        (burst.isOrder || burst.capturedAt !== undefined || isCallGroup(burst.group)) && !burst.wasReplayed,
-    )
-  )
-    return undefined;
+  const missedCount = catchUp.missedBursts.filter(
+    (burst) =>
+      burst.wasReplayed === true ||
+      !(burst.isOrder || burst.capturedAt !== undefined || isCallGroup(burst.group)),
+  ).length;
+  if (missedCount === 0) return undefined;
   const play = { label: "Play oldest", run: () => reportOutcome(replayOldestMissedBurst(session)) };
   return {
     id: "missed",
     kind: "warning",
     Icon: History,
-    text: `You missed ${formatCount(catchUp.missedBursts.length, "burst")}.`,
+    text: `You missed ${formatCount(missedCount, "burst")}.`,
     detail: "History lists them.",
     action: catchUp.findOldestPlayable() && !session.speaker.replay.current ? play : undefined,
   };

@@ -7,9 +7,9 @@ import type { Session } from "../core/session";
 import { describeAnswers, describeOrderOrigin, viewGivenOrder } from "../view/order_view";
 import type { Notice, NoticeHandlers } from "./notice";
 
-/** Returns the missed orders, oldest first, and then the heard and the given ones, newest first. */
+/** Returns the missed orders, oldest first, and then the heard ones, newest first. */
 export function listOrderNotices(session: Session, handlers: NoticeHandlers): Notice[] {
-  const { heardOrders, givenOrders, reception, speaker } = session;
+  const { heardOrders, reception, speaker } = session;
   const missed = reception.catchUp.missedBursts.filter((burst) => burst.isOrder && !burst.wasReplayed);
   const heard = heardOrders.orders.filter((order) => !order.isDismissed && !heardOrders.isPlaying(order));
   return [
@@ -28,8 +28,12 @@ export function listOrderNotices(session: Session, handlers: NoticeHandlers): No
       };
     }),
     ...heard.toReversed().map((order) => buildHeardNotice(session, order)),
-    ...givenOrders.orders.toReversed().map((order) => buildGivenNotice(session, order, handlers)),
   ];
+}
+
+/** Returns the newest first. */
+export function listGivenOrderNotices(session: Session, handlers: NoticeHandlers): Notice[] {
+  return session.givenOrders.orders.toReversed().map((order) => buildGivenNotice(session, order, handlers));
 }
 
 function buildHeardNotice(session: Session, order: HeardOrder): Notice {

@@ -1,9 +1,10 @@
 import { Voicemail } from "lucide-preact";
 import type { VoiceMessage } from "../core/floor/voice_messages";
 import { Priority } from "../core/protocol/protocol";
-import { replayRecording } from "../core/replay";
+import { replayOwnSpeech, replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
 import { formatGroupName } from "../view/fallback_view";
+import { describeLostAccess } from "../view/page_view";
 import { describeOwnMessages, formatCaptureTime } from "../view/voice_message_view";
 import type { Notice, NoticeHandlers } from "./notice";
 
@@ -16,15 +17,19 @@ export function listVoiceMessageNotices(session: Session, handlers: NoticeHandle
     if (!byOutcome.get(key)?.push(message)) byOutcome.set(key, [message]);
   }
   const ownNotices = [...byOutcome].map(([id, alike]): Notice => {
-    const { state } = alike[0];
+    const { state, refusal } = alike[0];
     const run = () => alike.forEach((message) => messages.dismissMessage(message));
+    const lostAccess = describeLostAccess(session);
+    const isFinal = state !== "waiting" || lostAccess !== undefined;
+    const play = { label: "Play", run: () => handlers.reportOutcome(replayOwnSpeech(session, alike)) };
     return {
       id,
-      kind: state === "stored" ? "success" : "danger",
+      kind: state === "stored" ? "success" : refusal === "withdrawn" ? "warning" : "danger",
       needsAction: alike.some(({ isTruncated }) => isTruncated),
       Icon: Voicemail,
-      ...describeOwnMessages(alike),
-      action: state === "waiting" ? undefined : { label: state === "stored" ? "OK" : "Discard", run },
+      ...describeOwnMessages(alike, lostAccess),
+      action: isFinal ? { label: state === "stored" ? "OK" : "Discard", run } : undefined,
+      secondaryAction: state === "stored" ? undefined : play,
     };
   });
   return [...ownNotices, buildReceivedNotice(session, handlers)];

@@ -74,12 +74,14 @@ export function describeOrderOrigin(
 }
 
 /** Says what has become of the user's answers, and where Talk goes. */
-export function describeAnswers({ heardOrders }: Session, order: HeardOrder): string {
+export function describeAnswers({ heardOrders, talkGroup }: Session, order: HeardOrder): string {
   const answers = [order.acknowledgement && "acknowledgement", order.readBack && "read-back"].filter(Boolean);
   const result = hasUnsentAnswer(order) ? "NOT CONFIRMED yet, still trying" : "sent";
   const parts = [
     answers.length > 0 && `Your ${answers.join(" and ")}: ${result}.`,
-    heardOrders.findAwaitedReadBack() === order && `Talk reads it back in ${formatGroupName(order.group)}.`,
+    heardOrders.findAwaitedReadBack() === order &&
+      talkGroup === order.group &&
+      `Talk reads it back in ${formatGroupName(order.group)}.`,
   ];
   return parts.filter(Boolean).join(" ");
 }

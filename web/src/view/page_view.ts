@@ -3,6 +3,7 @@ import type { BurstOutcome } from "../core/account/account_format";
 import { isWithdrawalLate } from "../core/alarm/alarms";
 import { readClock } from "../core/base/clock";
 import { needsNotice } from "../core/floor/burst_outcomes";
+import { PENDING_STATES } from "../core/floor/own_bursts";
 import { getAlarmKey, Priority, type Alarm, type Rejection } from "../core/protocol/protocol";
 import { REJECTION_TEXTS } from "../core/protocol/rejection";
 import type { Session } from "../core/session";
@@ -39,6 +40,12 @@ export interface ConnectionView {
 /** Returns why no server accepts this page, if that is so. */
 export function getRejection({ status, rejection, pool }: Session): Rejection | undefined {
   return status === "online" && pool.primary?.isUsable ? undefined : rejection;
+}
+
+/** Returns a clause that says why nothing can be sent without a new code, if that is so. */
+export function describeLostAccess(session: Session): string | undefined {
+  const rejection = getRejection(session);
+  return rejection && rejection in REJECTION_LABELS ? `this handset is ${rejection}` : undefined;
 }
 
 export function viewConnection(session: Session): ConnectionView {
@@ -128,22 +135,31 @@ export function describeTalkGroupChange({
         receive_only: `You can only listen in ${previousGroup}.`,
       }[cause];
   if (!selected) return `${causeText} You have no group to talk in.`;
-  if (talkGroup !== selected)
-    return `${causeText} After your ${membership.calls.current ? "call" : "read-back"}, Talk goes to ${selected}.`;
-  const { press } = transmitter;
-  return press?.isOpen && press.group !== selected
-    ? `${causeText} This press stays in ${press.group}; the next goes to ${selected}.`
+  const { call, emergency, readBack } = membership.talk.claims;
+  const claim = call ?? emergency ?? readBack;
+  if (claim && claim.group !== selected) {
+    const condition = claim === call ? "call" : claim === emergency ? "alarm is acknowledged" : "read-back";
+    return `${causeText} After your ${condition}, Talk goes to ${selected}.`;
+  }
+  return transmitter.isPressInUse && talkGroup && talkGroup !== selected
+    ? `${causeText} This press stays in ${formatGroupName(talkGroup)}; the next goes to ${selected}.`
     : `${causeText} Talk now goes to ${selected}.`;
 }
 
 /** A missing confirmation does not prove that a frame was lost: a server can fail after it has forwarded it. */
-export function describeBurstOutcome({ storage, wasDelayed, isTruncated, hasGap }: BurstOutcome): string {
-  const storageText = STORAGE_TEXTS[storage] ?? "is not stored";
+export function describeBurstOutcome(
+  { storage, wasDelayed, isTruncated, hasGap }: BurstOutcome,
+  lostAccess?: string,
+): string {
+  const isAbandoned = lostAccess !== undefined && PENDING_STATES.includes(storage);
+  const storageText = isAbandoned
+    ? "is not confirmed as stored"
+    : (STORAGE_TEXTS[storage] ?? "is not stored");
+  const advice = lostAccess ?? "say it again";
   const liveText = wasDelayed ? "may not all have gone out live, and " : "";
-  if (hasGap) return `Part of your burst is missing: say it again. The rest ${liveText}${storageText}`;
-  if (isTruncated)
-    return `The end of your burst is missing: say it again. The start ${liveText}${storageText}`;
-  return `${wasDelayed ? "Your burst may not all have gone out live. It" : "Your burst"} ${storageText}`;
+  if (hasGap) return `Part of your burst is missing: ${advice}. The rest ${liveText}${storageText}`;
+  if (isTruncated) return `The end of your burst is missing: ${advice}. The start ${liveText}${storageText}`;
+  return `${wasDelayed ? "Your burst may not all have gone out live. It" : "Your burst"} ${storageText}${isAbandoned ? `: ${lostAccess}` : ""}`;
 }
 
 /** Explains the reason for which the latest press ended with what else the page knows. */
@@ -183,11 +199,11 @@ export function describeLastBurst(session: Session, group: string): string | und
   return burst && `Last: ${session.names.lookUp(burst.talker)} at ${formatTime(burst.startedAt)}`;
 }
 
-/** Returns the line under an idle floor: a recent refusal, or else the latest burst, own or heard. */
+/** Returns the line under an idle floor: a recent refusal, or else the latest burst. talker is the one that it names. */
 export function describeLatestActivity(
   session: Session,
   group: string,
-): { text: string; isWarning: boolean } {
+): { text: string; isWarning: boolean; talker?: string } {
   const { recentFailure, press } = session.transmitter;
   const ownBurst = session.transmitter.bursts.latest;
   if (recentFailure) {
@@ -201,9 +217,13 @@ export function describeLatestActivity(
     const { talker, startedAt } = lastHeard.burst;
     const text = `Last: ${session.names.lookUp(talker)} in ${formatGroupName(lastHeard.group)} at ${formatTime(startedAt)}`;
     if (+startedAt > Math.max(ownTime, +new Date(lastBurst?.startedAt ?? 0)))
-      return { text, isWarning: false };
+      return { text, isWarning: false, talker };
   }
-  if (lastBurst) return { text: describeLastBurst(session, group) ?? "", isWarning: false };
+  if (lastBurst)
+    return { text: describeLastBurst(session, group) ?? "", isWarning: false, talker: lastBurst.talker };
   if (ownBurst?.group !== group) return { text: "", isWarning: false };
-  return { text: describeBurstOutcome(ownBurst), isWarning: needsNotice(ownBurst) };
+  return {
+    text: describeBurstOutcome(ownBurst, describeLostAccess(session)),
+    isWarning: needsNotice(ownBurst),
+  };
 }

@@ -15,6 +15,7 @@ const REFUSAL_TEXTS: Record<string, string> = {
   recording_off: "This group is not recorded",
   no_such_group: "The group or incident has ended",
   upload_refused: "The servers refused this device's copy",
+  withdrawn: "You withdrew the alarm",
 };
 
 /** Returns when the speech of recording was spoken. */
@@ -37,8 +38,11 @@ export function describeContinuation(
   return `${cause}. ${message.state === "open" ? "This is sent later" : "That was a voice message"}`;
 }
 
-/** messages have the same state and refusal, and are oldest first. */
-export function describeOwnMessages(messages: [VoiceMessage, ...VoiceMessage[]]): {
+/** messages have the same state and refusal, and are oldest first. lostAccess is from describeLostAccess. */
+export function describeOwnMessages(
+  messages: [VoiceMessage, ...VoiceMessage[]],
+  lostAccess?: string,
+): {
   text: string;
   detail: string;
 } {
@@ -47,7 +51,9 @@ export function describeOwnMessages(messages: [VoiceMessage, ...VoiceMessage[]])
   const isAtRisk = messages.some(({ savedFrameCount, payloads }) => savedFrameCount < payloads.length);
   const result = {
     open: "",
-    waiting: `NOT SENT yet. ${isAtRisk ? "Keep this page open" : "Still trying"}`,
+    waiting: lostAccess
+      ? `NOT SENT: ${lostAccess}`
+      : `NOT SENT yet. ${isAtRisk ? "Keep this page open" : "Still trying"}`,
     stored: "stored. Your group can play it",
     refused: `NOT SENT. ${REFUSAL_TEXTS[refusal] ?? describeReason(refusal)}`,
   }[state];

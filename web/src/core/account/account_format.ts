@@ -22,6 +22,8 @@ export interface Account {
   /** The PEM text of version 1, until identity.ts has moved its key out of localStorage. */
   credentials?: string;
   servers: Server[];
+  /** Why the servers have refused the handset since they last accepted it, if only a dispatcher can change that. */
+  lostAccess?: "revoked" | "expired";
   /** Undefined until the first profile has arrived. */
   selection?: Selection;
   /** The groups of the latest profile, incidents first. */
@@ -62,6 +64,8 @@ export interface Account {
   givenOrders?: GivenOrder[];
   /** The private calls that have a last token, with the openedAt up to which their recordings have been listed. */
   checkedCalls?: [group: string, openedAt: number][];
+  /** For each caller, the latest burst of a call that the user has heard and not answered. Oldest first. */
+  unansweredCalls?: Pick<HeardOrder, "group" | "token" | "talker" | "startedAt">[];
 }
 
 /** An order of which the user has heard some, until it is dismissed and its answers are stored. */
@@ -149,6 +153,7 @@ const BURST_FIELDS = { group: isString, token: isToken, startedAt: isString };
 
 const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   credentials: isString,
+  lostAccess: (value) => value === "revoked" || value === "expired",
   selection: isSelection,
   knownGroups: checkList(isString),
   receiveOnlyGroups: checkList(isString),
@@ -178,6 +183,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   unreportedPlayouts: isReportList,
   heardOrders: checkList(checkObject({ ...BURST_FIELDS, talker: isString, heardAt: isNumber })),
   givenOrders: checkList(checkObject(BURST_FIELDS)),
+  unansweredCalls: checkList(checkObject({ ...BURST_FIELDS, talker: isString })),
   checkedCalls: checkList(checkTuple(isString, isNumber)),
 };
 

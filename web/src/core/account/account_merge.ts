@@ -9,6 +9,7 @@ const BURST_FIELDS = [
   "playingBursts",
   "heardOrders",
   "givenOrders",
+  "unansweredCalls",
 ] as const;
 
 type BurstEntry = NonNullable<Account[(typeof BURST_FIELDS)[number]]>[number];

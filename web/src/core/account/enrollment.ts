@@ -1,7 +1,7 @@
-import { loadKnownServers } from "./account";
+import { waitForMirror } from "../base/storage_mirror";
+import { addAccount, loadKnownServers } from "./account";
 import type { Account } from "./account_format";
 import { createIdentity, parseCertificate, type CertificateResponse } from "./identity";
-import { saveSignIn } from "./sign_in_backup";
 
 const CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}[\p{Pd}\u2212\s]*){4}[0-9A-Z]{4}(?![0-9A-Z])/u;
 const DASHED_CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}\s*[\p{Pd}\u2212]\s*){4}[0-9A-Z]{4}(?![0-9A-Z])/u;
@@ -13,7 +13,7 @@ const FAILOVER_TIMEOUT_MS = 25_000;
 const MALFORMED_TEXT = "That is not an enrollment code. A code has five blocks of four letters and digits.";
 const UNAVAILABLE_TEXT =
   "The servers cannot sign you in right now. Your code still works: try again in a minute.";
-const NO_NETWORK_TEXT = "No server answered. Check your signal and try again: your code still works.";
+const NO_NETWORK_TEXT = "No server answered. Check your signal and try again with the same code.";
 const WRONG_SERVER_TEXT = "This server does not sign in handsets. Ask your dispatcher for a sign-in link.";
 const INVALID_TEXT = "This code is not valid. Check each character, or ask your dispatcher for a new one.";
 
@@ -46,20 +46,23 @@ export function isOwnCode(account: Account | undefined, text: string): boolean {
   return account?.enrollmentCode !== undefined && account.enrollmentCode === extractCode(text);
 }
 
-/** Returns whether error, from enrollAccount, says that the code has been used. */
-export function isSpentCodeError(error: unknown): boolean {
-  return error instanceof Error && error.cause === "code_used";
+/** Says why enrollAccount has failed with error for a sign-in link. */
+export function describeLinkFailure(error: unknown): string {
+  const cause = error instanceof Error ? error.cause : undefined;
+  if (cause === undefined) return "No server could check that sign-in link.";
+  return cause === "code_used" ? "That sign-in link has been used." : "That sign-in link is not valid.";
 }
 
 /** Exchanges a single-use enrollment code for an account, and stores it. Errors are texts for the user. */
 export async function enrollAccount(text: string): Promise<Account> {
   const code = extractCode(text);
-  if (!code) throw new Error(MALFORMED_TEXT);
+  if (!code) throw new Error(MALFORMED_TEXT, { cause: "malformed" });
   const id = crypto.randomUUID();
   const { certificate } = await createIdentity(id, code, (publicKey) => postEnrollment(code, publicKey));
   const { name, role } = parseCertificate(certificate);
   const account = { id, name, role, enrollmentCode: code, servers: loadKnownServers() };
-  await saveSignIn(account);
+  addAccount(account);
+  await waitForMirror();
   return account;
 }
 

@@ -42,6 +42,8 @@ const store = createStore("ringtalk-keys-v1", "keys");
 
 /** The servers' wall clock minus that of this device, by the latest request for a delegation. */
 let serverClockOffset = 0;
+/** By URL, the lifetime of the delegation that each gateway requested last, on the clock of this device. */
+const requestedLifetimes = new Map<string, number>();
 
 export function parseCertificate(certificate: string) {
   const bytes = decodeBase64(certificate);
@@ -78,13 +80,29 @@ export function deleteIdentity(account: Account): Promise<void> {
   return del(account.id, store);
 }
 
-/** Signs a gateway's request, in base64, if it is a delegation that expires soon. */
-export async function signDelegation(account: Account, request: string): Promise<Delegation> {
+/**
+ * Returns whether a delegation that expires at expiresAt is one for the present. The device's date can be wrong, so
+ * the page also believes its own server, which supplies its code, and any two servers that agree.
+ */
+function isExpiryPlausible(expiresAt: number, gatewayUrl: string): boolean {
+  const lifetime = expiresAt - Date.now();
+  requestedLifetimes.set(gatewayUrl, lifetime);
+  const references = [...requestedLifetimes].filter(([url]) => url !== gatewayUrl || url === location.origin);
+  return lifetime <= Math.max(0, ...references.map(([, other]) => other)) + MAX_DELEGATION_MS;
+}
+
+/** Signs a gateway's request, in base64, if it is a delegation that expires soon. hasAlarm permits any expiry. */
+export async function signDelegation(
+  account: Account,
+  request: string,
+  gatewayUrl: string,
+  hasAlarm: boolean,
+): Promise<Delegation> {
   const message = decodeBase64(request);
   const isDelegation = message.length === DELEGATION_SIZE && atob(request).startsWith(DELEGATION_PREFIX);
   if (!isDelegation) throw new Error("the gateway's request is not a delegation");
   const expiresAt = Number(new DataView(message.buffer).getBigInt64(DELEGATION_PREFIX.length));
-  if (expiresAt > Date.now() + MAX_DELEGATION_MS)
+  if (!isExpiryPlausible(expiresAt, gatewayUrl) && !hasAlarm)
     throw new RangeError(`the delegation expires too late, at ${expiresAt}`);
   serverClockOffset = expiresAt - DELEGATION_LIFETIME_MS - Date.now();
   const { key, certificate, authority_keys } = await loadIdentity(account);

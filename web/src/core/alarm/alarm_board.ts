@@ -33,11 +33,11 @@ export class AlarmBoard {
     return sortByArrival(this.alarms.values());
   }
 
-  /** Returns the acknowledged alarms that stay on the console, oldest first, and the resolved ones last. */
+  /** Returns the acknowledged alarms that stay on the console, newest first, and the resolved ones last. */
   listOwnedAlarms(): Alarm[] {
-    return sortByArrival(this.ownedAlarms.values()).sort(
-      (a, b) => Number(b.needsResolution ?? false) - Number(a.needsResolution ?? false),
-    );
+    return sortByArrival(this.ownedAlarms.values())
+      .reverse()
+      .sort((a, b) => Number(b.needsResolution ?? false) - Number(a.needsResolution ?? false));
   }
 
   findAlarm(key: string): Alarm | undefined {
@@ -70,6 +70,10 @@ export class AlarmBoard {
 
   hasAlarmInGroup(group: string): boolean {
     return [...this.alarms.values()].some((alarm) => alarm.group === group);
+  }
+
+  hasOwnedAlarmInGroup(group: string): boolean {
+    return [...this.ownedAlarms.values()].some((alarm) => alarm.group === group && alarm.needsResolution);
   }
 
   isAcknowledging(alarm: Alarm): boolean {

@@ -115,6 +115,11 @@ export class OwnAlarms {
     return this.alarms.filter((alarm) => isOpen(alarm) && !alarm.isWithdrawn);
   }
 
+  /** Returns whether the user has withdrawn the latest alarm in group. */
+  isWithdrawnIn(group: string): boolean {
+    return this.alarms.findLast((alarm) => alarm.group === group)?.isWithdrawn ?? false;
+  }
+
   /** Returns what a new gateway must be told. */
   listMessages(): PageMessage[] {
     const isCurrent = (alarm: Alarm) =>

@@ -1,3 +1,5 @@
+import { setMirroredItem } from "./storage_mirror";
+
 /** Returns the JSON value that storage has under key, or undefined if it is absent or malformed. */
 export function readStoredValue(storage: Storage, key: string): unknown {
   try {
@@ -7,10 +9,14 @@ export function readStoredValue(storage: Storage, key: string): unknown {
   }
 }
 
-/** A full storage must not stop a call or an alarm, so the value is then kept in memory only, and this returns false. */
+/**
+ * A value in localStorage survives a crash of the browser. A full storage must not stop a call or an alarm, so the
+ * value is then kept in memory only, and this returns false.
+ */
 export function writeStoredValue(storage: Storage, key: string, value: unknown): boolean {
   try {
-    storage.setItem(key, JSON.stringify(value));
+    if (storage === localStorage) setMirroredItem(key, JSON.stringify(value));
+    else storage.setItem(key, JSON.stringify(value));
     return true;
   } catch (error) {
     console.warn(`Storing ${key} failed:`, error);

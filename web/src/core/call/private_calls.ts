@@ -3,7 +3,7 @@ import type { Account } from "../account/account_format";
 import { readClock } from "../base/clock";
 import { CallError, type Connection } from "../connection/connection";
 import type { ConnectionPool } from "../connection/connection_pool";
-import { CALL_START_TIMEOUT_MS, isCallGroup, type CallGroups } from "../group/call_groups";
+import { isCallGroup, type CallGroups } from "../group/call_groups";
 import type { PrivateCall } from "../protocol/protocol";
 import type { OpenTokens } from "../recording/open_tokens";
 import type { RecordingPage } from "../recording/recordings";
@@ -13,6 +13,8 @@ const MAX_RECENT_CALLS = 32;
 /** The bursts of a call that the page has forgotten count as missed if that call is repeated within their retention. */
 const MAX_TRACKED_CALLS = 256;
 const RETRY_INTERVAL_MS = 3000;
+/** A user who has chosen to call presses Talk within this time, whether or not the call has started. */
+const FAILURE_TIMEOUT_MS = 5000;
 
 const REFUSAL_TEXTS: Record<string, string> = {
   not_permitted: "You may not call this handset.",
@@ -27,9 +29,8 @@ type StartReply = { group: string; peer: string; isPeerReached: boolean } | { re
 
 /** Starts private calls, and finds the bursts that the page has missed of them. */
 export class PrivateCalls {
-  /** The peer of the call that is being started. */
-  pendingPeer: string | undefined;
-  private startCount = 0;
+  /** The call that is being started, or that has failed to. Meanwhile speech is meant for peer, and so goes nowhere. */
+  attempt: { peer: string; failure?: { text: string; endsAt: number } } | undefined;
   private nextCheckAt = 0;
 
   constructor(
@@ -39,10 +40,9 @@ export class PrivateCalls {
     private readonly pool: Pick<ConnectionPool, "sendCall">,
   ) {}
 
-  /** Moves Talk to the call with peer. Resolves to false if cancelStart or another call has replaced this one. */
+  /** Moves Talk to the call with peer. Resolves to false if endCall or another call has replaced this one. */
   async startCall(peer: string): Promise<boolean> {
-    const startNumber = ++this.startCount;
-    this.pendingPeer = peer;
+    const attempt: PrivateCalls["attempt"] = (this.attempt = { peer });
     try {
       const reply = await this.pool
         .sendCall<StartReply>({ type: "call", method: "POST", path: "/browser/private-call", body: peer })
@@ -51,20 +51,29 @@ export class PrivateCalls {
             return { refusal: "upgrade_pending" };
           throw error;
         });
-      if (startNumber !== this.startCount) return false;
+      if (attempt !== this.attempt) return false;
       if ("refusal" in reply) throw new Error(REFUSAL_TEXTS[reply.refusal] ?? reply.refusal);
-      const endsAt = readClock() + CALL_START_TIMEOUT_MS;
-      this.groups.enterCall({ group: reply.group, peer, endsAt, isUnreached: !reply.isPeerReached });
+      this.attempt = undefined;
+      this.groups.startCall({ group: reply.group, peer, isUnreached: !reply.isPeerReached });
       return true;
-    } finally {
-      if (startNumber === this.startCount) this.pendingPeer = undefined;
+    } catch (error) {
+      attempt.failure = { text: (error as Error).message, endsAt: readClock() + FAILURE_TIMEOUT_MS };
+      throw error;
     }
+  }
+
+  /** Returns whether it has ended a failed attempt. That outlasts each press. */
+  expireFailure(isButtonDown: boolean): boolean {
+    const failure = this.attempt?.failure;
+    if (failure && isButtonDown) failure.endsAt = readClock() + FAILURE_TIMEOUT_MS;
+    if (!failure || readClock() < failure.endsAt) return false;
+    this.attempt = undefined;
+    return true;
   }
 
   /** Returns Talk to the user's group, also from a call that is being started. */
   endCall(): void {
-    this.startCount++;
-    this.pendingPeer = undefined;
+    this.attempt = undefined;
     this.groups.endCall();
   }
 

@@ -33,9 +33,14 @@ import { FragmentSizer, INITIAL_FRAGMENT_SIZE, sliceFragment } from "./fragments
 /** A gateway is unresponsive when a ping is unanswered for this long plus two round trips. */
 const RESPONSE_TIMEOUT_MS = 200;
 const CONGESTED_RESPONSE_TIMEOUT_MS = 500;
+/** It is closed after this long plus two of its least round trips. */
 const CLOSE_TIMEOUT_MS = 3000;
-/** TCP, TLS, the upgrade and the hello take four round trips, which is long on a satellite link. */
+/** Applies to TCP, TLS and the upgrade, which take three round trips, and again to the hello. */
 const CONNECT_TIMEOUT_MS = 5000;
+/** Suffices for any link on which a server completes a TLS handshake. */
+const LONG_CONNECT_TIMEOUT_MS = 20_000;
+/** A pong that has waited for the end of a dead zone says nothing about the link once a faster one has followed. */
+const MAX_ROUND_TRIP_EXCESS_MS = 100;
 /** The gateway computes the frames' deadlines from the link's delay, and is told when that changes by more. */
 const MAX_DELAY_ERROR_MS = 2;
 /** A jump of the wall clock shortens leases and the frames' lifetimes until the next pong. A larger one causes a ping. */
@@ -58,7 +63,7 @@ export interface ConnectionListener {
   /** Undefined while the page plays its audio. The hello and each ping state it. */
   readonly outputState: OutputState | undefined;
   /** Resolves to undefined if the page refuses request. */
-  signDelegation(request: string): Promise<Delegation | undefined>;
+  signDelegation(request: string, gatewayUrl: string): Promise<Delegation | undefined>;
   getHello(): Hello;
   listOpenRanges(): OpenRange[];
   /** Returns the messages that follow the hello, before any press. */
@@ -137,6 +142,7 @@ export class Connection {
     public server: Server,
     private readonly listener: ConnectionListener,
     query: string,
+    readonly hasLongTimeout = true,
   ) {
     this.link = new Link(
       `${server.url.replace(/^http/, "ws")}/browser/socket${query}`,
@@ -150,6 +156,11 @@ export class Connection {
 
   get isUsable(): boolean {
     return this.isAttached && this.isResponsive && !this.isClosed;
+  }
+
+  /** Whether it is still being opened, and only a slow link can explain that. */
+  get isOverdue(): boolean {
+    return !this.roundTripTime && (this.unansweredTime ?? 0) > CONNECT_TIMEOUT_MS;
   }
 
   /** Whether the gateway has asked the page to move to another one. */
@@ -226,7 +237,7 @@ export class Connection {
       this.unansweredTime += elapsedTime;
       const timeout = this.isCongested ? CONGESTED_RESPONSE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
       this.isResponsive = this.unansweredTime <= timeout + 2 * this.roundTripTime;
-      if (this.unansweredTime > (this.roundTripTime ? CLOSE_TIMEOUT_MS : CONNECT_TIMEOUT_MS)) this.close();
+      if (this.unansweredTime > this.getCloseTimeout()) this.close();
     }
     const hasOutputChanged = this.hasSentHello && this.listener.outputState !== this.reportedOutput;
     const isDue = readClock() - this.lastPingAt >= pingInterval || hasOutputChanged;
@@ -248,6 +259,11 @@ export class Connection {
     this.link.close();
     this.pendingCalls.forEach((settle) => settle(CLOSED_REPLY));
     this.pendingCalls.clear();
+  }
+
+  private getCloseTimeout(): number {
+    if (this.roundTripTime) return CLOSE_TIMEOUT_MS + 4 * this.offset.estimateDelay();
+    return this.hasLongTimeout ? LONG_CONNECT_TIMEOUT_MS : CONNECT_TIMEOUT_MS;
   }
 
   private sendRequest(request: Request, id = ++this.lastCallId): Promise<Reply> {
@@ -386,13 +402,14 @@ export class Connection {
 
   /** The gateway's first message is such a request, and the hello answers it. */
   private async answerDelegationRequest(request: string): Promise<void> {
-    const delegation = await this.listener.signDelegation(request);
+    const delegation = await this.listener.signDelegation(request, this.server.url);
     if (!delegation) {
       this.close();
     } else if (this.hasSentHello) {
       this.send({ type: "delegation", delegation });
     } else {
       this.hasSentHello = true;
+      this.unansweredTime = 0;
       this.reportedOutput = this.listener.outputState;
       this.send({
         type: "hello",
@@ -401,9 +418,6 @@ export class Connection {
         delegation,
         output: this.reportedOutput,
         statesOutput: true,
-        readsFragments: true,
-        readsCompressed: true,
-        confirmsIncidents: true,
         ...this.listener.getHello(),
       });
       for (const message of this.listener.listGreetings()) this.send(message);
@@ -413,8 +427,11 @@ export class Connection {
   private applyPong(sentAt: number, gatewayTime: number): void {
     const now = readClock();
     this.offset.addSample(sentAt, gatewayTime, now);
-    if (!hasJumpedSince(sentAt))
-      this.roundTripTime += (now - sentAt - this.roundTripTime) / (this.roundTripTime ? 4 : 1);
+    if (!hasJumpedSince(sentAt)) {
+      const smoothed =
+        this.roundTripTime + (now - sentAt - this.roundTripTime) / (this.roundTripTime ? 4 : 1);
+      this.roundTripTime = Math.min(smoothed, now - sentAt + MAX_ROUND_TRIP_EXCESS_MS);
+    }
     this.unansweredTime = undefined;
     this.isResponsive = true;
     if (Math.abs(this.offset.estimateDelay() - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();

@@ -1,6 +1,10 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import type { Connection, ConnectionListener } from "./connection";
+import { Connection, type ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
+import { sendProbe } from "./server_probe";
+
+vi.mock("./server_probe");
+vi.mock("../link/link");
 
 function createConnection(name: string, delayMs: number): Connection {
   return {
@@ -53,6 +57,40 @@ test.each([
   pool.maintainConnections(undefined);
   standby.joinedGroups.add(group);
   vi.advanceTimersByTime(6000);
+  pool.maintainConnections(undefined);
+  expect(close.mock.calls.length > 0).toBe(isReplaced);
+});
+
+test.each([
+  ["are in one site", "north", false, true],
+  ["are cut off", "south", true, true],
+  ["are connected in two sites", "south", false, false],
+])("a page whose gateways %s replaces its standby", async (_, standbySite, isCutOff, isReplaced) => {
+  vi.useFakeTimers({ toFake: ["Date", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  vi.mocked(sendProbe).mockResolvedValue("answered");
+  const [primary, standby, west] = ["north", "standby", "west"].map((name) => createConnection(name, 35)) as [
+    Connection,
+    Connection,
+    Connection,
+  ];
+  standby.server.site = standbySite;
+  primary.fallback = standby.fallback = { isActive: isCutOff };
+  const close = (standby.close = vi.fn());
+  const pool = new ConnectionPool(
+    primary.server,
+    [primary.server, standby.server, west.server],
+    {} as ConnectionListener,
+  );
+  [pool.connections, pool.primary] = [[primary, standby], primary];
+  for (let count = 0; count < 10 && pool.connections.length === 2; count++) {
+    pool.maintainConnections(undefined);
+    await new Promise((resolve) => setTimeout(resolve));
+    vi.advanceTimersByTime(1000);
+  }
+  const added = pool.connections.filter((connection) => connection instanceof Connection);
+  expect(added.map(({ server }) => server.name)).toEqual(isReplaced ? ["west"] : []);
+  added.forEach((connection) => (connection.isAttached = true));
   pool.maintainConnections(undefined);
   expect(close.mock.calls.length > 0).toBe(isReplaced);
 });

@@ -25,6 +25,9 @@ const MAX_KNOWN_SERVERS = 32;
 /** The wait before a standby is replaced. At once, the handshakes of many pages would delay their audio. */
 const MIN_SPARE_DIAL_DELAY_MS = 500;
 const SPARE_DIAL_SPREAD_MS = 3000;
+/** The mean interval between two searches for a gateway in another site, and the servers that each probes. */
+const SITE_SEARCH_INTERVAL_MS = 4000;
+const MAX_SEARCHED_SERVERS = 3;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
 /** After this many refused attempts, a server is dialed only when a probe is not refused. */
@@ -64,6 +67,10 @@ export class ConnectionPool {
   private lastTickAt = readClock();
   private nextDialAt = 0;
   private nextSpareDialAt = 0;
+  private readonly lastSearchedAt = new Map<string, number>();
+  private nextSiteSearchAt = 0;
+  /** A gateway may ask the page to return to the same site, so a standby is not replaced again at once. */
+  private nextSiteChangeAt = 0;
   private backoff = MIN_BACKOFF_MS;
 
   constructor(
@@ -89,9 +96,16 @@ export class ConnectionPool {
       connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
       if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
       if (connection.server.url === this.origin.url) this.origin = connection.server;
-      if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
-      const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
-      if (!carriesPress(connection) && (isDegraded || this.isReplaced(connection))) connection.close();
+      // Until its first pong, a connection has its own timeout.
+      if (connection.roundTripTime === 0 || this.isHealthy(connection))
+        this.lastHealthyAt.set(connection, now);
+      const unhealthyTime = now - (this.lastHealthyAt.get(connection) ?? now);
+      const isDegraded = unhealthyTime > DEGRADED_TIMEOUT_MS + 4 * connection.offset.estimateDelay();
+      if (
+        !carriesPress(connection) &&
+        (isDegraded || this.isReplaced(connection) || this.isDuplicate(connection))
+      )
+        connection.close();
       const age = now - (this.lastDialedAt.get(connection.server.url) ?? now);
       if (connection.roundTripTime > 0 || age > MAX_REFUSAL_DELAY_MS)
         this.attemptCounts.delete(connection.server.url);
@@ -103,16 +117,59 @@ export class ConnectionPool {
     this.cutOffServers.maintainConnections(unreachableServers, this.connections, elapsedTime);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
     const isAvailable = (connection: Connection) =>
-      !connection.isLeaving && (connection.isResponsive || !connection.isAttached);
+      !connection.isLeaving && !connection.isOverdue && (connection.isResponsive || !connection.isAttached);
     const available = this.connections.filter(isAvailable);
     if (available.length < CONNECTION_COUNT) {
       this.dialServer(now);
     } else if (available.every((connection) => connection.isUsable)) {
       this.backoff = MIN_BACKOFF_MS;
       this.nextSpareDialAt = now + MIN_SPARE_DIAL_DELAY_MS + SPARE_DIAL_SPREAD_MS * Math.random();
-      if (available.length === CONNECTION_COUNT) return;
-      available.findLast((connection) => connection !== this.primary && !carriesPress(connection))?.close();
+      const spares = available.filter(
+        (connection) => connection !== this.primary && !carriesPress(connection),
+      );
+      if (available.length === CONNECTION_COUNT) void this.searchOtherSites(available, now);
+      else this.selectSurplusConnection(spares)?.close();
     }
+  }
+
+  /** Returns the one of spares that adds the least to the primary connection. */
+  private selectSurplusConnection(spares: Connection[]): Connection | undefined {
+    return (
+      spares.find(isCutOff) ??
+      spares.findLast(({ server }) => server.site === this.primary?.server.site) ??
+      spares.at(-1)
+    );
+  }
+
+  /** Adds a third gateway, which then replaces the standby, if gateways are in one site or are all cut off. */
+  private async searchOtherSites(gateways: Connection[], now: number): Promise<void> {
+    const usedSites = new Set(gateways.map(({ server }) => server.site));
+    const areCutOff = gateways.every(isCutOff);
+    const mayReplaceStandby = usedSites.size === 1 && now >= this.nextSiteChangeAt;
+    const computeNextSearch = () => readClock() + SITE_SEARCH_INTERVAL_MS * (0.5 + Math.random());
+    if (!areCutOff && !mayReplaceStandby) this.nextSiteSearchAt = computeNextSearch();
+    if (now < this.nextSiteSearchAt) return;
+    this.nextSiteSearchAt = Infinity;
+    const isUnused = ({ name }: Server) => !this.connections.some(({ server }) => server.name === name);
+    const unused = this.servers.filter((server) => isUnused(server) && this.canDial(server));
+    const remote = unused.filter(({ site }) => !usedSites.has(site));
+    const getSearchTime = ({ url }: Server) => this.lastSearchedAt.get(url) ?? -Infinity;
+    const candidates = (remote.length > 0 || !areCutOff ? remote : unused)
+      .sort(
+        (a, b) => Number(getSearchTime(a) > getSearchTime(b)) - Number(getSearchTime(a) < getSearchTime(b)),
+      )
+      .slice(0, MAX_SEARCHED_SERVERS);
+    const probes = candidates.map(async (server) => {
+      this.lastSearchedAt.set(server.url, now);
+      if ((await sendProbe(server.url)) !== "answered") throw new Error(`${server.url} has not answered`);
+      return server;
+    });
+    const server = await Promise.any(probes).catch(() => undefined);
+    this.nextSiteSearchAt = computeNextSearch();
+    if (!server || !isUnused(server) || gateways.some(({ isClosed }) => isClosed)) return;
+    this.nextSiteChangeAt = readClock() + REDIAL_WINDOW_MS;
+    this.lastDialedAt.set(server.url, readClock());
+    this.openConnection(server, !areCutOff, readClock());
   }
 
   /** Chooses the primary connection for group, and tells each gateway whether to send audio. */
@@ -177,7 +234,10 @@ export class ConnectionPool {
 
   /** Tests the connections, and dials without waiting for the backoff that the previous network caused. */
   handleNetworkChange(): void {
-    for (const connection of this.connections) connection.sendPing();
+    for (const connection of this.connections) {
+      if (connection.isOverdue) connection.close();
+      else connection.sendPing();
+    }
     this.nextDialAt = 0;
     this.backoff = MIN_BACKOFF_MS;
   }
@@ -227,6 +287,14 @@ export class ConnectionPool {
     return connection.isAttached && this.connections.every((other) => hasAllGroups(connection, other));
   }
 
+  /** A server is dialed again while an attempt is overdue, and the first of the two that it answers stays. */
+  private isDuplicate(connection: Connection): boolean {
+    const first = this.connections.find(
+      ({ server, roundTripTime }) => server.url === connection.server.url && roundTripTime > 0,
+    );
+    return first !== undefined && first !== connection;
+  }
+
   private isReplaced(connection: Connection): boolean {
     const canReplace = (other: Connection) =>
       other.isUsable && !other.isLeaving && hasAllGroups(other, connection);
@@ -239,7 +307,7 @@ export class ConnectionPool {
     const isSpare = this.findConnection(false) !== undefined;
     if (isSpare && now < this.nextSpareDialAt) return;
     const isUsed = (server: Server, key: keyof Server) =>
-      this.connections.some((connection) => connection.server[key] === server[key]);
+      this.connections.some((connection) => connection.server[key] === server[key] && !connection.isOverdue);
     // A gateway that asks the page to move lists the best replacements first, also one in its own site.
     const isSiteUsed = ({ site }: Server) =>
       this.connections.some((connection) => connection.server.site === site && !connection.isLeaving);
@@ -279,7 +347,9 @@ export class ConnectionPool {
       ({ isUsable, isDraining }) => isUsable && !isDraining,
     ).length;
     const spareQuery = stayingCount >= CONNECTION_COUNT ? "?spare&moving" : "?spare";
-    const connection = new Connection(server, this.listener, isSpare ? spareQuery : "");
+    // One attempt at a time allows for a slow link. The others are short, because TCP backs off in a dead zone.
+    const hasLongTimeout = !this.connections.some((other) => other.hasLongTimeout && !other.roundTripTime);
+    const connection = new Connection(server, this.listener, isSpare ? spareQuery : "", hasLongTimeout);
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
   }
@@ -290,6 +360,10 @@ function hasAllGroups(connection: Connection, other: Connection): boolean {
   return [...other.joinedGroups].every(
     (group) => connection.joinedGroups.has(group) || FALLBACK_PREFIX.test(group),
   );
+}
+
+function isCutOff({ fallback }: Partial<Connection>): boolean {
+  return fallback?.isActive ?? false;
 }
 
 function rankConnection(connection: Connection | undefined, group: string): number {

@@ -42,7 +42,7 @@ export class CutOffServers {
       get outputState() {
         return page.outputState;
       },
-      signDelegation: (request) => page.signDelegation(request),
+      signDelegation: (request, gatewayUrl) => page.signDelegation(request, gatewayUrl),
       getHello: () => ({
         instance: page.getHello().instance,
         selection: { ignoresIncidents: true, ignoresAssignment: true },

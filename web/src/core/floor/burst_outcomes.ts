@@ -1,7 +1,9 @@
 import { saveAccount } from "../account/account";
 import type { Account, BurstOutcome } from "../account/account_format";
 import { getBurstKey } from "../recording/catch_up";
+import { MAX_KEPT_BURSTS } from "./own_bursts";
 
+/** Only the outcomes of stored bursts are dropped beyond this. */
 const MAX_OUTCOMES = 100;
 /** The states that need no notice, if the whole burst went out live. */
 const ORDINARY_STATES = ["storing", "stored", "recording_off"];
@@ -27,12 +29,15 @@ export class BurstOutcomes {
     const dismissed = this.dismissed.findLast((known) => getBurstKey(known) === getBurstKey(outcome));
     const isNew = dismissed ? JSON.stringify(dismissed) !== JSON.stringify(outcome) : needsNotice(outcome);
     if (index >= 0) this.saveOutcomes(this.unseen.with(index, outcome));
-    else if (isNew) this.saveOutcomes([...this.unseen, outcome].slice(-MAX_OUTCOMES));
+    else if (isNew) {
+      const dropped = this.unseen.filter(({ storage }) => storage === "stored").slice(0, 1 - MAX_OUTCOMES);
+      this.saveOutcomes([...this.unseen.filter((other) => !dropped.includes(other)), outcome]);
+    }
   }
 
-  dismissOutcome(outcome: BurstOutcome): void {
-    this.dismissed = [...this.dismissed, outcome].slice(-MAX_OUTCOMES);
-    this.saveOutcomes(this.unseen.filter((other) => other !== outcome));
+  dismissOutcomes(outcomes: BurstOutcome[]): void {
+    this.dismissed = [...this.dismissed, ...outcomes].slice(-MAX_KEPT_BURSTS);
+    this.saveOutcomes(this.unseen.filter((other) => !outcomes.includes(other)));
   }
 
   private saveOutcomes(outcomes: BurstOutcome[]): void {

@@ -15,8 +15,25 @@ export interface BurstChunk {
   /** Whether capture was paused within the burst. */
   hasGap?: boolean;
   payloads: Uint8Array[];
+  /** Why it will never be stored. It is then kept only for its user to play. */
+  refusal?: string;
   /** Only in MESSAGE_DATABASE, where the outer token is the message's ID. */
-  voiceMessage?: { priority: Priority; sequence: number; token?: string };
+  voiceMessage?: MessageAudience & {
+    priority: Priority;
+    sequence: number;
+    token?: string;
+    /** The group of token, if that is not the outer group. */
+    tokenGroup?: string;
+    requestId?: string;
+  };
+}
+
+/** Equals recordingclient.Audience. */
+export interface MessageAudience {
+  /** The user's own group if the message is for a fallback group, to which nobody listens after the cut. */
+  replacedGroup?: string;
+  /** In RFC 3339. Tells replacedGroup, or else the message's group, from a later incident of the same name. */
+  incidentOpenedAt?: string;
 }
 
 type BurstName = Pick<BurstChunk, "group" | "token">;
@@ -54,11 +71,11 @@ export class BurstStore {
     signal.addEventListener("abort", () => this.releaseLocks.forEach((releaseLock) => releaseLock()));
   }
 
-  /** Chunks may overlap. onSaved is not called after a failure. */
-  saveChunk(chunk: BurstChunk, firstSequence: number, onSaved: () => void): void {
+  /** Chunks may overlap. Resolves when the write has ended. onSaved is not called after a failure. */
+  saveChunk(chunk: BurstChunk, firstSequence: number, onSaved: () => void): Promise<void> {
     const burstKey = this.getBurstKey(chunk);
     if (!this.releaseLocks.has(burstKey)) this.holdLock(burstKey, () => Promise.resolve());
-    this.store("readwrite", (chunks) => {
+    return this.store("readwrite", (chunks) => {
       chunks.put(chunk, [burstKey, firstSequence] satisfies ChunkKey);
       // An automatic commit needs a later task, which a page that unloads does not run.
       chunks.transaction.commit();
@@ -107,7 +124,10 @@ export class BurstStore {
   }
 
   private async listChunkKeys(burstKey: string): Promise<ChunkKey[]> {
-    return (await keys<ChunkKey>(this.store)).filter(([candidate]) => candidate === burstKey);
+    const range = IDBKeyRange.bound([burstKey, 0], [burstKey, Infinity]);
+    return (await this.store("readonly", (chunks) =>
+      promisifyRequest(chunks.getAllKeys(range)),
+    )) as ChunkKey[];
   }
 
   private releaseLock(burstKey: string): void {

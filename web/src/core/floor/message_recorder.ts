@@ -81,7 +81,6 @@ export class MessageRecorder {
       this.messages.finishMessage(message, isTruncated || isCaptureGap(this.lastCapturedAt, endedAt));
       return;
     }
-    message.state = "refused";
     this.messages.dismissMessage(message);
     this.press = this.message = undefined;
   }

@@ -11,7 +11,9 @@ const UPLOAD_DELAY_MS = 3000;
 const CONFIRMATION_TIMEOUT_MS = 10_000;
 /** The mean interval between the repetitions of failed uploads, over all pending bursts. */
 const RETRY_INTERVAL_MS = 10_000;
-const MAX_PENDING_BURSTS = 100;
+/** At either limit, the page refuses further presses. The frames are six hours of speech, or 64 MB. */
+export const MAX_KEPT_BURSTS = 2000;
+const MAX_KEPT_FRAMES = 1_080_000;
 /** Three minutes, which keeps the message within the gateway's limit. A longer burst goes in parts, the last first. */
 const MAX_UPLOADED_FRAMES = 9000;
 /** Each interrupted upload halves the next part down to this, so that short periods of coverage make progress. */
@@ -40,11 +42,26 @@ export class OwnBursts {
   latest: OwnBurst | undefined;
   /** Called at each change of any burst. */
   onOutcome: ((outcome: BurstOutcome) => void) | undefined;
-  private pending: OwnBurst[] = [];
+  /** The bursts that are not stored, oldest first. Only storage or discardBurst removes one. */
+  kept: OwnBurst[] = [];
   private store: BurstStore | undefined;
 
-  get pendingCount(): number {
-    return this.pending.length;
+  get isFull(): boolean {
+    const frameCount = this.kept.reduce((sum, { payloads }) => sum + payloads.length, 0);
+    return this.kept.length >= MAX_KEPT_BURSTS || frameCount >= MAX_KEPT_FRAMES;
+  }
+
+  private get pending(): OwnBurst[] {
+    return this.kept.filter(({ refusal }) => refusal === undefined);
+  }
+
+  findBurst({ group, token }: Pick<BurstChunk, "group" | "token">): OwnBurst | undefined {
+    return this.kept.find((candidate) => candidate.group === group && candidate.token === token);
+  }
+
+  discardBurst(burst: OwnBurst): void {
+    this.kept = this.kept.filter((other) => other !== burst);
+    this.store?.deleteBurst(burst);
   }
 
   /** Makes the bursts survive a reload, and continues with those of earlier page loads. */
@@ -97,10 +114,17 @@ export class OwnBursts {
     connection: PressConnection,
     { type, group, token, frameCount = 0, reason = "unknown" }: HandsetEvent,
   ): void {
-    const burst = this.pending.find((candidate) => candidate.group === group && candidate.token === token);
+    const burst = this.findBurst({ group, token });
     if (!burst) return;
-    if (type === "burst_stored")
-      this.changeBurst(burst, { storage: frameCount >= burst.payloads.length ? "stored" : "incomplete" });
+    const isStored = type === "burst_stored" && frameCount >= burst.payloads.length;
+    if (isStored) {
+      this.changeBurst(burst, { storage: "stored" });
+      // The group's stores work again.
+      for (const { upload } of this.kept.filter((other) => other.group === group))
+        if (upload && upload.retryAt < Infinity) upload.retryAt = 0;
+    }
+    if (isStored || burst.refusal !== undefined) return;
+    if (type === "burst_stored") this.changeBurst(burst, { storage: "incomplete" });
     // The report for a short burst arrives after its end, when the press no longer follows it.
     if (type === "live_lost" && !burst.press?.isOpen) this.changeBurst(burst, { wasDelayed: true });
     if (type !== "burst_not_stored") return;
@@ -137,22 +161,20 @@ export class OwnBursts {
 
   private trackBurst(chunk: BurstChunk, press?: Press): OwnBurst {
     const savedFrameCount = chunk.payloads.length;
-    const burst = { ...chunk, press, savedFrameCount, storage: "storing", lastCapturedAt: readUptime() };
-    const [oldest] = this.pending;
-    if (this.pending.push(burst) > MAX_PENDING_BURSTS && oldest)
-      this.changeBurst(oldest, { storage: "discarded" });
+    const storage = chunk.refusal ?? "storing";
+    const burst = { ...chunk, press, savedFrameCount, storage, lastCapturedAt: readUptime() };
+    this.kept.push(burst);
     this.reportOutcome(burst);
     return burst;
   }
 
   private changeBurst(burst: OwnBurst, change: Partial<BurstOutcome>): void {
-    this.reportOutcome(Object.assign(burst, change));
-    if (PENDING_STATES.includes(burst.storage)) {
-      this.saveBurst(burst);
-    } else {
-      this.pending = this.pending.filter((other) => other !== burst);
-      this.store?.deleteBurst(burst);
-    }
+    const { storage, wasDelayed } = Object.assign(burst, change);
+    burst.refusal = storage === "stored" || PENDING_STATES.includes(storage) ? undefined : storage;
+    // A group that is not recorded has had all of a burst that went out live.
+    if (storage === "stored" || (storage === "recording_off" && !wasDelayed)) this.discardBurst(burst);
+    else if (this.kept.includes(burst)) this.saveBurst(burst);
+    this.reportOutcome(burst);
   }
 
   private reportOutcome({
@@ -168,11 +190,11 @@ export class OwnBursts {
   }
 
   private saveBurst(burst: OwnBurst): void {
-    const { group, token, ticket, startedAt, wasDelayed, hasGap, savedFrameCount } = burst;
+    const { group, token, ticket, startedAt, wasDelayed, hasGap, refusal, savedFrameCount } = burst;
     const isTruncated = burst.isTruncated || (burst.press?.isOpen ?? false);
     const payloads = burst.payloads.slice(savedFrameCount);
-    this.store?.saveChunk(
-      { group, token, ticket, startedAt, wasDelayed, isTruncated, hasGap, payloads },
+    void this.store?.saveChunk(
+      { group, token, ticket, startedAt, wasDelayed, isTruncated, hasGap, refusal, payloads },
       savedFrameCount,
       () => (burst.savedFrameCount = savedFrameCount + payloads.length),
     );

@@ -304,12 +304,18 @@ export class Press {
       firstSequence: nextSequence,
       nextSequence,
     });
+    // A link delivers its backlog after a dead zone, when the page has refused the press.
+    const elapsedTime = this.phase === "requesting" ? readUptime() - this.phaseStartedAt : 0;
+    const { offset } = connection;
+    const deadline =
+      offset.convertToGateway(readClock() + ANSWER_TIMEOUT_MS - elapsedTime) + offset.unmeasuredJump;
     connection.send({
       type: "press",
       group,
       request,
       priority,
       nextSequence,
+      deadline,
       ...(this.declinedToken > 0n && { declinedToken: String(this.declinedToken) }),
       ...(this.requestsOrder && { isOrder: true }),
     });

@@ -1,6 +1,7 @@
 import { beforeEach, expect, test, vi } from "vitest";
 import * as clock from "../base/clock";
 import { Priority, type Frame, type HandsetEvent, type PageMessage } from "../protocol/protocol";
+import { MAX_KEPT_BURSTS } from "./own_bursts";
 import type { Press } from "./press";
 import { Transmitter } from "./transmitter";
 
@@ -17,6 +18,7 @@ class RecordingGateway {
   readonly log: (string | number)[] = [];
   sealedToken: string | undefined;
   declinedToken: string | undefined;
+  deadline: number | undefined;
 
   constructor() {
     this.offset.addSample(0, 0, 0);
@@ -24,7 +26,8 @@ class RecordingGateway {
 
   send(message: PageMessage) {
     if (message.type === "release") this.sealedToken = message.sealedToken;
-    if (message.type === "press") this.declinedToken = message.declinedToken;
+    if (message.type === "press")
+      [this.declinedToken, this.deadline] = [message.declinedToken, message.deadline];
     this.log.push(
       message.type === "press" ? `press ${message.request} from ${message.nextSequence}` : message.type,
     );
@@ -444,4 +447,38 @@ test("a press does not decline a grant that another gateway has delivered", asyn
   press.moveTo(second);
   await second.emitEvent("refused", { reason: "preempted" });
   expect([press.phase, press.reason, second.declinedToken]).toEqual(["ended", "preempted", undefined]);
+});
+
+test("a press tells each gateway when the page will have refused it", () => {
+  now = 1000;
+  press.moveTo(second);
+  for (const { deadline } of [first, second]) expect(deadline).toBeCloseTo(1900, -1);
+});
+
+test("the limit of unstored bursts refuses a press, except an emergency, and drops no burst", () => {
+  const chunk = { group: "north", startedAt: "", wasDelayed: true, isTruncated: false, payloads: [] };
+  for (let token = 1; token <= MAX_KEPT_BURSTS; token++)
+    transmitter.bursts.addBurst({ ...chunk, token: String(token) });
+  transmitter.releaseButton("talk");
+  transmitter.pressButton("talk", "north", Priority.normal);
+  expect([press.reason, tones, transmitter.isTalking]).toEqual(["device_full", ["refused"], false]);
+  transmitter.pressButton("emergency", "north", Priority.emergency);
+  expect(press.isOpen).toBe(true);
+  expect(transmitter.bursts.kept).toHaveLength(MAX_KEPT_BURSTS);
+});
+
+test.each([
+  ["upload_refused", false, 1],
+  ["recording_off", true, 1],
+  ["recording_off", false, 0],
+])("after %s, with a delay: %s, the device keeps %d copies", async (reason, wasDelayed, copyCount) => {
+  await first.grantFloor();
+  captureFrames(20, 40);
+  if (wasDelayed) transmitter.bursts.markDelayed(press);
+  transmitter.releaseButton("talk");
+  await first.emitEvent("burst_not_stored", { reason });
+  expect(transmitter.bursts.kept).toHaveLength(copyCount);
+  now = 60_000;
+  transmitter.bursts.uploadNextBurst(second);
+  expect(second.log).toEqual([]);
 });

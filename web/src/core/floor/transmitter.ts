@@ -24,6 +24,8 @@ export class Transmitter {
   readonly recorder: MessageRecorder;
   /** False while the speech of the current hold does not reach the listeners in time. */
   isLive = true;
+  /** The terms of a press whose controls are down, and which has no group yet. */
+  waitingPress: Pick<Press, "priority" | "requestsOrder"> | undefined;
   private lastRequest = 0;
   /** The buttons and keys that are down. The press lasts until the last one is released. */
   private readonly heldControls = new Set<string>();
@@ -51,8 +53,14 @@ export class Transmitter {
     return this.heldControls.size > 0;
   }
 
+  /** Whether the latest press can still capture speech. */
+  get isPressInUse(): boolean {
+    return this.press?.isOpen === true || this.recorder.isRecording;
+  }
+
   /** Why the latest press failed, while the user should see it. */
   get recentFailure(): string | undefined {
+    if (this.waitingPress) return undefined;
     return this.isButtonDown || readClock() - this.failedAt < FAILURE_DISPLAY_MS
       ? this.press?.reason
       : undefined;
@@ -62,22 +70,50 @@ export class Transmitter {
     return this.heldControls.has(control);
   }
 
-  pressButton(control: string, group: string, priority: Priority, requestsOrder = false): void {
+  /** Without a group, the press waits for resumePress. */
+  pressButton(control: string, group: string | undefined, priority: Priority, requestsOrder = false): void {
     const wasButtonDown = this.isButtonDown;
     this.heldControls.add(control);
+    this.waitingPress = group === undefined ? { priority, requestsOrder } : undefined;
+    if (group === undefined) return;
     // Emergency ends a voice message, because the floor may be available again.
     const isInUse =
       this.press?.isOpen === true || (this.recorder.isRecording && priority < Priority.emergency);
-    if (wasButtonDown && isInUse && this.press && priority <= this.press.priority) return;
+    if (wasButtonDown && isInUse && this.press?.group === group && priority <= this.press.priority) return;
     this.microphone.flushCapture(() => this.startPress(group, priority, requestsOrder));
+  }
+
+  /** Ends the speech of the present press. If its controls are down, they wait for resumePress with priority. */
+  suspendPress(priority: Priority): void {
+    if (!this.isButtonDown || !this.isPressInUse) return;
+    this.waitingPress = { priority, requestsOrder: false };
+    this.finishPress(readClock());
+  }
+
+  resumePress(group: string): void {
+    const terms = this.waitingPress;
+    this.waitingPress = undefined;
+    if (terms)
+      this.microphone.flushCapture(() => this.startPress(group, terms.priority, terms.requestsOrder));
+  }
+
+  /** Tells the user that the waiting press, if any, has sent nothing. */
+  refuseWaitingPress(): void {
+    if (this.waitingPress) this.playTone("refused");
+    this.waitingPress = undefined;
   }
 
   /** Releases control, or each that needs the focus if it is undefined. eventTime is the readUptime() of the input. */
   releaseButton(control?: string, eventTime = readUptime()): void {
     for (const held of this.heldControls)
       if (control === undefined ? held !== HEADSET_CONTROL : held === control) this.heldControls.delete(held);
-    if (this.isButtonDown || !this.press) return;
-    const releasedAt = readClock() - Math.max(0, readUptime() - eventTime);
+    if (this.isButtonDown) return;
+    this.refuseWaitingPress();
+    this.finishPress(readClock() - Math.max(0, readUptime() - eventTime));
+  }
+
+  private finishPress(releasedAt: number): void {
+    if (!this.press) return;
     this.press.releasedAt = Math.min(this.press.releasedAt, releasedAt);
     // A browser delivers input before the frames that have queued during a stall.
     this.microphone.flushCapture(() => {
@@ -134,6 +170,10 @@ export class Transmitter {
     };
     const press: Press = new Press(group, ++this.lastRequest, priority, handleChange, requestsOrder);
     this.press = press;
+    if (priority < Priority.emergency && this.bursts.isFull) {
+      press.end("device_full");
+      return;
+    }
     void this.acquireDevice(press);
     this.onChange(press);
   }

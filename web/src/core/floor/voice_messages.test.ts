@@ -169,3 +169,35 @@ test("only the oldest message of each group is requested, and again once an emer
   messages.sendMessages(pool);
   expect(bodies[0]).toMatchObject({ id: north, precedesEmergency: true });
 });
+
+test("a message for a fallback group goes to the user's own group after the cut, with its opening time", async () => {
+  const { messages } = transmitter.recorder;
+  messages.findAudience = () => ({ replacedGroup: "north", incidentOpenedAt: "2027-01-01T10:00:00Z" });
+  await speakMessage("_fallback-a");
+  const sendCall = vi.fn<(call: Call) => Promise<never>>(() => new Promise(() => undefined));
+  for (const fallbackGroup of ["_fallback-a", undefined]) messages.sendMessages({ sendCall }, fallbackGroup);
+  expect(sendCall.mock.calls).toMatchObject([
+    [{ body: { group: "_fallback-a", incidentOpenedAt: undefined } }],
+    [{ body: { group: "north", incidentOpenedAt: "2027-01-01T10:00:00Z" } }],
+  ]);
+});
+
+test.each([
+  [60_000, "waiting"],
+  [1000, "refused"],
+])(
+  "a message whose ticket is refused after %d ms is %s, and keeps its frames",
+  async (ticketAgeMs, state) => {
+    const { messages } = transmitter.recorder;
+    await speakMessage("north");
+    const pool = { sendCall: <Result>() => Promise.resolve({ token: "5", ticket: "" } as Result) };
+    messages.sendMessages(pool);
+    await new Promise((resolve) => setTimeout(resolve));
+    messages.sendMessages(pool);
+    now += ticketAgeMs;
+    const event = { type: "burst_not_stored", group: "north", token: "5", reason: "upload_refused" } as const;
+    transmitter.handleEvent({} as Parameters<Transmitter["handleEvent"]>[0], event);
+    expect(messages.all).toMatchObject([{ state, payloads: { length: 20 } }]);
+    expect(messages.all[0]?.token === undefined).toBe(state === "waiting");
+  },
+);

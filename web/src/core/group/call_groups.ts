@@ -1,10 +1,8 @@
 import type { Tone } from "../../audio/tones";
 import { readClock } from "../base/clock";
 import type { PrivateCall } from "../protocol/protocol";
+import { TalkGroupState } from "./talk_group";
 
-/** Equal client.CallAnswerTimeout and client.CallStartTimeout. */
-const CALL_ANSWER_TIMEOUT_MS = 10_000;
-export const CALL_START_TIMEOUT_MS = 20_000;
 /** A dispatcher may have to finish another conversation before it answers. */
 const UNANSWERED_TIMEOUT_MS = 30_000;
 export const CALL_PREFIX = "_call-";
@@ -23,16 +21,27 @@ export interface OpenCall {
   isUnreached?: boolean;
 }
 
-/** The private calls of the latest profile, and the one that Talk goes to. Equals the Go client's callState. */
+/** The private calls of the latest profile, and the one that Talk goes to. */
 export class CallGroups {
   /** Oldest first. */
   recent: PrivateCall[] = [];
-  current: OpenCall | undefined;
   /** The heard calls that have not moved Talk. */
   unanswered: OpenCall[] = [];
   private readonly heardTokens = new Map<string, bigint>();
+  private latest: Omit<OpenCall, "endsAt"> | undefined;
 
-  constructor(private readonly playTone: (tone: Tone) => void) {}
+  /** onUnanswered gets each burst that has not moved Talk, and undefined once the user has answered the call. */
+  constructor(
+    private readonly playTone: (tone: Tone) => void,
+    private readonly talk = new TalkGroupState(),
+    private readonly onUnanswered?: (group: string, burst?: { talker: string; token: string }) => void,
+  ) {}
+
+  /** The call that has Talk, or gets it after the present transmission. */
+  get current(): OpenCall | undefined {
+    const { call } = this.talk.claims;
+    return call && this.latest && { ...this.latest, endsAt: call.expiresAt };
+  }
 
   get activeGroups(): string[] {
     return this.recent.filter(({ isActive }) => isActive).map(({ group }) => group);
@@ -42,42 +51,42 @@ export class CallGroups {
     return this.recent.some((call) => call.isActive && call.group === group);
   }
 
-  enterCall(call: OpenCall): void {
-    this.current = call;
-    this.unanswered = this.unanswered.filter(({ group }) => group !== call.group);
+  startCall(call: Omit<OpenCall, "endsAt">): void {
+    this.talk.startCall(readClock(), call.group);
+    this.noteAnswer(call);
   }
 
   /** Call it repeatedly while a burst of a call plays. A second caller does not take Talk, even with mayMoveTalk. */
   noteHeardBurst(group: string, peer: string, token: bigint, mayMoveTalk: boolean): void {
-    const call = { group, peer, endsAt: readClock() + CALL_ANSWER_TIMEOUT_MS };
     const isNewBurst = this.heardTokens.get(group) !== token;
     const index = this.unanswered.findIndex((other) => other.group === group);
+    const { current } = this;
     this.heardTokens.set(group, token);
-    if (this.current?.group === group) {
-      this.enterCall(call);
-      return;
+    if (isNewBurst && index < 0 && current?.group !== group) this.playTone("privateCall");
+    if (current ? current.group === group : isNewBurst && mayMoveTalk) {
+      this.talk.hearCall(readClock(), { group, token: String(token) });
+      this.noteAnswer({ group, peer });
+    } else if (isNewBurst || index >= 0) {
+      const call = { group, peer, endsAt: readClock() + UNANSWERED_TIMEOUT_MS };
+      this.unanswered.splice(index < 0 ? Infinity : index, 1, call);
+      if (isNewBurst) this.onUnanswered?.(group, { talker: peer, token: String(token) });
     }
-    if (isNewBurst && index < 0) this.playTone("privateCall");
-    if (isNewBurst && mayMoveTalk && !this.current) this.enterCall(call);
-    else if (isNewBurst || index >= 0)
-      this.unanswered.splice(index < 0 ? Infinity : index, 1, {
-        ...call,
-        endsAt: readClock() + UNANSWERED_TIMEOUT_MS,
-      });
   }
 
-  /** pressGroup is that of the open press, if any. */
-  checkTimeouts(pressGroup: string | undefined): void {
-    const now = readClock();
-    if (this.current && this.current.group === pressGroup) this.current.endsAt = now + CALL_ANSWER_TIMEOUT_MS;
-    if (this.current && now >= this.current.endsAt) this.endCall();
-    this.unanswered = this.unanswered.filter(({ endsAt }) => now < endsAt);
+  checkTimeouts(): void {
+    this.unanswered = this.unanswered.filter(({ endsAt }) => readClock() < endsAt);
     if (!this.current && this.unanswered.length === 0 && this.activeGroups.length === 0)
       this.heardTokens.clear();
   }
 
   endCall(): void {
     if (this.current) this.playTone("callEnded");
-    this.current = undefined;
+    this.talk.endCall();
+  }
+
+  private noteAnswer(call: Omit<OpenCall, "endsAt">): void {
+    this.latest = call;
+    this.unanswered = this.unanswered.filter(({ group }) => group !== call.group);
+    this.onUnanswered?.(call.group);
   }
 }

@@ -14,9 +14,10 @@ export class Fallback {
     return true;
   }
 
-  /** Equals client.Fallback.redirect. */
-  redirect(selected: string | undefined): string | undefined {
-    const { group, isActive, availableGroups = [] } = this.state;
-    return this.isChosen || (isActive && !availableGroups.includes(selected ?? "")) ? group : selected;
+  /** Returns those of groups that the fallback group replaces. */
+  listUnavailableGroups(groups: string[]): string[] {
+    const { availableGroups = [], unavailableGroups } = this.state;
+    if (unavailableGroups !== undefined) return unavailableGroups ?? [];
+    return groups.filter((group) => !availableGroups.includes(group));
   }
 }

@@ -2,8 +2,9 @@ import type { Tone } from "../../audio/tones";
 import type { Account, TalkGroupChange } from "../account/account_format";
 import { readClock } from "../base/clock";
 import type { Assignment, FallbackState, Priority, Profile, Selection } from "../protocol/protocol";
-import { CallGroups } from "./call_groups";
+import { CallGroups, isCallGroup } from "./call_groups";
 import { Fallback } from "./fallback";
+import { TalkGroupState } from "./talk_group";
 
 /** Equals client.MaxScannedGroups. */
 export const MAX_SCANNED_GROUPS = 200;
@@ -27,10 +28,15 @@ export class Membership {
   isConfirmed = false;
   /** Has the groups in which an emergency is known not to pre-empt. */
   priorityLimits = new Map<string, Priority>();
-  /** Called when the user selects a group. */
+  /** Called when the user has selected a group. */
   onChoice: (() => void) | undefined;
+  readonly talk = new TalkGroupState();
   readonly fallback = new Fallback();
-  readonly calls = new CallGroups((tone) => this.listener.playTone(tone));
+  readonly calls = new CallGroups(
+    (tone) => this.listener.playTone(tone),
+    this.talk,
+    (group, burst) => this.setUnansweredCall(group, burst),
+  );
   private profileVersion = "";
   private profileGroups: string[];
   /**
@@ -44,6 +50,7 @@ export class Membership {
     private readonly listener: MembershipListener,
   ) {
     this.profileGroups = this.groups;
+    this.talk.selectGroup(this.chosenGroup);
   }
 
   get selection(): Selection {
@@ -62,7 +69,11 @@ export class Membership {
 
   /** The selected group, or the fallback group that replaces it. */
   get talkGroup(): string | undefined {
-    return this.fallback.redirect(this.selection.selected);
+    return this.talk.applyFallback(this.chosenGroup) || undefined;
+  }
+
+  private get chosenGroup(): string {
+    return (this.fallback.isChosen ? this.fallback.state.group : this.selection.selected) ?? "";
   }
 
   get formerGroups(): string[] {
@@ -131,19 +142,50 @@ export class Membership {
   }
 
   selectGroup(group: string): void {
-    this.onChoice?.();
+    this.talk.selectGroup(group);
     this.account.talkGroupChange = undefined;
     this.fallback.isChosen = this.isFallback(group);
     this.setSelection(this.fallback.isChosen ? this.selection : { ...this.selection, selected: group }, true);
+    this.onChoice?.();
+  }
+
+  /** Applies the timeouts, the selection and the fallback to Talk, and announces a move unless hasPlayedTone. */
+  updateTalkGroup(hasPlayedTone = false): void {
+    const { talk, fallback, groups } = this;
+    const { group: fallbackGroup = "", isActive } = fallback.state;
+    talk.setSelected(this.chosenGroup);
+    talk.setFallback(isActive ? fallbackGroup : "", fallback.listUnavailableGroups(groups));
+    talk.removeGroups(
+      (group) => !isCallGroup(group) && (!groups.includes(group) || this.isReceiveOnly(group)),
+    );
+    talk.expireClaims(readClock());
+    const [previous, next] = [talk.group, talk.pendingMove];
+    if (next === undefined) return;
+    // A call has its own tone, and a tone would mask the first words of an order.
+    const isAnnounced =
+      hasPlayedTone || isCallGroup(next) || (next === talk.awaitedOrder?.group && !isCallGroup(previous));
+    if (this.isFallback(next)) this.listener.playTone("fallback");
+    else if (!isAnnounced && previous !== "")
+      this.listener.playTone(isCallGroup(previous) ? "callEnded" : "groupChanged");
+    talk.confirmMove(next);
+  }
+
+  /** Keeps burst as the unanswered call of group, or removes that call if burst is undefined. */
+  setUnansweredCall(group: string, burst?: { talker: string; token: string }): void {
+    const { unansweredCalls = [] } = this.account;
+    const others = unansweredCalls.filter((call) => call.group !== group);
+    if (!burst && others.length === unansweredCalls.length) return;
+    this.account.unansweredCalls = burst
+      ? [...others, { ...burst, group, startedAt: new Date().toISOString() }]
+      : others;
+    this.listener.handleSelectionChange(false);
   }
 
   applyFallback(state: FallbackState): void {
-    const previous = { talkGroup: this.talkGroup, group: this.fallback.state.group };
     if (!this.fallback.applyState(state)) return;
-    if (this.talkGroup !== previous.talkGroup)
-      this.listener.playTone(this.isFallback(this.talkGroup ?? "") ? "fallback" : "groupChanged");
-    if (previous.group && previous.group !== state.group)
-      this.account.formerGroups = [...new Set([previous.group, ...this.formerGroups])];
+    this.updateTalkGroup();
+    // The page may be closed when the fallback group ends.
+    if (state.group) this.addFormerGroups([state.group]);
     this.listener.handleSelectionChange(false);
   }
 
@@ -151,11 +193,13 @@ export class Membership {
   selectEmergencyGroup(): void {
     const { selected } = this.selection;
     const { emergencyGroup, broadcastGroups = [] } = this.assigned;
+    this.fallback.isChosen &&= !emergencyGroup;
     if (emergencyGroup) this.moveTalk(emergencyGroup, "emergency");
     else if (selected === undefined || this.isReceiveOnly(selected)) {
       const broadcastGroup = broadcastGroups.find((group) => this.mayTalk(group));
       this.moveTalk(this.findTalkGroup(this.selection, this.groups) ?? broadcastGroup, "receive_only");
     }
+    this.talk.startEmergency(this.chosenGroup);
   }
 
   toggleScan(group: string): void {
@@ -194,16 +238,15 @@ export class Membership {
     this.isConfirmed = true;
     this.priorityLimits = new Map(priorityLimits);
     if (role) this.account.role = role;
-    const formerGroups = new Set([...endedGroups.map(([group]) => group), ...this.formerGroups]);
-    this.account.formerGroups = [...formerGroups].slice(0, MAX_FORMER_GROUPS);
+    this.addFormerGroups(endedGroups.map(([group]) => group));
     // A roster adds a handset to its groups in any order, so its first group may be a receive-only one.
     const hadNoTalkGroup = this.groups.length > 0 && this.groups.every((group) => this.isReceiveOnly(group));
     this.account.receiveOnlyGroups = receiveOnly;
     this.updateGroups(selection);
     const { selected = "" } = this.selection;
     if (!hadNoTalkGroup || !this.isReceiveOnly(selected) || selected === this.assigned.homeGroup) return;
-    if (this.moveTalk(this.findTalkGroup(this.selection, this.groups), "receive_only"))
-      this.listener.playTone("groupChanged");
+    this.moveTalk(this.findTalkGroup(this.selection, this.groups), "receive_only");
+    this.updateTalkGroup();
   }
 
   /** Applies a change that the admin API has confirmed, without waiting for the profile. */
@@ -223,10 +266,16 @@ export class Membership {
     if (expired.length > 0) this.updateGroups(this.selection);
   }
 
-  /** Returns whether it has moved Talk to group. The previous group stays audible. */
-  private moveTalk(group: string | undefined, cause: TalkGroupChange["cause"]): boolean {
+  private addFormerGroups(groups: string[]): void {
+    const { formerGroups = [], knownGroups = [] } = this.account;
+    const earlier = formerGroups.filter((group) => !knownGroups.includes(group));
+    this.account.formerGroups = [...new Set([...groups, ...earlier])].slice(0, MAX_FORMER_GROUPS);
+  }
+
+  /** Selects group. The previous group stays audible. */
+  private moveTalk(group: string | undefined, cause: TalkGroupChange["cause"]): void {
     const { selected: previousGroup, scanned = [] } = this.selection;
-    if (group === undefined || group === previousGroup) return false;
+    if (group === undefined || group === previousGroup) return;
     const needsScan =
       previousGroup !== undefined &&
       !(this.isIncident(previousGroup) || this.isScanned(previousGroup) || this.isAssigned(previousGroup)) &&
@@ -236,7 +285,6 @@ export class Membership {
       { ...this.selection, selected: group, scanned: needsScan ? [...scanned, previousGroup] : scanned },
       true,
     );
-    return true;
   }
 
   private mayTalk(group: string): boolean {
@@ -282,9 +330,12 @@ export class Membership {
       scanned.join() === (selection.scanned ?? []).join() &&
       this.isDispatcher === (selection.mixesAudio ?? false);
     const corrected = { ...selection, selected, scanned, mixesAudio: this.isDispatcher };
-    this.announceChange(corrected, groups);
+    const hasNewIncident = corrected.incidents?.some(({ group }) => !this.isIncident(group)) ?? false;
+    if (hasNewIncident) this.listener.playTone("incident");
+    this.noteChangeCause(corrected, groups);
     this.account.knownGroups = groups;
     this.setSelection(corrected, !isCorrect);
+    this.updateTalkGroup(hasNewIncident);
   }
 
   private setSelection(selection: Selection, isLocal: boolean): void {
@@ -297,13 +348,10 @@ export class Membership {
     this.listener.handleSelectionChange(isLocal);
   }
 
-  /** Tells the user about a new incident, and whenever the talk button is about to reach other people. */
-  private announceChange(next: Selection, groups: string[]): void {
+  /** Keeps a notice whenever the talk button is about to reach other people. */
+  private noteChangeCause(next: Selection, groups: string[]): void {
     const previous = this.selection.selected;
-    const hasMoved = previous !== undefined && previous !== next.selected;
-    const hasNewIncident = next.incidents?.some(({ group }) => !this.isIncident(group)) ?? false;
-    if (hasNewIncident || hasMoved) this.listener.playTone(hasNewIncident ? "incident" : "groupChanged");
-    if (!hasMoved) return;
+    if (previous === undefined || previous === next.selected) return;
     const lossCause = this.isIncident(previous) ? "incident_ended" : "removed";
     const isIncidentNext = next.incidents?.some(({ group }) => group === next.selected) ?? false;
     const changeCause = isIncidentNext ? "incident_opened" : "profile";

@@ -4,10 +4,9 @@ import { readClock } from "../base/clock";
 import type { ConnectionPool } from "../connection/connection_pool";
 import type { Press } from "../floor/press";
 import type { Membership } from "../group/membership";
+import type { HeardBurst } from "../group/talk_group";
 import { getBurstKey } from "../recording/catch_up";
 
-/** Equals client.ReadBackTimeout. */
-const READ_BACK_TIMEOUT_MS = 120_000;
 /** An order counts as playing for this long after notePlaying, which the session calls at each tick. */
 const PLAYING_TIMEOUT_MS = 300;
 const RETRY_INTERVAL_MS = 1000;
@@ -28,27 +27,23 @@ export class HeardOrders {
     private readonly account: Account,
     private readonly membership: Pick<
       Membership,
-      "groups" | "isDispatcher" | "isReceiveOnly" | "isBroadcast"
+      "groups" | "isDispatcher" | "isReceiveOnly" | "isBroadcast" | "talk"
     >,
     private readonly pool: Pick<ConnectionPool, "sendCall">,
-  ) {}
+  ) {
+    const latest = this.orders.findLast(({ group }) => this.mayReadBack(group));
+    if (latest) this.awaitReadBack(latest, readClock() - Math.abs(Date.now() - latest.heardAt), false);
+  }
 
   /** Oldest first. */
   get orders(): HeardOrder[] {
     return this.account.heardOrders ?? [];
   }
 
-  /** Returns the order whose group Talk goes to. A broadcast never moves Talk, and nothing moves that of a console. */
+  /** Returns the order that the user's next speech in its group reads back. */
   findAwaitedReadBack(): HeardOrder | undefined {
-    const { membership } = this;
-    const order = this.orders.findLast(
-      ({ group }) =>
-        membership.groups.includes(group) &&
-        !membership.isReceiveOnly(group) &&
-        !membership.isBroadcast(group),
-    );
-    if (!order || order.readBack || order.skipsReadBack || membership.isDispatcher) return undefined;
-    return Math.abs(Date.now() - order.heardAt) < READ_BACK_TIMEOUT_MS ? order : undefined;
+    const { awaitedOrder } = this.membership.talk;
+    return awaitedOrder && this.findOrder(awaitedOrder);
   }
 
   isPlaying(order: HeardOrder): boolean {
@@ -56,10 +51,11 @@ export class HeardOrders {
   }
 
   /** Call it repeatedly while an order plays, live or as a recording. */
-  notePlaying({ group, token, talker, startedAt }: OrderName): void {
-    const known = this.orders.find((order) => getBurstKey(order) === getBurstKey({ group, token }));
-    if (known) known.heardAt = Date.now();
-    else this.saveOrders([...this.orders, { group, token, talker, startedAt, heardAt: Date.now() }]);
+  notePlaying({ group, token, talker, startedAt }: OrderName, isReplay: boolean): void {
+    const order = this.findOrder({ group, token }) ?? { group, token, talker, startedAt, heardAt: 0 };
+    order.heardAt = Date.now();
+    if (!this.orders.includes(order)) this.saveOrders([...this.orders, order]);
+    this.awaitReadBack(order, readClock(), isReplay);
   }
 
   acknowledge(order: HeardOrder): void {
@@ -67,19 +63,24 @@ export class HeardOrders {
     this.saveOrders(this.orders);
   }
 
-  /** Links the user's first reply to the order. */
-  handlePress({ group, token, frames }: Pick<Press, "group" | "token" | "frames">): void {
-    const order = this.findAwaitedReadBack();
-    if (order?.group !== group || frames.length === 0 || token <= BigInt(order.token)) return;
+  /** Links the user's first reply to burst, the order that TalkGroupState.beginTransmission returned for press. */
+  handlePress({ group, token, frames }: Pick<Press, "group" | "token" | "frames">, burst: HeardBurst): void {
+    const order = this.findOrder(burst);
+    if (order?.group !== group || order.readBack || frames.length === 0 || token <= BigInt(order.token))
+      return;
     order.readBack = { answeredAt: Date.now(), readBackToken: String(token) };
+    this.membership.talk.completeReadBack(order);
     this.saveOrders(this.orders);
   }
 
+  /** Ends the wait for the read-back of every order so far, also for a later page load. */
   skipReadBack(): void {
-    const order = this.findAwaitedReadBack();
-    if (!order) return;
-    order.skipsReadBack = true;
-    this.saveOrders(this.orders);
+    const awaited = this.orders.filter(({ readBack, skipsReadBack }) => !readBack && !skipsReadBack);
+    for (const order of awaited) {
+      order.skipsReadBack = true;
+      this.membership.talk.completeReadBack(order);
+    }
+    if (awaited.length > 0) this.saveOrders(this.orders);
   }
 
   dismiss(order: HeardOrder): void {
@@ -98,6 +99,26 @@ export class HeardOrders {
     );
     const hasFailed = (await Promise.allSettled(calls)).some(({ status }) => status === "rejected");
     this.nextSendAt = hasFailed ? readClock() + RETRY_INTERVAL_MS : 0;
+  }
+
+  private findOrder(burst: Pick<HeardOrder, "group" | "token">): HeardOrder | undefined {
+    return this.orders.find((order) => getBurstKey(order) === getBurstKey(burst));
+  }
+
+  /** A broadcast never moves Talk, and nothing moves that of a console. */
+  private mayReadBack(group: string): boolean {
+    const { membership } = this;
+    const isListenOnly = membership.isReceiveOnly(group) || membership.isBroadcast(group);
+    return membership.groups.includes(group) && !isListenOnly && !membership.isDispatcher;
+  }
+
+  private awaitReadBack(
+    { group, token, readBack, skipsReadBack }: HeardOrder,
+    heardAt: number,
+    isReplay: boolean,
+  ): void {
+    if (!readBack && !skipsReadBack && this.mayReadBack(group))
+      this.membership.talk.hearOrder(heardAt, { group, token, isReplay });
   }
 
   private async sendAnswer({ group, token }: HeardOrder, answer: OrderAnswer): Promise<void> {

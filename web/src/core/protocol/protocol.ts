@@ -13,14 +13,16 @@ export const FALLBACK_PREFIX = /^_fallback[-@]/;
 export const Priority = { normal: 1, high: 2, emergency: 3 } as const;
 export type Priority = (typeof Priority)[keyof typeof Priority];
 
-/** The state of client.Scanner, which the page stores and gives to each gateway. */
 /** Equals client.Fallback. */
 export interface FallbackState {
   group?: string;
   isActive?: boolean;
   availableGroups?: string[];
+  /** A gateway of the previous release omits the field. */
+  unavailableGroups?: string[] | null;
 }
 
+/** The state of client.Scanner, which the page stores and gives to each gateway. */
 export interface Selection {
   selected?: string;
   /** In descending priority. */
@@ -29,7 +31,7 @@ export interface Selection {
   ignoresIncidents?: boolean;
   ignoresAssignment?: boolean;
   assigned?: Assignment;
-  incidents?: { group: string; previous?: string }[];
+  incidents?: { group: string; previous?: string; openedAtMs?: number }[];
 }
 
 /** client.Assignment: the handset's profile and its broadcast groups. Only a gateway changes it. */
@@ -112,7 +114,7 @@ export interface Alarm {
   acknowledgementSeenAt?: string;
   acknowledgedBy?: string;
   acknowledgedAt?: string;
-  /** Only a console gets these. In "acknowledge_alarm", needsResolution keeps the alarm on the consoles. */
+  /** Only a console gets these. A gateway of the previous release needs needsResolution in "acknowledge_alarm". */
   needsResolution?: boolean;
   resolvedBy?: string;
   notes?: { dispatcher: string; id: string; time: string; text: string }[];
@@ -200,7 +202,7 @@ export interface Profile {
   priorityLimits?: [group: string, limit: Priority][] | null;
   /** The latest memberships that have ended, with the time in Unix milliseconds. */
   endedGroups?: [group: string, endedAt: number][];
-  /** Oldest first. A gateway of the previous release omits the field. */
+  /** Oldest first. */
   calls?: PrivateCall[] | null;
   /** Of two profiles, the newer one has the greater text. */
   version: string;
@@ -297,10 +299,6 @@ export type PageMessage =
       delegation: Delegation;
       output?: OutputState;
       statesOutput: true;
-      /** A gateway of the previous release requires these three. */
-      readsFragments: true;
-      readsCompressed: true;
-      confirmsIncidents: true;
     } & Hello)
   | { type: "delegation"; delegation: Delegation }
   /** Causes a "delegation_request". */
@@ -316,6 +314,8 @@ export type PageMessage =
       request: number;
       priority: Priority;
       nextSequence: number;
+      /** On the gateway's clock, which refuses a press that arrives later. */
+      deadline: number;
       isOrder?: boolean;
       /** A grant that was pre-empted before it reached the page. The request returns to the queue. */
       declinedToken?: string;

@@ -159,8 +159,8 @@ export class Reception {
   }
 
   private selectGain(group: string, burst: Burst, isTalking: boolean): number {
-    const { calls, selection } = this.membership;
-    const talkGroup = isTalking && calls.current ? calls.current.group : this.membership.talkGroup;
+    const { talk, selection } = this.membership;
+    const talkGroup = isTalking ? talk.group : this.membership.talkGroup;
     if (group === talkGroup || burst.isEmergency || this.membership.isBroadcast(group)) return 1;
     if ((burst.isOrder || isCallGroup(group)) && !isTalking) return 1;
     // Some tile of a large console is always active, so its replays take precedence over unselected groups.

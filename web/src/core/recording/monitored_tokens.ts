@@ -4,7 +4,7 @@ import { readClock } from "../base/clock";
 import { CallError, type Connection } from "../connection/connection";
 import { isCallGroup } from "../group/call_groups";
 import type { Membership } from "../group/membership";
-import type { Floor, Profile } from "../protocol/protocol";
+import { FALLBACK_PREFIX, type Floor, type Profile } from "../protocol/protocol";
 import type { OpenTokens } from "./open_tokens";
 import type { RecordingPage } from "./recordings";
 
@@ -30,13 +30,16 @@ export class MonitoredTokens {
   /** The latest primary gateway that had each group in its selection. It reports the bursts that it missed itself. */
   private readonly monitoringGateways = new Map<string, Connection>();
   private isListing = false;
+  /** For each fallback group that has ended, the readClock() of the next request for its last token. */
+  private readonly fallbackRetryTimes = new Map<string, number>();
 
   constructor(
     private readonly account: Account,
     private readonly tokens: OpenTokens,
     private readonly membership: Membership,
   ) {
-    const belongsToOtherTab = (group: string) => !account.departedGroups?.includes(group);
+    const belongsToOtherTab = (group: string) =>
+      !account.departedGroups?.includes(group) && !FALLBACK_PREFIX.test(group);
     ignoreLastTokens(account, this.listDepartedGroups().filter(belongsToOtherTab));
     const offset = readClock() - Date.now();
     for (const { group, selectedAt, leftAt, isUnseen } of account.pendingJoins ?? []) {
@@ -60,7 +63,11 @@ export class MonitoredTokens {
   handleSelectionChange(isLocal: boolean): void {
     const { groups } = this.membership;
     this.tokens.retainGroups(
-      (group) => groups.includes(group) || this.membership.isMonitored(group) || isCallGroup(group),
+      (group) =>
+        groups.includes(group) ||
+        this.membership.isMonitored(group) ||
+        isCallGroup(group) ||
+        FALLBACK_PREFIX.test(group),
     );
     this.account.departedGroups = this.listDepartedGroups();
     for (const group of isLocal ? groups : []) {
@@ -95,6 +102,7 @@ export class MonitoredTokens {
     for (const group of this.listGroups()) {
       const floor = primary.floors.get(group);
       if (this.membership.isMonitored(group)) this.monitoringGateways.set(group, primary);
+      else if (FALLBACK_PREFIX.test(group)) void this.endFallbackGroup(primary, group);
       else if (!floor?.isAvailable) continue;
       else if (this.monitoringGateways.get(group) === primary)
         this.endGroup(primary, group, BigInt(floor.token));
@@ -159,6 +167,24 @@ export class MonitoredTokens {
     this.isListing = false;
     if (!primary.isClosed && !this.membership.isMonitored(group))
       this.endGroup(primary, group, recordedToken > floorToken ? recordedToken : floorToken);
+  }
+
+  /** A gateway reports no floor of a fallback group that it has left or never joined, so the recordings end it. */
+  private async endFallbackGroup(primary: Connection, group: string): Promise<void> {
+    if (readClock() < (this.fallbackRetryTimes.get(group) ?? 0)) return;
+    this.fallbackRetryTimes.set(group, Infinity);
+    const page = (await primary
+      .sendCall({ type: "list_recordings", group, token: "0" })
+      .catch((error: unknown) => ({
+        isPartial: !(error instanceof CallError && error.status === 403),
+      }))) as Partial<RecordingPage>;
+    this.fallbackRetryTimes.set(group, readClock() + RETRY_INTERVAL_MS);
+    const afterToken = this.tokens.getLastToken(group);
+    if (primary.isClosed || this.membership.isMonitored(group) || afterToken === undefined) return;
+    const recordedToken = BigInt(page.recordings?.[0]?.token ?? 0);
+    this.endGroup(primary, group, recordedToken);
+    if (page.isPartial)
+      this.tokens.startGroup(group, recordedToken > BigInt(afterToken) ? recordedToken : BigInt(afterToken));
   }
 
   /** Opens the tokens of the bursts that started between the selection of group and its first floor. */

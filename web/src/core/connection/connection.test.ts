@@ -1,0 +1,69 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { readClock } from "../base/clock";
+import type { LinkListener } from "../link/link";
+import { Connection, type ConnectionListener } from "./connection";
+import { ConnectionPool } from "./connection_pool";
+
+const TICK_MS = 100;
+
+let linkListener: LinkListener;
+vi.mock("../link/link", () => ({
+  Link: function (_url: string, _context: unknown, listener: LinkListener) {
+    linkListener = listener;
+    return { advance: vi.fn(), close: vi.fn(), send: vi.fn() };
+  },
+}));
+
+beforeEach(() => void vi.useFakeTimers({ toFake: ["Date", "performance", "setTimeout"] }));
+afterEach(() => void vi.useRealTimers());
+
+function openConnection(): Connection {
+  return new Connection({ name: "north", site: "north", url: "https://north" }, {} as ConnectionListener, "");
+}
+
+async function runTicks(connection: Connection, durationMs: number): Promise<void> {
+  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += TICK_MS) {
+    await vi.advanceTimersByTimeAsync(TICK_MS);
+    if (!connection.isClosed) connection.checkLiveness(TICK_MS, 4000);
+  }
+}
+
+function receivePong(roundTripMs: number): void {
+  const sentAt = readClock();
+  vi.advanceTimersByTime(roundTripMs);
+  linkListener.handleMessage(JSON.stringify({ type: "pong", sentAt, now: readClock() }));
+}
+
+test("a pong that has waited for a dead zone does not count once a fast one has followed", () => {
+  const connection = openConnection();
+  for (const roundTripMs of [20, 2500, 20]) receivePong(roundTripMs);
+  expect(connection.roundTripTime).toBe(120);
+});
+
+test("a connection outlasts a ping on a link whose round trip exceeds the least timeout", async () => {
+  const connection = openConnection();
+  receivePong(3500);
+  connection.sendPing();
+  await runTicks(connection, 4000);
+  expect(connection.isClosed).toBe(false);
+  await runTicks(connection, 7000);
+  expect(connection.isClosed).toBe(true);
+});
+
+test("one attempt outlasts the handshakes of a slow link, while short ones continue", () => {
+  const servers = ["north", "south", "west"].map((name) => ({ name, site: name, url: `https://${name}` }));
+  const pool = new ConnectionPool(
+    { name: "north", site: "north", url: "https://north" },
+    servers,
+    {} as ConnectionListener,
+  );
+  const lifetimes = new Map<Connection, number>();
+  for (let elapsedMs = 0; elapsedMs < 18_000; elapsedMs += TICK_MS) {
+    vi.advanceTimersByTime(TICK_MS);
+    pool.maintainConnections(undefined);
+    for (const connection of pool.connections)
+      lifetimes.set(connection, (lifetimes.get(connection) ?? 0) + TICK_MS);
+  }
+  expect([...lifetimes.values()].filter((lifetimeMs) => lifetimeMs > 6000)).toEqual([18_000]);
+  expect(lifetimes.size).toBeGreaterThan(5);
+});
