@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,4 +44,47 @@ func TestHandsetThatStartsWithoutNameServiceDeliversItsAlarmLater(t *testing.T) 
 	close(lookupErrors)
 	isStored := func() bool { return handset.OwnAlarms()[0].State == client.AlarmStored }
 	require.Eventually(t, isStored, eventTimeout, 10*time.Millisecond)
+}
+
+func TestHandsetTunnelsToAServerWhoseNameItCannotResolve(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	original := *client.LookupHost
+	*client.LookupHost = func(ctx context.Context, host string) ([]netip.Addr, error) {
+		if host == "server.invalid" {
+			return nil, &net.DNSError{IsNotFound: true}
+		}
+		return original(ctx, host)
+	}
+	t.Cleanup(func() { *client.LookupHost = original })
+	credentials, err := cluster.IssueHandset("alice", identity.RoleCrew)
+	require.NoError(t, err)
+	handset, err := client.Connect(client.Config{
+		Credentials: credentials, Servers: []string{"server.invalid:7400"}, AlarmStore: &client.MemoryAlarmStore{},
+		ServerURLs: map[string]string{"server.invalid:7400": cluster.ListURLs()[0]},
+	})
+	require.NoError(t, err)
+	defer handset.Close()
+	_, err = handset.RaiseAlarm("")
+	require.NoError(t, err)
+	isStored := func() bool { return handset.OwnAlarms()[0].State == client.AlarmStored }
+	require.Eventually(t, isStored, eventTimeout, 10*time.Millisecond)
+}
+
+func TestHandsetLearnsTheURLsOfItsServersWhileUDPWorks(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{})
+	require.NoError(t, cluster.PutGroup(t.Context(), testGroup, "alice"))
+	credentials, err := cluster.IssueHandset("alice", identity.RoleCrew)
+	require.NoError(t, err)
+	handset, err := client.Connect(client.Config{
+		Credentials: credentials, Servers: cluster.ListAddressStrings()[:1], AlarmStore: &client.MemoryAlarmStore{},
+		Selection: client.Selection{Selected: testGroup},
+	})
+	require.NoError(t, err)
+	defer handset.Close()
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(handset.ListKnownServerURLs(), func(url string) bool {
+			return slices.Contains(cluster.ListURLs()[1:], url)
+		})
+	}, 2*eventTimeout, 100*time.Millisecond)
 }

@@ -25,3 +25,13 @@ func (h *InlineHandset) RenewOnce(done func(*Credentials, error)) (isSent bool) 
 	})
 	return h.core.RequestRenewal(0)
 }
+
+// ListKnownServerURLs returns the URLs that the handset keeps for its tunnels.
+func (h *Handset) ListKnownServerURLs() (urls []string) {
+	h.runOnLoop(func() {
+		for _, known := range h.inline.fallback.servers {
+			urls = append(urls, known.url)
+		}
+	})
+	return urls
+}

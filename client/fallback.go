@@ -1,14 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/netip"
+	"slices"
+	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/eventloop"
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/network/reachability"
 	"ringtalk/internal/network/tunnel"
 )
@@ -26,16 +30,35 @@ type fallback struct {
 	lifetime  context.Context
 	tunnels   map[*tunnel.Client]struct{}
 	isStopped bool
+	// servers has those that the handset has used, the latest last. urlTimer asks for their URLs.
+	servers  []knownServer
+	urlTimer *clock.Timer
+}
+
+const (
+	// maxKnownServers exceeds the number of servers that a handset remembers.
+	maxKnownServers = 64
+	// urlRequestInterval keeps the requests for URLs out of a surge of connections.
+	urlRequestInterval = 10 * time.Second
+	maxURLRequestCount = 3
+)
+
+// knownServer keeps a server's URL for the time when no server can be asked.
+type knownServer struct {
+	address      netip.AddrPort
+	url          string
+	requestCount int
 }
 
 // newFallback returns the fallback and the environment for the handset, which attach must then get.
 func newFallback(lifetime context.Context, config Config, port *eventloop.Port) (*fallback, machine.Environment) {
 	f := &fallback{port: port, logger: config.Logger, lifetime: lifetime, tunnels: map[*tunnel.Client]struct{}{}}
 	f.locator = newServerLocator(lifetime, config, func(address netip.AddrPort, found location) {
-		f.post(func() { f.selector.AddLocation(address, found.alternatives, found.url) })
+		f.post(func() { f.addLocation(address, found) })
 	})
 	env := port.Environment()
-	f.scheduler = env.Scheduler
+	f.scheduler, f.urlTimer = env.Scheduler, env.Scheduler.NewTimer(f.requestURLs)
+	env.Sender = placeholderFilter{env.Sender}
 	f.selector = reachability.New(env, reachability.Config{
 		Locate: f.locateServer, OpenTunnel: f.openTunnel, OnPathChange: f.handlePathChange,
 	})
@@ -46,9 +69,10 @@ func newFallback(lifetime context.Context, config Config, port *eventloop.Port) 
 func (f *fallback) attach(core *handset.Handset) {
 	f.Handset = core
 	core.OnServerURL(func(address netip.AddrPort, url string) {
-		f.selector.AddLocation(address, nil, url)
+		f.addLocation(address, location{url: url})
 		f.locator.locateURL(address, url)
 	})
+	core.OnServerSession(f.addServer)
 	core.OnWrongPeer(f.selector.HandleWrongPeer)
 	f.port.Attach(f)
 }
@@ -69,6 +93,44 @@ func (f *fallback) handlePathChange() {
 func (f *fallback) locateServer(address netip.AddrPort) {
 	f.RequestServerURL(address)
 	f.locator.locateAddress(address)
+	if known := f.findServer(address); known != nil {
+		url := cmp.Or(known.url, httpapi.GetDefaultURL(address.String()))
+		f.scheduler.AfterFunc(0, func() { f.selector.AddLocation(address, nil, url) })
+	}
+}
+
+func (f *fallback) findServer(address netip.AddrPort) *knownServer {
+	if index := slices.IndexFunc(f.servers, func(known knownServer) bool { return known.address == address }); index >= 0 {
+		return &f.servers[index]
+	}
+	return nil
+}
+
+func (f *fallback) addServer(address netip.AddrPort) {
+	if known := f.findServer(address); known != nil {
+		known.requestCount = 0
+	} else {
+		f.servers = append(f.servers[max(len(f.servers)-maxKnownServers+1, 0):], knownServer{address: address})
+	}
+	f.urlTimer.ResetIfEarlier(f.scheduler.Now().Add(urlRequestInterval))
+}
+
+func (f *fallback) addLocation(address netip.AddrPort, found location) {
+	if found.url != "" {
+		f.addServer(address)
+		f.findServer(address).url = found.url
+	}
+	f.selector.AddLocation(address, found.alternatives, found.url)
+}
+
+func (f *fallback) requestURLs() {
+	for index := range f.servers {
+		if known := &f.servers[index]; known.url == "" && known.requestCount < maxURLRequestCount {
+			known.requestCount++
+			f.RequestServerURL(known.address)
+			f.urlTimer.ResetAfter(urlRequestInterval)
+		}
+	}
 }
 
 func (f *fallback) openTunnel(address netip.AddrPort, url string) reachability.Tunnel {

@@ -34,7 +34,7 @@ func FuzzParseServerList(f *testing.F) {
 	f.Add("127.0.0.1:7400", "localhost:7400")
 	f.Add("[::1]:7400", "localhost")
 	f.Fuzz(func(t *testing.T, first, second string) {
-		if list, err := parseServerList([]string{first, second}); err != nil {
+		if list, err := parseServerList(Config{Servers: []string{first, second}}); err != nil {
 			require.ErrorIs(t, err, ErrInvalidConfig)
 		} else {
 			require.Equal(t, 2, len(list.literals)+len(list.resolvers))

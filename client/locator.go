@@ -5,10 +5,12 @@ import (
 	"context"
 	"maps"
 	"net"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 
+	"ringtalk/internal/base/machine"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/network/reachability"
 	"ringtalk/internal/network/resolver"
@@ -18,6 +20,33 @@ import (
 type location struct {
 	alternatives []netip.AddrPort
 	url          string
+}
+
+// placeholderPrefix is reserved, so that no server has an address in it.
+var placeholderPrefix = netip.MustParsePrefix("240.0.0.0/16")
+
+// getPlaceholder returns the address that stands for the entry of Config.Servers at index while only a tunnel can reach it.
+func getPlaceholder(index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{240, 0, byte(index >> 8), byte(index)}), 1)
+}
+
+// placeholderFilter keeps the datagrams for a placeholder off the network.
+type placeholderFilter struct{ machine.Sender }
+
+// SendDatagram implements machine.Sender.
+func (f placeholderFilter) SendDatagram(address netip.AddrPort, datagram []byte) {
+	if address.Port() != 1 || !placeholderPrefix.Contains(address.Addr()) {
+		f.Sender.SendDatagram(address, datagram)
+	}
+}
+
+// canTunnelWithoutLookup reports whether a tunnel may reach server although its name does not resolve.
+func (c Config) canTunnelWithoutLookup(server string) bool {
+	if c.DisableFallback || c.ServerURLs[server] != "" {
+		return !c.DisableFallback
+	}
+	proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: server}}) // An error gives none.
+	return proxy != nil
 }
 
 // serverLocator finds locations by name lookups. Each runs on its own goroutine and reports by itself,
@@ -35,6 +64,12 @@ func newServerLocator(ctx context.Context, config Config, report func(netip.Addr
 
 // locateAddress reports the entries of Config.Servers that resolve to address, and its NAT64 addresses.
 func (l *serverLocator) locateAddress(address netip.AddrPort) {
+	for index, server := range l.servers {
+		if address == getPlaceholder(index) {
+			go l.report(address, location{url: cmp.Or(l.serverURLs[server], httpapi.GetDefaultURL(server))})
+			return
+		}
+	}
 	for _, server := range l.servers {
 		go func() {
 			host, portName, _ := net.SplitHostPort(server)

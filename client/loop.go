@@ -99,7 +99,7 @@ func (l *Loop) addHandset(
 	if err != nil {
 		return nil, err
 	}
-	servers, err := parseServerList(config.Servers)
+	servers, err := parseServerList(config)
 	if err != nil {
 		return nil, err
 	}

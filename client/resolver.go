@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,12 +29,13 @@ type serverList struct {
 	onResolved func()
 }
 
-func parseServerList(servers []string) (*serverList, error) {
+func parseServerList(config Config) (*serverList, error) {
+	servers := config.Servers
 	if len(servers) == 0 {
 		return nil, fmt.Errorf("%w: the list Servers is empty", ErrInvalidConfig)
 	}
 	list, lookUp := &serverList{}, lookupHost
-	for _, server := range servers {
+	for index, server := range servers {
 		host, portName, _ := net.SplitHostPort(server)
 		port, _ := net.LookupPort("udp", portName)
 		if host == "" || port == 0 {
@@ -51,9 +53,11 @@ func parseServerList(servers []string) (*serverList, error) {
 			// The name may be that of several servers. The locator finds their addresses in the other family.
 			return resolver.JoinPort(resolver.SelectPreferred(addresses), uint16(port)), nil
 		}
-		list.resolvers = append(list.resolvers, &serverResolver{
-			resolve: resolve, onResolved: func() { list.onResolved() },
-		})
+		name := &serverResolver{resolve: resolve, onResolved: func() { list.onResolved() }}
+		if config.canTunnelWithoutLookup(server) {
+			name.placeholder = getPlaceholder(index)
+		}
+		list.resolvers = append(list.resolvers, name)
 	}
 	return list, nil
 }
@@ -70,6 +74,8 @@ type serverResolver struct {
 	resolve func() ([]netip.AddrPort, error)
 	// onResolved may be nil.
 	onResolved func()
+	// placeholder, if it is valid, is the name's address from a failed first lookup until one succeeds.
+	placeholder netip.AddrPort
 
 	mutex        sync.Mutex
 	addresses    []netip.AddrPort
@@ -91,12 +97,15 @@ func (r *serverResolver) refreshAddresses() []netip.AddrPort {
 func (r *serverResolver) runLookup() {
 	addresses, err := r.resolve()
 	r.mutex.Lock()
-	isFirst := err == nil && r.addresses == nil
+	if err != nil && r.addresses == nil && r.placeholder.IsValid() {
+		addresses, err = []netip.AddrPort{r.placeholder}, nil
+	}
+	isFirst := err == nil && (r.addresses == nil || slices.Contains(r.addresses, r.placeholder))
 	if err == nil {
 		r.addresses = addresses
 	}
 	r.isResolving, r.nextLookupAt = false, time.Now().Add(minResolveInterval)
-	if r.addresses == nil {
+	if r.addresses == nil || slices.Contains(r.addresses, r.placeholder) {
 		r.nextLookupAt = time.Now().Add(minUnresolvedInterval)
 	}
 	r.mutex.Unlock()

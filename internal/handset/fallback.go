@@ -204,9 +204,10 @@ func (m *fallbackMonitor) selectOffer() string {
 
 func (m *fallbackMonitor) updateState() {
 	h, now := m.handset, m.handset.env.Scheduler.Now()
-	maps.DeleteFunc(m.answers, func(_ wire.ID, answer fallbackAnswer) bool {
+	maps.DeleteFunc(m.answers, func(server wire.ID, answer fallbackAnswer) bool {
+		// A server without a session cannot take its denial back.
 		age := now.Sub(answer.receivedAt)
-		return age >= offerLifetime || age >= answerLifetime && answer.FallbackGroup == ""
+		return age >= offerLifetime || answer.FallbackGroup == "" && (age >= answerLifetime || h.pool.GetSession(server) == nil)
 	})
 	if m.queryCount <= decisiveQueryCount {
 		return

@@ -31,6 +31,15 @@ func (h *Handset) RequestServerURL(address netip.AddrPort) {
 	}
 }
 
+// OnServerSession adds a receiver of the address of each server with which a handshake has succeeded.
+func (h *Handset) OnServerSession(handle func(address netip.AddrPort)) {
+	h.endpoint.OnEstablished(func(session *transport.Session) {
+		if session.Peer().IsServer() {
+			handle(session.RemoteAddress())
+		}
+	})
+}
+
 // OnWrongPeer adds a receiver of the addresses at which another node than the dialed one has answered.
 func (h *Handset) OnWrongPeer(handle func(address netip.AddrPort)) {
 	h.endpoint.OnRejected(func(session *transport.Session, err error) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset/exchange"
@@ -45,6 +46,8 @@ type Sender struct {
 	alarms       []*ownAlarm
 	lastSequence uint64
 	location     *wire.AlarmLocation
+	// locationTimer runs while further updates of the location must wait.
+	locationTimer *clock.Timer
 }
 
 // NewSender returns a Sender that starts to repeat the saved alarms. An unreadable state is reported
@@ -54,6 +57,7 @@ func NewSender(
 	config SenderConfig,
 ) (*Sender, error) {
 	s := &Sender{env: env, endpoint: endpoint, pool: pool, exchanges: exchanges, config: config}
+	s.locationTimer = env.Scheduler.NewTimer(s.updateLocations)
 	transport.HandleProto(endpoint, wire.KindAlarmStatus, transport.FromServers, s.handleStatus)
 	endpoint.OnEstablished(func(session *transport.Session) {
 		if !session.Peer().IsServer() {
@@ -144,6 +148,7 @@ func (s *Sender) RaiseAlarm(group string) alarm.Info {
 		target, report.Id = s.addAlarm(originPress), alarm.GenerateID(s.env.Random)
 	} else {
 		report.Id, report.Press.Count = target.record.Id, target.record.Press.Count+1
+		report.Location = s.findNewerLocation(target)
 	}
 	target.applyReport(report)
 	s.SaveAlarms()
@@ -234,16 +239,37 @@ func (s *Sender) SetLocation(location *alarm.Location) error {
 		}
 	}
 	s.location = encoded
-	for _, own := range s.alarms {
-		previous := own.record.Location
-		isDue := previous == nil ||
-			encoded.GetMeasuredAtMs()-previous.MeasuredAtMs >= minLocationInterval.Milliseconds()
-		if encoded != nil && isDue && alarm.IsOpen(own.record) && !own.info.IsWithdrawn {
-			own.applyReport(&wire.AlarmRecord{Id: own.record.Id, Press: own.record.Press, Location: encoded})
-			s.SaveAlarms()
-		}
+	if !s.locationTimer.IsArmed() {
+		s.updateLocations()
 	}
 	return nil
+}
+
+// updateLocations gives the open alarms the latest location, and repeats that after minLocationInterval if one has changed.
+func (s *Sender) updateLocations() {
+	for _, own := range s.alarms {
+		if location := s.findNewerLocation(own); location != nil && alarm.IsOpen(own.record) && !own.info.IsWithdrawn {
+			own.applyReport(&wire.AlarmRecord{Id: own.record.Id, Press: own.record.Press, Location: location})
+			s.SaveAlarms()
+			s.locationTimer.ResetAfter(minLocationInterval)
+		}
+	}
+}
+
+// findNewerLocation returns nil unless s.location replaces that of own. Servers order locations by their times, so the
+// result follows one that the clock had dated into the future.
+func (s *Sender) findNewerLocation(own *ownAlarm) *wire.AlarmLocation {
+	previous := own.record.GetLocation()
+	if s.location == nil || previous == nil || s.location.MeasuredAtMs > previous.MeasuredAtMs {
+		return s.location
+	}
+	redated := proto.CloneOf(s.location)
+	redated.MeasuredAtMs = previous.MeasuredAtMs
+	if previous.MeasuredAtMs < s.env.WallClock().UnixMilli() || proto.Equal(redated, previous) {
+		return nil
+	}
+	redated.MeasuredAtMs++
+	return redated
 }
 
 // ListAlarms returns the open and the recently acknowledged alarms, oldest first.

@@ -17,8 +17,10 @@ const (
 	provenSilenceLimit   = 1500 * time.Millisecond
 	// tunnelDelay is how much longer UDP has to answer, so that loss or a busy server causes no TLS handshakes.
 	tunnelDelay = 1250 * time.Millisecond
-	// tunnelTimeout is how long a tunnel may stay unanswered, its TCP and TLS handshakes included.
-	tunnelTimeout = 5 * time.Second
+	// tunnelTimeout is how long a tunnel in use may stay unanswered. A new one then gets a competitor, but has
+	// connectTimeout for the five round trips of a proxy, TCP, TLS, the upgrade and its first answer.
+	tunnelTimeout  = 5 * time.Second
+	connectTimeout = 30 * time.Second
 	// A tunnel in use is probed after tunnelProbeDelay of silence, and a replacement is opened after replacementDelay,
 	// which leaves time to renew a lease. A TCP connection does not survive a change of address.
 	tunnelProbeDelay = 250 * time.Millisecond
@@ -151,8 +153,13 @@ func (s *Selector) reopenLostTunnel(d *destination) {
 // handleSilence searches for another path to d, unless the cause is d itself and not the network.
 func (s *Selector) handleSilence(d *destination) {
 	now, familyAnsweredAt := s.scheduler.Now(), *s.getAnswerTime(d.path)
-	if d.tunnel != nil && now.Sub(max(d.silentSince, d.tunnelOpenedAt)) >= tunnelTimeout {
+	switch tunnelSilence := now.Sub(max(d.silentSince, d.tunnelOpenedAt)); {
+	case d.tunnel == nil || tunnelSilence < tunnelTimeout:
+	case d.isTunneled || tunnelSilence >= connectTimeout:
 		d.closeTunnel()
+	case d.replacement == nil && now >= d.nextTunnelAt, now.Sub(d.replacementOpenedAt) >= tunnelTimeout && d.replacement != nil:
+		d.closeReplacement()
+		d.replacement, d.replacementOpenedAt = s.openTunnel(d, 0)
 	}
 	silence, silenceLimit := now.Sub(d.silentSince), unprovenSilenceLimit
 	if familyAnsweredAt != 0 && now.Sub(familyAnsweredAt) < idleTimeout {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,9 @@ type fixture struct {
 	ignoresRequests bool
 	// receivesUDP means that only the answers are blocked, so the copy in a tunnel is dropped as a replay.
 	receivesUDP bool
-	tunnels     []*testTunnel
+	// connectDelay is the time until a new tunnel answers.
+	connectDelay time.Duration
+	tunnels      []*testTunnel
 	// answerCount counts the answers that the protocol gets.
 	answerCount, locateCount int
 }
@@ -41,6 +44,7 @@ type testTunnel struct {
 	fixture            *fixture
 	address            netip.AddrPort
 	isClosed, isBroken bool
+	connectedAt        clock.Time
 }
 
 func (t *testTunnel) Close() { t.isClosed = true }
@@ -49,7 +53,7 @@ func (t *testTunnel) Send(datagram []byte) {
 	f, isProbe := t.fixture, len(datagram) > len(request)
 	isReplay := f.receivesUDP && !isProbe && !f.UsesTunnel()
 	if !t.isBroken && !isReplay {
-		f.scheduler.AfterFunc(time.Millisecond, func() {
+		f.scheduler.AfterFunc(max(t.connectedAt.Sub(f.scheduler.Now()), time.Millisecond), func() {
 			if f.HandleTunnelDatagram(t.address, t); !isProbe {
 				f.answerCount++
 			}
@@ -73,7 +77,7 @@ func newFixture(reachable ...netip.AddrPort) *fixture {
 			f.scheduler.AfterFunc(time.Millisecond, func() { f.AddLocation(address, []netip.AddrPort{ipv6Address}, "url") })
 		},
 		OpenTunnel: func(address netip.AddrPort, _ string) Tunnel {
-			f.tunnels = append(f.tunnels, &testTunnel{fixture: f, address: address})
+			f.tunnels = append(f.tunnels, &testTunnel{fixture: f, address: address, connectedAt: f.scheduler.Now().Add(f.connectDelay)})
 			return f.tunnels[len(f.tunnels)-1]
 		},
 	})
@@ -147,6 +151,16 @@ func TestTunnelIsUsedOnlyWhileUDPIsBlocked(t *testing.T) {
 
 	clear(f.reachable)
 	require.Positive(t, f.sendRequests(3500*time.Millisecond, firstServer))
+}
+
+func TestSlowTunnelIsNotAbandonedBeforeItConnects(t *testing.T) {
+	for _, connectDelay := range []time.Duration{6 * time.Second, 12 * time.Second, 25 * time.Second} {
+		f := newFixture()
+		f.connectDelay = connectDelay
+		f.sendRequests(connectDelay+3*time.Second, firstServer)
+		require.True(t, f.UsesTunnel(), connectDelay)
+		require.Len(t, slices.DeleteFunc(f.tunnels, func(opened *testTunnel) bool { return opened.isClosed }), 1)
+	}
 }
 
 func TestSilentTunnelIsReplaced(t *testing.T) {

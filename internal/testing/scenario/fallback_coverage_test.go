@@ -34,3 +34,8 @@ func TestFallbackCoversOnlyTheGroupsThatWereAskedAbout(t *testing.T) {
 	}
 	require.True(t, availableCount > 0 && availableCount < len(f.members))
 }
+
+// In this scenario a server denies the cut just before it notices it, and the handset then closes that session.
+func TestDenialOfACutEndsWithItsSession(t *testing.T) {
+	require.NoError(t, sim.RunSeed(7_000_011_377, sim.SeedOptions{StubsCryptography: true}).Err)
+}

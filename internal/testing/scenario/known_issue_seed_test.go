@@ -49,7 +49,6 @@ var failingSeeds = []struct {
 	seed      uint64
 	violation string
 }{
-	{"fallback-6", 7_000_011_377, "no_fallback"},
 	{"seeds-19", 11_330_490, `with reason "lease_expired"`},
 	{"seeds-20", 12_022_278, "idle_floor"},
 	{"seeds-21", 12_027_862, "planned_gap"},
