@@ -23,7 +23,8 @@ type OrderStatus struct {
 	ReadBackCount     int `json:"readBackCount"`
 	// IsPartial means that some servers did not answer, so each count is a lower bound.
 	IsPartial bool `json:"isPartial,omitempty"`
-	// Members has up to 24: first those that have not heard the order, then those that have not acknowledged it.
+	// Members has up to 24 that have not heard the order or have not acknowledged it, in that order, and each one that has
+	// acknowledged or read back.
 	Members []OrderMember `json:"members"`
 }
 

@@ -70,7 +70,7 @@ func (l *Loop) loadStates(config Config) stateSavers {
 	return stateSavers{
 		loadState(ctx, config.AlarmStore, "alarms"),
 		&stateSaver{slots: loadSlots(ctx, selectStore(config.BurstStore, config.AlarmStore, ".bursts"), true), content: "bursts"},
-		loadState(ctx, selectStore(config.ReceiptStore, config.AlarmStore, ".receipts"), "receipts"),
+		&stateSaver{slots: loadSlots(ctx, selectStore(config.ReceiptStore, config.AlarmStore, ".receipts"), true), content: "receipts"},
 	}
 }
 

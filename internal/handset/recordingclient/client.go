@@ -111,10 +111,14 @@ type Client struct {
 	startedAt clock.Time
 	// isOutputPending may be nil. See SetOutputQueue.
 	isOutputPending func(queuedBy clock.Time) bool
+	// isSavePending may be nil. See SetReceiptSaveQueue.
+	isSavePending func() bool
 
 	groups   map[wire.ID]*groupState
 	requests map[uint64]*request
 	lastID   uint64
+	// queryCount counts the open requests of startQuery.
+	queryCount int
 	// groupsByRound has the group of each receiptRound, whose ids lastID counts too.
 	groupsByRound map[uint64]*groupState
 	// serverInstances has the latest run of each server with which a handshake has ended.

@@ -155,7 +155,7 @@ func (g *groupState) recordPlayableToken(token uint64) {
 	j := g.join
 	if j.firstToken, j.contactAt = min(cmp.Or(j.firstToken, token), token), g.client.getTime(); token > j.lastToken {
 		j.lastToken = token
-		g.client.saveReceipts()
+		g.saveBeforePlayout(token, g.joinCount)
 	}
 	// The servers' latest state of the handset must not exclude the audio.
 	if isUnreported && isFirst {

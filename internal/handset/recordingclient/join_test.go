@@ -104,6 +104,7 @@ func TestGatewayReportsItsUserAsClosedOnlyIfTheUserSaidSo(t *testing.T) {
 		if !hasUserLeft {
 			end := f.group.receipts[1]
 			assert.Equal(t, maxGatewayOverlap, f.getTime().Sub(end.createdAt), "the next gateway's join must follow it")
+			assert.InDelta(t, maxGatewayOverlap.Milliseconds(), end.Join.ContactDelayMs, 1, "the last contact is stated")
 		}
 	}
 }
@@ -140,4 +141,38 @@ func TestBurstPlaysUntilItsLastFrameExpires(t *testing.T) {
 		Frames: []wire.Frame{{Expiry: f.getTime().Add(wire.FrameDuration)}, {Expiry: lastExpiry}},
 	})
 	assert.GreaterOrEqual(t, f.group.findTokenRange(1).getPlayoutEnd(), lastExpiry)
+}
+
+func TestQueriesAreLimitedOnlyByOtherQueries(t *testing.T) {
+	f := newFixture(t, Config{})
+	for token := range uint64(maxRequestCount) {
+		f.group.addTokenRange(token, token+1)
+	}
+	var errs []error
+	for range maxRequestCount + 1 {
+		f.FetchOrderStatus("north", 1, func(_ *wire.OrderStatusReply, err error) { errs = append(errs, err) })
+	}
+	assert.Equal(t, []error{ErrTooManyRequests}, errs)
+}
+
+func TestAnswerThatOvertakesTheLastBatchIsNoMissedBurst(t *testing.T) {
+	f := newFixture(t, Config{})
+	deliverFrames := func(firstSequence uint32, flags wire.BatchFlags) {
+		frames := slices.Repeat([]wire.Frame{{Expiry: f.getTime().Add(playoutTimeout - wire.FrameDuration)}}, 10)
+		f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{
+			Group: f.group.id, Token: 1, FirstSequence: firstSequence, Flags: flags, Frames: frames,
+		})
+		for range frames {
+			f.ObservePlayout(f.group.id, 1)
+		}
+	}
+	deliverFrames(0, 0)
+	f.advanceTime(playoutTimeout + wire.FrameDuration)
+	complete := &wire.BurstInfo{Token: 1, FrameCount: 20, PresentFrameCount: 20, IsFinal: true, HasEnded: true, ExpiresAtMs: 1}
+	f.group.findTokenRange(1).handleReply(&wire.ListReply{Bursts: []*wire.BurstInfo{complete}})
+	f.advanceTime(wire.FrameDuration)
+	deliverFrames(10, wire.BatchEndsBurst)
+	f.advanceTime(2 * correctionTimeout)
+	assert.Empty(t, f.missed)
+	assert.Equal(t, []wire.ReceiptType{wire.ReceiptType_RECEIPT_TYPE_LIVE}, f.listBurstReceipts())
 }

@@ -72,29 +72,38 @@ func startQuery[T any, P interface {
 	reply[T]
 	GetRefusal() wire.RecordingRefusal
 }](group *groupState, kind wire.Kind, build func(id uint64) proto.Message, done func(P, error)) (cancel func()) {
-	if len(group.client.requests) >= maxRequestCount {
+	c := group.client
+	if c.queryCount >= maxRequestCount {
 		done(nil, ErrTooManyRequests)
 		return func() {}
 	}
 	var query *request
+	isOpen := true
+	c.queryCount++
+	cancel = func() {
+		if query.close(); isOpen {
+			isOpen, c.queryCount = false, c.queryCount-1
+		}
+	}
 	transmit := func() {
 		if session := query.beginAttempt(replyPolicy); session != nil {
 			session.SendProto(kind, build(query.id))
 		}
 	}
 	query = newRequest(group, transmit, func(reply P) {
-		query.close()
 		switch reply.GetRefusal() {
 		case wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
+			cancel()
 			done(reply, nil)
 		case wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 			query.retryElsewhere()
 		default:
+			cancel()
 			done(nil, convertRefusal(reply.GetRefusal()))
 		}
 	})
 	query.startRound(0)
-	return query.close
+	return cancel
 }
 
 // startRound sends a new request after delay.

@@ -19,12 +19,35 @@ const (
 	savedReceiptsVersion = 1
 	// receiptSaveDelay lets several receipts share a write.
 	receiptSaveDelay = time.Second
+	// A write of the receipts that takes longer than maxSaveDuration may have failed.
+	maxSaveDuration = 200 * time.Millisecond
 )
 
 func (c *Client) scheduleReceiptSave() {
 	if c.config.SaveReceipts != nil {
 		c.receiptSaveTimer.ResetIfEarlier(c.getTime().Add(receiptSaveDelay))
 	}
+}
+
+// SetReceiptSaveQueue takes a function that reports whether an argument of Config.SaveReceipts is not written yet.
+func (c *Client) SetReceiptSaveQueue(isPending func() bool) { c.isSavePending = isPending }
+
+// saveBeforePlayout runs before frames of token are played that the saved receipts deny. Unless the store takes that
+// correction promptly, the servers get it, and then do not believe the next run. joinNumber is one that no saved count
+// covers.
+func (g *groupState) saveBeforePlayout(token uint64, joinNumber uint32) {
+	c := g.client
+	if c.saveReceipts(); c.isSavePending == nil || c.config.SaveReceipts == nil {
+		return
+	}
+	c.env.Scheduler.AfterFunc(maxSaveDuration, func() {
+		if c.config.SaveReceipts != nil && c.isSavePending() && g.findSentCount(token) < 0 {
+			join := g.identifyLatestJoin()
+			join.Number = joinNumber
+			g.queueSavedReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOINED, Token: token, Join: join}, c.getTime())
+			g.receiptRequest.Start(0)
+		}
+	})
 }
 
 func (c *Client) saveReceipts() {
@@ -101,7 +124,7 @@ func (r *tokenRange) saveCount() {
 func (r *tokenRange) invalidateSavedCount() {
 	if r.isCountSaved {
 		r.isCountSaved = false
-		r.group.client.saveReceipts()
+		r.group.saveBeforePlayout(r.lastToken, r.group.joinCount+1)
 	}
 }
 

@@ -10,13 +10,14 @@ const maxHoldDuration = time.Hour + time.Minute
 func (r *tokenRange) reportUnlisted(isRefused bool) (isWaiting bool) {
 	g, c := r.group, r.group.client
 	hasHoldEnded := r.lastToken <= g.endedToken || c.env.Scheduler.Since(r.lastArrival) > maxHoldDuration
+	mayHavePlayed := r.getPlayedCount() > 0 || r.joinNumber != 0 // The tokens of that join include the burst.
 	switch {
-	case !r.hasEnd && (r.getPlayedCount() == 0 || r.lastArrival == 0):
+	case !r.hasEnd && (!mayHavePlayed || r.lastArrival == 0):
 		return false
 	case r.isPlaying():
 		r.queryAfter(r.getPlayoutEnd().Sub(c.getTime()))
 	case r.hasEnd:
-		if r.getPlayedCount() > 0 {
+		if mayHavePlayed {
 			r.addMissedReceipt(r.frameCount, r.precedesRun)
 		}
 		return false

@@ -115,3 +115,25 @@ func TestHandsetWasUnenrolledOnlyBeforeItsFirstCertificate(t *testing.T) {
 		assert.Equal(t, test.expected, wasUnenrolled(test.record, burstStartMillis), name)
 	}
 }
+
+func TestHandsetWasRevokedOnlyUntilItsNextEnrollment(t *testing.T) {
+	former := []*wire.Revocation{{RevokedAtMs: 50_000, ReplacedAtMs: 200_000}}
+	for name, test := range map[string]struct {
+		record   *wire.HandsetRecord
+		expected bool
+	}{
+		"it is revoked":           {&wire.HandsetRecord{IsRevoked: true, RevokedAtMs: 50_000}, true},
+		"it was revoked later":    {&wire.HandsetRecord{IsRevoked: true, RevokedAtMs: 150_000}, false},
+		"it enrolled again later": {&wire.HandsetRecord{RevokedAtMs: 50_000, EnrolledAtS: 200, FormerAccess: former}, true},
+		"it replaced its device":  {&wire.HandsetRecord{RevokedAtMs: 50_000, EnrolledAtS: 50, FormerAccess: former}, false},
+		"it lost only its role":   {&wire.HandsetRecord{RevokedAtMs: 50_000, EnrolledAtS: 10}, false},
+	} {
+		assert.Equal(t, test.expected, wasRevoked(test.record, burstStartMillis, burstStartMillis+1000), name)
+	}
+}
+
+func TestFailedReadOfARecordIsMarked(t *testing.T) {
+	e := evidence{info: &wire.BurstInfo{Token: 7, ExpiresAtMs: 1}, unreadRecords: map[string]bool{"bo": true}}
+	assert.True(t, e.judge("bo").MayLackReports)
+	assert.False(t, e.judge("cy").MayLackReports)
+}

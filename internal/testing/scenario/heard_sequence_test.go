@@ -181,6 +181,7 @@ func (m *listenerModel) checkBurst(burst *modelBurst) {
 
 func TestHeardAgreesWithAModelOfTheListener(t *testing.T) {
 	seeds := map[uint64]bool{131: true, 369: true} // These join and leave several times after a new membership.
+	seeds[17], seeds[906] = true, true             // These join as a burst from before the membership ends.
 	for seed := range uint64(*heardSeedCount) {
 		seeds[seed] = true
 	}

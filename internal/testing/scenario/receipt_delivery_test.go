@@ -96,6 +96,36 @@ func TestHeardIsNotOfflineForAListenerWhoseJoinTheStoresRefused(t *testing.T) {
 	f.requireOutcome(listener, press, receipt.OutcomeUnknown)
 }
 
+func TestHeardIsNotOfflineForAListenerWhoseOwnStoreTookNoWrite(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	f.requireOutcome(listener, f.storeBurst(f.members[0]), receipt.OutcomeLive)
+	staleReceipts := listener.SavedReceipts
+	listener.Core.Recordings().SetReceiptSaveQueue(func() bool { return true })
+	press := f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	crash := f.InjectHandsetFault(workload.ActionKill, listener)
+	press.ReleaseButton()
+	f.RunFor(10 * time.Second)
+	listener.SavedReceipts = staleReceipts
+	crash.End()
+	f.requireOutcome(listener, press, receipt.OutcomeUnknown)
+}
+
+func TestCrashAfterABurstWithAnUnseenEndKeepsItsCount(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener, press := f.members[1], f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	f.RunFor(time.Second)
+	press.ReleaseButton()
+	f.RunFor(5 * time.Second)
+	f.InjectHandsetFault(workload.ActionKill, listener).EndAfter(5 * time.Second)
+	deadZone.End()
+	f.requireOutcome(listener, press, receipt.OutcomeFramesLost)
+	assert.EqualValues(t, listener.PlayedFrames, f.fetchDelivery(press.Token, listener.Name()).PlayedFrameCount)
+}
+
 func TestAnswerFromALastReportMayChangeUntilTheNextOne(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	listener := f.members[1]

@@ -37,7 +37,14 @@ func TestSpeechBeforeAServerRestartSurvivesACrashOfItsHandset(t *testing.T) {
 				restart.End()
 				f.RunFor(5 * time.Second)
 			}
-			f.requireWholeBurstAfterCrash(f.members[0], press)
+			if f.members[0].SavedBursts != nil {
+				f.requireWholeBurstAfterCrash(f.members[0], press)
+				return
+			}
+			// The handset has seen no gap, so the servers must have every frame.
+			f.InjectHandsetFault(workload.ActionKill, f.members[0])
+			f.RunFor(time.Minute)
+			f.requireBurstWithoutGap(press)
 		})
 	}
 }
@@ -50,6 +57,11 @@ func (f *recordingFixture) requireWholeBurstAfterCrash(talker *sim.Handset, pres
 		return len(f.listEvents(talker, handset.EventBurstStored, press.Token))+
 			len(f.listEvents(talker, handset.EventBurstNotStored, press.Token)) > 0
 	})
+	f.requireBurstWithoutGap(press)
+}
+
+func (f *recordingFixture) requireBurstWithoutGap(press *sim.Press) {
+	t := f.t
 	fetched, err := f.fetch(f.Servers[0], press.Token)
 	require.NoError(t, err)
 	require.Greater(t, len(fetched.Frames), 150)
