@@ -1,6 +1,8 @@
 package audio
 
 import (
+	"time"
+
 	"github.com/pion/opus"
 
 	"ringtalk/internal/base/wire"
@@ -89,4 +91,22 @@ func IsNativeFrame(packet []byte) bool {
 		return true
 	}
 	return false
+}
+
+// GetPacketDuration returns the duration that the header of an Opus packet declares (RFC 6716, section 3.1).
+func GetPacketDuration(packet []byte) time.Duration {
+	if len(packet) == 0 {
+		return 0
+	}
+	configuration, frameCount := packet[0]>>3, min(packet[0]&3+1, 2)
+	if packet[0]&3 == 3 && len(packet) > 1 {
+		frameCount = packet[1] & 0x3f
+	}
+	frameDuration := 2500 * time.Microsecond << (configuration % 4)
+	if configuration < 12 {
+		frameDuration = [...]time.Duration{10, 20, 40, 60}[configuration%4] * time.Millisecond
+	} else if configuration < 16 {
+		frameDuration = 10 * time.Millisecond << (configuration % 2)
+	}
+	return time.Duration(frameCount) * frameDuration
 }

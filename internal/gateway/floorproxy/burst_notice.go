@@ -16,6 +16,7 @@ const (
 
 // ownBurst is a burst of the endpoint that is not confirmed as stored.
 type ownBurst struct {
+	group string
 	token uint64
 	// unsentCount is the number of its frames that only the recording has.
 	unsentCount int
@@ -56,14 +57,21 @@ func (p *Proxy) queueNotice(tone Tone) {
 }
 
 func (p *Proxy) trackBurst(ended ownBurst) {
-	ended.deadline, ended.awaitsStoredTone = p.now+ConfirmationTimeout, ended.isReported
+	ended.group, ended.deadline, ended.awaitsStoredTone = p.Group, p.now+ConfirmationTimeout, ended.isReported
 	p.bursts.unconfirmed = append(p.bursts.unconfirmed, ended)
+}
+
+// findOwnBurst returns the index of the burst of event in p.bursts.unconfirmed, or -1. The proxy may have left its group.
+func (p *Proxy) findOwnBurst(event client.Event) int {
+	return slices.IndexFunc(p.bursts.unconfirmed, func(burst ownBurst) bool {
+		return burst.group == event.Group && burst.token == event.Token
+	})
 }
 
 // handleLiveChange takes an EventLiveLost, which follows at least one frame that has expired, or an EventLiveRestored.
 func (p *Proxy) handleLiveChange(event client.Event) {
 	isLost := event.Type == client.EventLiveLost
-	index := slices.IndexFunc(p.bursts.unconfirmed, func(burst ownBurst) bool { return burst.token == event.Token })
+	index := p.findOwnBurst(event)
 	if index >= 0 && isLost {
 		p.bursts.unconfirmed[index].unsentCount++
 	} else if index < 0 && p.press.state >= stateHolding {
@@ -86,7 +94,7 @@ func (p *Proxy) awaitsRecordingOutcome() bool {
 // handleStorageOutcome takes an EventBurstStored or EventBurstNotStored.
 func (p *Proxy) handleStorageOutcome(event client.Event) {
 	a := &p.bursts
-	index := slices.IndexFunc(a.unconfirmed, func(burst ownBurst) bool { return burst.token == event.Token })
+	index := p.findOwnBurst(event)
 	if index < 0 {
 		return
 	}

@@ -25,6 +25,10 @@ type pacer struct {
 	// suppressedCount is the argument of Proxy.HandlePause.
 	suppressedCount         int
 	hasAudio, isSuppressing bool
+	// filledCount is the silence of the latest pause that the endpoint has not declared, until resumedTicks after it.
+	filledCount, resumedTicks int
+	// stallCount is the silence of pauses whose audio arrived afterwards. From then on only a declared pause is filled.
+	stallCount int
 }
 
 // countDueFrames returns how many frames of silence, and then how many of queuedCount frames, leave in this tick.
@@ -42,9 +46,11 @@ func (p *pacer) countDueFrames(queuedCount int) (silenceCount, frameCount int) {
 	p.tickCount++
 	p.hasExtraFrame[p.tickCount%rateWindowTicks] = frameCount == 2
 	if frameCount > 0 {
-		silenceCount, p.hasAudio, p.isSuppressing = min(p.suppressedCount, p.pauseTicks), true, false
-	} else if p.pauseTicks++; p.hasAudio && (p.isSuppressing || p.pauseTicks > maxJitterTicks) {
+		p.classifyPause(queuedCount)
+		silenceCount, p.hasAudio, p.isSuppressing = min(p.suppressedCount, p.pauseTicks, maxJitterTicks), true, false
+	} else if p.pauseTicks++; p.hasAudio && p.stallCount == 0 && (p.isSuppressing || p.pauseTicks > maxJitterTicks) {
 		silenceCount, p.isSuppressing = p.pauseTicks, true
+		p.filledCount, p.resumedTicks = p.filledCount+silenceCount, 0
 	} else {
 		return 0, 0
 	}
@@ -52,9 +58,21 @@ func (p *pacer) countDueFrames(queuedCount int) (silenceCount, frameCount int) {
 	return silenceCount, frameCount
 }
 
+// classifyPause runs in each tick with audio. A backlog just after a pause shows that the link had stalled.
+func (p *pacer) classifyPause(queuedCount int) {
+	if p.resumedTicks++; p.suppressedCount > 0 || p.resumedTicks > rateWindowTicks {
+		p.filledCount = 0
+	} else if queuedCount > maxJitterFrames {
+		p.stallCount, p.filledCount = p.stallCount+p.filledCount, 0
+	}
+}
+
 func (p *Proxy) sendDueFrames() {
 	held := p.press.burst
 	silenceCount, frameCount := p.press.pacer.countDueFrames(len(held.Frames))
+	if p.press.pacer.stallCount > 0 {
+		p.limitHoldFrames()
+	}
 	if silenceCount > 0 && p.input.burst == held {
 		held.Frames = append(slices.Repeat([][]byte{SilenceFrame}, silenceCount), held.Frames...)
 		frameCount += silenceCount

@@ -20,6 +20,9 @@ var (
 	ErrNoGroup = errors.New("the endpoint is in no group")
 )
 
+// maxTurnoverTime exceeds the wait after a burst. A longer one is that behind a holder who sends no frames.
+const maxTurnoverTime = time.Second
+
 type pressState int
 
 const (
@@ -38,11 +41,12 @@ type press struct {
 	priority client.Priority
 	// permittedPriority is that of the controller's latest answer, which the membership may have lowered.
 	permittedPriority client.Priority
-	// queuePosition is zero unless the press is queued.
+	// queuePosition is zero unless the press is queued, since queuedAt.
 	queuePosition int
+	queuedAt      time.Duration
 
-	// maxBurstEnd is when the controller will revoke the hold.
-	maxBurstEnd time.Duration
+	// maxBurstEnd is when the controller will revoke the hold, maxBurst after the grant.
+	maxBurstEnd, maxBurst time.Duration
 	// bufferedCount is the number of frames that waited for the grant. The hold takes at most frameLimit.
 	bufferedCount, frameLimit, sentCount int
 	pacer                                pacer
@@ -74,7 +78,7 @@ func (p *Proxy) updatePress() {
 	case p.press.state != stateHolding:
 	case !slices.Contains(p.queue, pressed):
 		p.releasePress()
-	case p.press.sentCount >= p.press.frameLimit && len(pressed.Frames) > 0:
+	case p.isHoldFull():
 		p.interruptHold(client.ReasonMaxBurst)
 	case preempts && pressed.getPriority() != client.PriorityEmergency:
 		if pressed.hasBacklog() || pressed == p.input.burst { // Otherwise it ends within maxJitterFrames.
@@ -153,6 +157,9 @@ func (p *Proxy) interruptHold(reason client.Reason) {
 func (p *Proxy) handlePressEvent(event client.Event) {
 	switch state := p.press.state; {
 	case event.Type == client.EventQueued && state == stateRequested:
+		if p.press.queuePosition == 0 {
+			p.press.queuedAt = p.now
+		}
 		p.press.queuePosition, p.press.permittedPriority = event.Position, event.Priority
 		if p.request != nil {
 			p.request.isAnswered = true
@@ -180,12 +187,8 @@ func (p *Proxy) startHold(grant client.Event) {
 	p.talkerBurst = client.Event{}
 	p.press.state, p.press.queuePosition, p.press.permittedPriority = stateHolding, 0, grant.Priority
 	p.press.maxBurstEnd, p.press.bufferedCount, p.press.frameLimit = p.now+grant.MaxBurst, len(held.Frames), math.MaxInt
-	if len(held.Frames) > 0 && grant.MaxBurst >= client.FrameDuration {
-		// The servers refuse an upload beyond the maximum burst, which an emergency may exceed by its buffered speech.
-		p.press.frameLimit = int(grant.MaxBurst / client.FrameDuration)
-		if grant.Priority == client.PriorityEmergency {
-			p.press.frameLimit += maxBufferedFrames
-		}
+	if p.press.maxBurst = grant.MaxBurst; len(held.Frames) > 0 {
+		p.limitHoldFrames()
 	}
 	p.declareBacklog(p.listHoldFrames()) // The hold can end, and a stall can start, before the next tick.
 	if held != p.request {
@@ -197,6 +200,26 @@ func (p *Proxy) startHold(grant client.Event) {
 	held.isAnswered, p.input.frameLimit = true, len(held.Frames)+maxBufferedFrames
 	p.HandleKeepalive()
 	p.endpoint.Notifier.NotifyGranted(grant.Priority, grant.MaxBurst)
+}
+
+// limitHoldFrames is for a hold that can send more frames than its duration has. The servers refuse an upload beyond the
+// maximum burst, which an emergency may exceed by its buffered speech.
+func (p *Proxy) limitHoldFrames() {
+	if p.press.maxBurst < client.FrameDuration {
+		return
+	}
+	limit := int(p.press.maxBurst / client.FrameDuration)
+	if p.press.permittedPriority == client.PriorityEmergency {
+		limit += maxBufferedFrames
+	}
+	p.press.frameLimit = max(limit, p.press.sentCount)
+}
+
+// isHoldFull lets a talker continue for the silence that has filled a stall. A further hold sends that speech.
+func (p *Proxy) isHoldFull() bool {
+	held := p.press.burst
+	return p.press.sentCount >= p.press.frameLimit && len(held.Frames) > 0 &&
+		(held != p.request || len(held.Frames) > p.press.pacer.stallCount)
 }
 
 // handleRefusal keeps buffered speech unless the refusal is permanent. The endpoint's request shares the outcome of
@@ -257,7 +280,7 @@ func (p *Proxy) finishRecording() {
 }
 
 // finishHold removes the frames that the handset has recorded. The others wait for a further hold if they were
-// buffered or continued, or the proxy ended this one. Otherwise they were spoken as the floor was taken away.
+// buffered, delayed or continued, or the proxy ended this one. Otherwise they were spoken as the floor was taken away.
 func (p *Proxy) finishHold(holdEnd client.Event) {
 	held, isRevoked := p.press.burst, p.press.state == stateHolding
 	isRequested := held == p.request && isRevoked
@@ -273,13 +296,14 @@ func (p *Proxy) finishHold(holdEnd client.Event) {
 	}
 	unsentCount := min(max(holdEnd.FrameCount-p.press.sentCount, 0), len(held.Frames))
 	held.Frames = held.Frames[unsentCount:]
-	if len(held.Frames) > 0 && isRevoked && holdEnd.FrameCount >= p.press.bufferedCount && !held.isContinued {
+	if len(held.Frames) > 0 && isRevoked && holdEnd.FrameCount >= p.press.bufferedCount && !held.isContinued &&
+		p.press.pacer.stallCount == 0 {
 		if p.discardFrames(held, holdEnd.Reason); !isRequested {
 			p.reportFinalFailure()
 			return
 		}
 	}
-	if len(held.Frames) > 0 && !held.isBuffered {
+	if len(held.Frames) > 0 && (!held.isBuffered || holdEnd.Reason == client.ReasonMaxBurst || holdEnd.Reason == client.ReasonReleased) {
 		held.startBuffering(p.now)
 	}
 	if holdEnd.FrameCount > 0 {

@@ -211,6 +211,7 @@ func (p *Proxy) Tick() {
 	p.announceAlarm()
 	p.announceBursts()
 	p.expireInput()
+	p.refuseUnsupportedQueueing()
 	if p.press.state == stateHolding {
 		p.sendDueFrames()
 	}
@@ -290,7 +291,8 @@ func (p *Proxy) isQueuedBehindTalker() bool {
 func (p *Proxy) refuseUnsupportedQueueing() {
 	isPreempting := p.press.permittedPriority == client.PriorityEmergency &&
 		p.talkerBurst.Priority != client.PriorityEmergency
-	if p.endpoint.RefusesQueueing && p.request != nil && p.isQueuedBehindTalker() && !isPreempting {
+	isWaiting := p.isQueuedBehindTalker() || p.press.queuePosition > 0 && p.now >= p.press.queuedAt+maxTurnoverTime
+	if p.endpoint.RefusesQueueing && p.request != nil && isWaiting && !isPreempting {
 		p.endpoint.Notifier.NotifyRefused(ReasonFloorTaken)
 		p.ReleaseFloor()
 		p.AnnounceFloor()

@@ -13,6 +13,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/proxyset"
+	"ringtalk/internal/gateway/speechfile"
 	"ringtalk/internal/handset"
 )
 
@@ -42,6 +43,8 @@ type account struct {
 	// stop ends ctx, and tells the client the cause unless that is nil.
 	ctx  context.Context
 	stop context.CancelCauseFunc
+	// saveRequests follow each grant, and the end of a transmission that waits for one.
+	saveRequests speechfile.SaveSignal
 
 	// mutex protects the remaining fields and the session. Only update takes it.
 	mutex       sync.Mutex
@@ -63,14 +66,16 @@ type account struct {
 
 	// selection is the user's. It outlasts the session and the process.
 	selection client.Selection
-	history   listeningHistory
+	// profile is the latest one that a server has sent, or nil. It outlasts them too.
+	profile *client.Profile
+	history listeningHistory
 }
 
 func newAccount(ctx context.Context, g *Gateway, credentials *client.Credentials, password passwordHash) *account {
 	a := &account{
 		config: &g.config, logger: g.logger.With("user", credentials.Name), name: credentials.Name,
 		loop:        g.loops[crc32.ChecksumIEEE([]byte(credentials.Name))%uint32(len(g.loops))],
-		credentials: credentials, credentialsFile: credentials.Path,
+		credentials: credentials, credentialsFile: credentials.Path, saveRequests: speechfile.NewSaveSignal(),
 	}
 	a.ctx, a.stop = context.WithCancelCause(ctx)
 	a.password.Store(&password)
@@ -161,6 +166,7 @@ func (a *account) connectHandset() error {
 	}
 	connected, err := a.loop.Connect(client.Config{
 		Credentials: a.credentials, Servers: a.config.Servers, Site: a.config.Site, Logger: a.logger,
+		Profile: a.profile, ReportsTalk: true,
 		Selection: idleSelection, PlaysAtOnce: true, DefersAlarmWrites: true, BeforeBurstSave: a.proxies.SaveBacklogs,
 		OnEvent:       func(event client.Event) { updateIfCurrent(func() { a.handleEvent(event) }) },
 		OnFrame:       func(frame client.Frame) { updateIfCurrent(func() { a.handleLiveFrame(frame) }) },
@@ -171,21 +177,17 @@ func (a *account) connectHandset() error {
 	}
 	hasAnswer := make(chan struct{})
 	a.handset, a.hasAnswer, a.signalAnswer = connected, hasAnswer, sync.OnceFunc(func() { close(hasAnswer) })
-	a.hasProfile, a.isConnected, a.refusal = false, false, nil
-	a.setUserState(client.UserOffline)
+	a.hasProfile, a.isConnected, a.refusal = a.profile != nil, false, nil
+	connected.SetUserState(client.UserOffline)
+	connected.SetHasOtherInstances(true) // The user may be listening at another gateway.
+	connected.DeferIncidents()
+	a.proxies.OnReadBack = connected.ReportReadBack
 	a.proxies.Start(connected)
 	go func() {
 		err := connected.Run(context.Background())
 		updateIfCurrent(func() { a.replaceFailedHandset(err) })
 	}()
 	return nil
-}
-
-// setUserState keeps a handset without a client from reporting bursts as unheard, because the user may be listening
-// at another gateway.
-func (a *account) setUserState(state client.UserState) {
-	a.handset.SetUserState(state)
-	a.handset.SetHasOtherInstances(state == client.UserOffline)
 }
 
 // replaceFailedHandset makes the client reconnect, and resumes the saved alarms and speech.
@@ -249,7 +251,7 @@ func (a *account) endSession(ended *session, cause error) {
 func (a *account) handleEvent(event client.Event) {
 	switch {
 	case event.Type == client.EventProfileChanged:
-		a.hasProfile = true
+		a.hasProfile, a.profile = true, new(a.handset.Profile())
 		a.signalAnswer()
 	case event.Type == client.EventConnected:
 		a.isConnected, a.refusal = true, nil
@@ -264,6 +266,8 @@ func (a *account) handleEvent(event client.Event) {
 			"is_withdrawn", event.Alarm.IsWithdrawn)
 	case event.Type == client.EventBurstNotStored && event.Reason != client.ReasonRecordingOff:
 		a.logger.Warn("burst not stored", "group", event.Group, "token", event.Token, "reason", event.Reason)
+	case event.Type == client.EventGranted:
+		a.saveRequests.RequestSave()
 	case event.Type == client.EventBurstMissed:
 		a.history.addMissedBurst(proxyset.BurstID{Group: event.Group, Token: event.Token})
 	}

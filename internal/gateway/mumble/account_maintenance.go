@@ -2,6 +2,7 @@ package mumble
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/gateway/idlerenewal"
 	"ringtalk/internal/gateway/proxyset"
 )
@@ -19,15 +19,19 @@ import (
 const (
 	// maintenanceInterval bounds the queued speech that a crash loses.
 	maintenanceInterval = time.Second
+	// logoutReportTime after a logout, the user may be at another gateway, so the handset reports no further absence.
+	logoutReportTime = 3 * time.Second
 	// shutdownTimeout is how long queued speech is still sent. The rest is saved for the next run.
-	shutdownTimeout      = 5 * time.Second
-	selectionFileVersion = 1
+	shutdownTimeout = 5 * time.Second
+	// selectionFileVersion 2 has added savedSelection.Profile.
+	selectionFileVersion = 2
 )
 
 // savedSelection is the JSON content of a selection file.
 type savedSelection struct {
 	Version   int              `json:"version"`
 	Selection client.Selection `json:"selection"`
+	Profile   *client.Profile  `json:"profile,omitempty"`
 }
 
 // stateFiles belongs to account.run, which holds the account's mutex during no read or write.
@@ -47,10 +51,12 @@ func (a *account) run() {
 		files.speech = client.GetStateFile(a.credentials, "-mumble.speech")
 		files.selection = client.GetStateFile(a.credentials, "-mumble.selection")
 	})
+	files.isLoaded = a.loadSelection(files) == nil // syncStateFiles repeats it, and logs its error.
 	a.resumeSavedState()
 	a.syncStateFiles(files)
+	save := func() { a.syncStateFiles(files) }
 	// The random phase spreads the work of all accounts over the interval.
-	for delay := rand.N(maintenanceInterval); clock.Sleep(a.ctx, delay); delay = maintenanceInterval {
+	for delay := rand.N(maintenanceInterval); a.saveRequests.ServeRequests(a.ctx, delay, save); delay = maintenanceInterval {
 		a.update(a.maintainHandset)
 		a.syncStateFiles(files)
 	}
@@ -72,12 +78,16 @@ func (a *account) maintainHandset() {
 	switch {
 	case a.handset == nil:
 	case a.session != nil:
+		a.session.detectSilence()
 		if a.session.announceMissedBursts(); !a.proxies.IsIdle() || len(a.selection.Scanned) > 0 {
 			a.proxies.UpdateScannedGroups(a.session.scannedGroups)
 		}
 	case a.retainCount == 0 && a.proxies.IsIdle() && !proxyset.HasUnfinishedWork(a.handset):
 		a.closeHandset()
 	default:
+		if time.Since(a.history.endedAt) >= logoutReportTime {
+			a.handset.SetHasOtherInstances(true)
+		}
 		a.proxies.UpdateScannedGroups(nil)
 	}
 }
@@ -133,9 +143,9 @@ func (a *account) loadSelection(files *stateFiles) (err error) {
 	}
 	a.update(func() {
 		var saved savedSelection
-		isValid := json.Unmarshal(files.selectionContent, &saved) == nil && saved.Version == selectionFileVersion
+		isValid := json.Unmarshal(files.selectionContent, &saved) == nil && saved.Version >= 1 && saved.Version <= selectionFileVersion
 		if isValid && a.selection.Selected == "" {
-			a.selection = saved.Selection
+			a.selection, a.profile = saved.Selection, cmp.Or(a.profile, saved.Profile)
 		}
 	})
 	return nil
@@ -144,7 +154,7 @@ func (a *account) loadSelection(files *stateFiles) (err error) {
 func (a *account) saveStateFiles(files *stateFiles) error {
 	var speech proxyset.Snapshot
 	saved := savedSelection{Version: selectionFileVersion}
-	a.update(func() { speech, saved.Selection = a.proxies.TakeSnapshot(), a.selection })
+	a.update(func() { speech, saved.Selection, saved.Profile = a.proxies.TakeSnapshot(), a.selection, a.profile })
 	if err := a.proxies.SaveSnapshot(speech); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package mumble
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -56,12 +57,14 @@ func TestSenderLearnsEachStateOfAnAlarm(t *testing.T) {
 	defer console.Close()
 	require.NoError(t, console.WatchAlarms())
 	var shown client.Alarm
-	gatewaytest.WaitUntil(t, "the console has both presses", func() bool {
+	gatewaytest.WaitUntil(t, "the console has the alarm", func() bool {
 		for _, changed := range console.TakeAlarmChanges().Alarms {
 			shown = changed
 		}
-		return shown.PressCount == 2
+		return shown.ID != ""
 	})
+	assert.Equal(t, 1, shown.PressCount, "speech is no further press")
+	assert.Equal(t, 1, strings.Count(app.texts.String(), "not sent yet"))
 	require.NoError(t, console.MarkAlarmShown(shown))
 	app.waitForText("Your alarm in north is shown on a console.")
 	require.NoError(t, console.AcknowledgeAlarm(shown))

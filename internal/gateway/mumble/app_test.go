@@ -3,6 +3,7 @@ package mumble
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"maps"
@@ -58,7 +59,7 @@ func (f *fixture) startLogin(name, password string) *testApp {
 			}
 		})
 	}}
-	stream, err := tls.DialWithDialer(dialer, "tcp", f.gateway.address, f.tlsConfig)
+	stream, err := tls.DialWithDialer(dialer, "tcp", cmp.Or(f.linkAddress, f.gateway.address), f.tlsConfig)
 	require.NoError(f, err)
 	app := &testApp{
 		fixture: f, stream: stream, channels: map[uint32]string{}, users: map[uint32]*protocol.UserState{},

@@ -69,10 +69,10 @@ func (s *session) raiseAlarm() {
 	}
 	delete(s.alarmTexts, raised.ID)
 	s.announceAlarm(raised)
+	s.followUserMove()
 	if s.updateChannels(); previous != "" && previous != s.selection.Selected {
 		s.scannedGroups = []string{previous}
 	}
-	s.uplink.needsRequest = s.uplink.proxy != nil
 }
 
 func (s *session) withdrawAlarms() {
@@ -114,7 +114,7 @@ func (s *session) announceAlarm(own client.Alarm) {
 }
 
 func (s *session) acknowledgeOrder() {
-	group, token := s.handset.GetLatestOrder()
+	group, token := s.history.latestOrder.Group, s.history.latestOrder.Token
 	if token == 0 {
 		s.refuseAction("You have heard no order.")
 		return

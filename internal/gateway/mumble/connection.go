@@ -18,10 +18,12 @@ const (
 	maxPendingBytes = 256 << 10
 	// flushTimeout bounds the last write before a connection closes.
 	flushTimeout = 2 * time.Second
-	// maxBacklogTime is how long written bytes may stay unacknowledged before further audio is dropped.
-	maxBacklogTime       = time.Second
-	backlogCheckInterval = 200 * time.Millisecond
+	// maxTrackedWrites is the length of connection.writes from which each write checks for their acknowledgement.
+	maxTrackedWrites = 64
 )
+
+// completedWrite has the offsets of a write's end in the messages and in the TCP stream.
+type completedWrite struct{ messageOffset, streamOffset int64 }
 
 // countingSocket counts the bytes that TLS writes.
 type countingSocket struct {
@@ -46,9 +48,10 @@ type connection struct {
 	isClosing bool
 	// hasOutput wakes writePending.
 	hasOutput chan struct{}
-	// awaitedCount bytes had been written at awaitedAt, and were not all acknowledged at checkedAt.
-	awaitedCount         int64
-	awaitedAt, checkedAt time.Time
+	// takenOffset counts the bytes of the messages before pending, and deliveredOffset those that the client's host has
+	// acknowledged. writes lie between the two.
+	takenOffset, deliveredOffset int64
+	writes                       []completedWrite
 }
 
 func getAddrPort(address net.Addr) netip.AddrPort {
@@ -102,17 +105,31 @@ func (c *connection) startWrite() {
 	}
 }
 
-// isCongested reports whether audio that is sent now would arrive more than maxBacklogTime late.
-func (c *connection) isCongested(now time.Time) bool {
+// getSentOffset returns the value that getDeliveredOffset reaches when the client has all messages sent so far.
+func (c *connection) getSentOffset() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Sub(c.checkedAt) >= backlogCheckInterval {
-		writtenCount := c.socket.writtenCount.Load()
-		if c.checkedAt = now; writtenCount-countUnacknowledgedBytes(c.socket.TCPConn) >= c.awaitedCount {
-			c.awaitedCount, c.awaitedAt = writtenCount, now
-		}
+	return c.takenOffset + int64(len(c.pending))
+}
+
+// getDeliveredOffset returns how many bytes of messages the client's host has acknowledged.
+func (c *connection) getDeliveredOffset() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeDeliveredWrites()
+	return c.deliveredOffset
+}
+
+// removeDeliveredWrites requires c.mutex.
+func (c *connection) removeDeliveredWrites() {
+	if len(c.writes) == 0 {
+		return
 	}
-	return c.checkedAt.Sub(c.awaitedAt) >= maxBacklogTime
+	writtenCount := c.socket.writtenCount.Load() // A write that follows this can only lower the result.
+	unacknowledgedCount, isKnown := countUnacknowledgedBytes(c.socket.TCPConn)
+	for isKnown && len(c.writes) > 0 && c.writes[0].streamOffset <= writtenCount-unacknowledgedCount {
+		c.deliveredOffset, c.writes = c.writes[0].messageOffset, c.writes[1:]
+	}
 }
 
 func (c *connection) writePending() {
@@ -122,6 +139,7 @@ func (c *connection) writePending() {
 		<-c.hasOutput
 		c.mutex.Lock()
 		output, c.pending, isClosing = c.pending, output[:0], c.isClosing
+		c.takenOffset += int64(len(output))
 		c.mutex.Unlock()
 		if len(output) == 0 {
 			continue
@@ -129,6 +147,11 @@ func (c *connection) writePending() {
 		if _, err := c.stream.Write(output); err != nil {
 			return
 		}
+		c.mutex.Lock()
+		if c.writes = append(c.writes, completedWrite{c.takenOffset, c.socket.writtenCount.Load()}); len(c.writes) >= maxTrackedWrites {
+			c.removeDeliveredWrites()
+		}
+		c.mutex.Unlock()
 	}
 	c.stream.Close()
 }

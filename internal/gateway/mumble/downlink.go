@@ -63,10 +63,8 @@ type downlink struct {
 	// playedUntil is when the client will have played the speech that it has been sent.
 	playedUntil time.Time
 	// bursts has the EventBurstStarted of each group's burst in progress.
-	bursts map[string]client.Event
-	// replayedTalker is that of the latest replay.
-	replayedTalker string
-	toneFrames     [][]byte
+	bursts     map[string]client.Event
+	toneFrames [][]byte
 }
 
 func (v *voiceStream) appendFrame(frame []byte, isLast bool) {
@@ -86,8 +84,22 @@ func (s *session) sendFrame(stream *voiceStream, frameIndex uint32, frame []byte
 	stream.nextFrame = frameIndex + 1
 	stream.appendFrame(frame, false)
 	if stream.batchFrameCount++; stream.batchFrameCount >= framesPerWrite {
-		s.connection.sendEncoded(stream.batch)
-		stream.batch, stream.batchFrameCount = stream.batch[:0], 0
+		s.sendBatch(stream)
+	}
+}
+
+func (s *session) sendBatch(stream *voiceStream) {
+	s.connection.sendEncoded(stream.batch)
+	if stream == &s.downlink.speech && stream.batchFrameCount > 0 {
+		sent := sentAudio{s.downlink.source, stream.batchFrameCount, s.connection.getSentOffset(), time.Now()}
+		s.delivery.audio = append(s.delivery.audio, sent)
+	}
+	stream.batch, stream.batchFrameCount = stream.batch[:0], 0
+}
+
+func (s *session) flushSpeech() {
+	if s.downlink.speech.batchFrameCount > 0 {
+		s.sendBatch(&s.downlink.speech)
 	}
 }
 
@@ -96,7 +108,7 @@ func (s *session) endStream(stream *voiceStream) {
 	if ended := stream.speaker; ended != nil {
 		stream.nextFrame++
 		stream.appendFrame(floorproxy.SilenceFrame, true)
-		s.connection.sendEncoded(stream.batch)
+		s.sendBatch(stream)
 		ended.isActive, ended.endedAt, *stream = false, time.Now(), voiceStream{}
 	}
 }
@@ -140,22 +152,25 @@ func (s *session) sendSpeech(now time.Time, frame speechFrame) (isSent bool) {
 
 // discardSpeech reports the bursts of the queued frames as missed.
 func (s *session) discardSpeech() {
-	var previous speechSource
-	for _, frame := range s.downlink.queue {
-		if frame.source != previous && frame.payload != nil && !frame.source.isReplay {
-			previous = frame.source
-			s.handset.ReportUnheard(previous.Group, previous.Token, client.ReasonFramesLost)
-			s.history.addMissedBurst(previous.BurstID)
+	discarded := s.downlink.queue
+	s.downlink.queue = nil
+	for _, frame := range discarded {
+		if frame.payload != nil {
+			s.loseOutputFrames(frame.source, 1)
+		} else if frame.source == s.downlink.source {
+			s.endStream(&s.downlink.speech)
 		}
 	}
-	s.downlink.queue = nil
 }
 
 // endBurst takes an EventBurstEnded or an EventReplayEnded.
 func (s *session) endBurst(event client.Event) {
 	ended := speechSource{proxyset.BurstID{Group: event.Group, Token: event.Token}, event.Type == client.EventReplayEnded}
 	s.queueSpeech(time.Now(), speechFrame{source: ended})
-	if !ended.isReplay && s.downlink.bursts[event.Group].Token == event.Token {
+	if ended.isReplay && ended.BurstID == s.replay.burst {
+		s.replay.hasEnded = true
+		s.reportReplay()
+	} else if !ended.isReplay && s.downlink.bursts[event.Group].Token == event.Token {
 		delete(s.downlink.bursts, event.Group)
 	}
 }
@@ -177,18 +192,28 @@ func (a *account) handleLiveFrame(frame client.Frame) {
 	switch {
 	case s.isDeafened:
 		a.handset.ReportUnheard(frame.Group, frame.Token, client.ReasonSoundOff)
-	case len(s.downlink.queue) >= maxQueuedFrames || s.connection.isCongested(now):
+	case s.isOutputFull():
 		a.handset.ReportUnheard(frame.Group, frame.Token, client.ReasonFramesLost)
 	case len(frame.Payload) > 0:
 		a.history.addLiveBurst(burst)
+		s.addOutputFrame(speechSource{BurstID: burst}, started.IsOrder && started.Token == frame.Token)
 		s.queueSpeech(now, speechFrame{speechSource{BurstID: burst}, getTalkerName(started, frame.Group), frame.Sequence, frame.Payload})
 	}
 }
 
+func (s *session) isOutputFull() bool {
+	return len(s.downlink.queue) >= maxQueuedFrames || s.delivery.isCongested
+}
+
 func (a *account) handleReplayFrame(frame client.ReplayFrame) {
-	if s := a.session; s != nil && len(frame.Payload) > 0 && len(s.downlink.queue) < maxQueuedFrames {
-		source := speechSource{proxyset.BurstID{Group: frame.Group, Token: frame.Token}, true}
-		s.queueSpeech(time.Now(), speechFrame{source, "Recording of " + s.downlink.replayedTalker, frame.Sequence, frame.Payload})
+	s, source := a.session, speechSource{proxyset.BurstID{Group: frame.Group, Token: frame.Token}, true}
+	switch {
+	case s == nil || source.BurstID != s.replay.burst || len(frame.Payload) == 0:
+	case s.isDeafened || s.isOutputFull():
+		s.abortReplay(source.BurstID)
+	default:
+		s.addOutputFrame(source, s.replay.isOrder)
+		s.queueSpeech(time.Now(), speechFrame{source, "Recording of " + s.replay.talker, frame.Sequence, frame.Payload})
 	}
 }
 

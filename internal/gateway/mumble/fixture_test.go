@@ -35,6 +35,8 @@ type fixture struct {
 	// gatewayCores and the apps' receiveBufferSize are unrestricted by default.
 	gatewayCores      string
 	receiveBufferSize int
+	// linkAddress, unless it is empty, relays the apps' connections.
+	linkAddress string
 
 	crew   *client.Handset
 	events chan client.Event

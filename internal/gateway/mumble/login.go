@@ -131,8 +131,10 @@ func readMessages(ctx context.Context, c *connection, s *session) error {
 		}
 		if ping, isPing := message.(*protocol.Ping); isPing {
 			c.sendMessage(&protocol.Ping{Timestamp: ping.Timestamp})
-		} else {
-			s.update(func() { s.handleMessage(message) })
 		}
+		s.update(func() {
+			s.noteContact(time.Now())
+			s.handleMessage(message)
+		})
 	}
 }

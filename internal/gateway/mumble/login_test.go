@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,7 +68,7 @@ func TestInvalidInputEndsOnlyItsConnection(t *testing.T) {
 	app := f.connectApp()
 	app.sendText(strings.Repeat("x", protocol.MaxPayloadSize+1))
 	app.waitForText("a message exceeds 8192 bytes")
-	app.writeBytes([]byte{0, 1, 0, 0, 0, 2, 0x80, 0xff, 0xff, 0xff, 0, 0, 0, 0})
+	app.writeBytes([]byte{0, 1, 0, 0, 0, 4, 0x80, 0, 9, 0xf8, 0xff, 0xff, 0, 0, 0, 0})
 	app.waitForText("The gateway takes only Opus")
 	app.requestChannel(gatewayName)
 	app.sendMessage(&protocol.UserState{Channel: new(uint32(99))})
@@ -134,4 +136,23 @@ func TestLoginLimiter(t *testing.T) {
 		_ = attempt("192.0.2.1", fmt.Sprint(index), errWrong)
 	}
 	assert.Len(t, limiter.failures, maxLimitedLogins)
+}
+
+// A FIFO blocks each read, as a stalled disk does.
+func TestStalledDiskBlocksNeitherLoginNorAlarm(t *testing.T) {
+	f := startFixture(t)
+	f.connectApp()
+	require.NoError(t, f.gateway.Process.Signal(os.Interrupt))
+	require.NoError(t, f.gateway.Wait())
+	paths, err := filepath.Glob(filepath.Join(f.gateway.stateDirectory, "*-mumble.selection"))
+	require.NoError(t, err)
+	for _, suffix := range []string{"-mumble.selection", "-mumble.speech", ".alarms", ".bursts", ".receipts"} {
+		path := strings.TrimSuffix(paths[0], "-mumble.selection") + suffix
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, syscall.Mkfifo(path, 0o600))
+	}
+	f.restartGateway()
+	defer func() { _ = f.gateway.Process.Kill() }() // Its last save would never end.
+	f.connectApp().sendText("alarm")
+	f.waitForAlarm()
 }

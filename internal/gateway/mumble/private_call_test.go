@@ -22,13 +22,31 @@ func (f *fixture) enrollHandset(change directory.HandsetChange) *client.Credenti
 	return enrolled
 }
 
-func TestAnswersAndStartsAPrivateCall(t *testing.T) {
+// startCallFixture makes crew a dispatcher, and both handsets able to call.
+func startCallFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := createFixture(t, localcluster.Config{})
 	f.connectCrewAs(f.enrollHandset(directory.HandsetChange{Name: "crew", Role: "dispatcher"}))
 	require.NoError(t, f.enrollHandset(directory.HandsetChange{Name: "ann"}).Save(f.getPath("accounts/ann.credentials")))
 	f.password = f.resetPassword("ann")
 	f.startGateway()
+	return f
+}
+
+// callApp returns the group of a call from crew, once that is the app's channel.
+func (f *fixture) callApp(app *testApp) string {
+	var call client.StartedCall
+	gatewaytest.WaitUntil(f, "the call has reached the app", func() bool {
+		call, _ = f.crew.StartCall(f.Context(), "ann")
+		return call.IsPeerReached
+	})
+	f.requireHeard(app, call.Group)
+	app.waitForChannel(call.Group)
+	return call.Group
+}
+
+func TestAnswersAndStartsAPrivateCall(t *testing.T) {
+	f := startCallFixture(t)
 	app := f.connectApp()
 	app.sendText("call")
 	app.waitForText("The call has failed")

@@ -3,6 +3,7 @@ package mumble
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringtalk/client"
@@ -22,6 +23,8 @@ type listeningHistory struct {
 	// lastTokens has the latest burst of each group that was sent live or listed as missed.
 	lastTokens     map[string]uint64
 	hasUnannounced bool
+	// latestOrder is the last one of which a client has received a frame.
+	latestOrder proxyset.BurstID
 	// endedAt is when the previous session ended.
 	endedAt time.Time
 }
@@ -79,20 +82,56 @@ func (s *session) startRequest(request func(context.Context, *client.Handset) (f
 	}(s.handset)
 }
 
+// replay is the recording that the client is getting. The zero value means none.
+type replay struct {
+	burst      proxyset.BurstID
+	talker     string
+	frameCount int
+	// wasMissed means that burst returns to the missed ones unless the client gets all of it.
+	isOrder, wasMissed, hasEnded bool
+}
+
+// reportReplay counts the replay as heard once all of its frames are delivered.
+func (s *session) reportReplay() {
+	output := s.delivery.outputs[speechSource{s.replay.burst, true}]
+	if s.replay.hasEnded && (output == nil || output.frameCount == 0) {
+		s.handset.ReportReplayedFrames(s.replay.burst.Group, s.replay.burst.Token, s.replay.frameCount)
+		s.replay = replay{}
+	}
+}
+
+// abortReplay does nothing unless burst is being replayed.
+func (s *session) abortReplay(burst proxyset.BurstID) {
+	if burst != s.replay.burst || burst == (proxyset.BurstID{}) {
+		return
+	}
+	if s.handset.StopReplay(); s.replay.wasMissed {
+		s.history.addMissedBurst(burst)
+	}
+	s.replay = replay{}
+	s.queueSpeech(time.Now(), speechFrame{source: speechSource{burst, true}})
+}
+
 func (s *session) replayBurst() {
+	s.checkDelivery()
+	s.abortReplay(s.replay.burst)
+	wasMissed := s.history.CountMissed() > 0
 	burst, isFound := s.history.TakeNext()
 	if !isFound {
 		s.refuseAction("There is nothing to replay.")
 		return
 	}
+	s.replay = replay{burst: burst, wasMissed: wasMissed}
 	s.startRequest(func(ctx context.Context, handset *client.Handset) func() {
 		recording, err := handset.FetchRecording(ctx, burst.Group, burst.Token)
 		isTemporary := ctx.Err() != nil
 		return func() {
-			if err == nil {
-				s.downlink.replayedTalker, err = recording.Talker, s.handset.Replay(recording)
+			if s.replay = (replay{}); err == nil {
+				err = s.handset.Replay(recording)
 			}
 			if err == nil {
+				frameCount := len(slices.DeleteFunc(slices.Clone(recording.Frames), func(frame []byte) bool { return frame == nil }))
+				s.replay = replay{burst: burst, talker: recording.Talker, frameCount: frameCount, isOrder: recording.IsOrder, wasMissed: wasMissed}
 				s.sendText(fmt.Sprintf("Recording of %s in %s, from %s ago. Further missed bursts: %d.", recording.Talker,
 					burst.Group, time.Since(recording.StartedAt).Round(time.Second), s.history.CountMissed()))
 				return

@@ -1,6 +1,7 @@
 package mumble
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,14 +16,24 @@ func listMemberships(profile client.Profile) (groups []string) {
 	return groups
 }
 
-// updateChannels makes the client's channel the group in which the handset talks, and announces each move that the
-// user has not requested.
+// updateChannels makes the client's channel the group that gets its speech, and announces each move that the user has not
+// requested. The handset has no such move pending during a transmission.
 func (s *session) updateChannels() {
 	previous, isStarting := s.view.ownGroup, !s.view.hasOwnUser
-	s.showSelection()
+	isRequested := s.showSelection()
 	if group := s.view.ownGroup; group != previous && !isStarting {
 		s.playTone(floorproxy.SelectMoveTone(previous, group))
-		s.sendText(s.describeChannel())
+		if s.sendText(s.describeChannel()); !isRequested {
+			s.trackMove(previous)
+		}
+	}
+}
+
+// followIncidents runs when the client has the channels of the profile, so that only a client with coverage counts as
+// reached by a new incident.
+func (s *session) followIncidents() {
+	if err := s.handset.SetSelection(s.handset.Selection()); err != nil {
+		s.logger.Error("cannot join all groups", "error", err)
 	}
 }
 
@@ -38,11 +49,13 @@ func (s *session) describeChannel() string {
 	return fmt.Sprintf("You talk in %s.", s.view.ownGroup)
 }
 
-// showSelection replaces a selected group of which the account is no member.
-func (s *session) showSelection() {
+// showSelection replaces a selected group of which the account is no member. It reports whether the user's own action has
+// moved the client, in which case a transmission continues in the new channel.
+func (s *session) showSelection() (isRequested bool) {
 	profile, selection := s.handset.Profile(), s.handset.Selection()
-	groups := listMemberships(profile)
-	if s.hasProfile && !slices.Contains(groups, selection.Selected) {
+	groups, u := listMemberships(profile), &s.uplink
+	isRequested = selection.GetTalkGroup() != s.selection.GetTalkGroup() && selection.GetTalkGroup() != ""
+	if s.hasProfile && !slices.Contains(groups, selection.Selected) && !u.isTransmitting && selection.CallGroup == "" {
 		candidates := slices.Concat([]string{selection.Assigned.HomeGroup}, profile.ListTalkGroups(), groups)
 		replacement := ""
 		if index := slices.IndexFunc(candidates, func(group string) bool { return group != "" }); index >= 0 {
@@ -52,12 +65,20 @@ func (s *session) showSelection() {
 			selection = s.handset.Selection()
 		}
 	}
-	talkGroup := selection.GetTalkGroup()
+	if selection.NextTalkGroup != "" {
+		s.handset.ConfirmTalkGroup(selection.NextTalkGroup)
+		selection = s.handset.Selection()
+	}
+	if isRequested {
+		s.followUserMove()
+	}
+	talkGroup := cmp.Or(u.earlierGroup, selection.GetTalkGroup())
 	if talkGroup != "" {
 		groups = append(groups, talkGroup)
 	}
 	s.selection = selection
 	s.view.setChannels(groups, talkGroup, s.name)
+	return isRequested
 }
 
 func (s *session) selectChannel(channel uint32) {
@@ -69,6 +90,7 @@ func (s *session) selectChannel(channel uint32) {
 		s.refuseAction("Your profile locks the selection. " + s.describeChannel())
 	default:
 		s.scannedGroups = nil
+		s.followUserMove()
 		if s.showSelection(); s.view.ownGroup != group {
 			s.refuseAction(fmt.Sprintf("%s is not available now. %s", group, s.describeChannel()))
 		}

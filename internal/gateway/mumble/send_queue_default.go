@@ -5,4 +5,4 @@ package mumble
 import "net"
 
 // countUnacknowledgedBytes is unknown here, so only maxPendingBytes and the socket's buffer bound the backlog.
-func countUnacknowledgedBytes(*net.TCPConn) int64 { return 0 }
+func countUnacknowledgedBytes(*net.TCPConn) (count int64, isKnown bool) { return 0, true }

@@ -33,6 +33,8 @@ type session struct {
 	view       view
 	uplink     uplink
 	downlink   downlink
+	delivery   delivery
+	replay     replay
 	// scannedGroups has the group that an alarm has replaced as the selected one.
 	scannedGroups []string
 	// alarmTexts has the latest text about each alarm, by ID.
@@ -45,11 +47,12 @@ type session struct {
 func (s *session) start() {
 	s.view, s.alarmTexts = newView(s.connection), map[string]string{}
 	s.downlink.bursts = map[string]client.Event{}
+	s.delivery.outputs, s.delivery.receivedAt = map[speechSource]*pendingOutput{}, time.Now()
 	s.selection.Scanned = nil
 	if err := s.handset.SetSelection(s.selection); err != nil {
 		s.logger.Error("cannot join all groups", "error", err)
 	}
-	s.setUserState(client.UserListening)
+	s.reportUserState()
 	s.history.reportGap(s.handset)
 	// A client sends no voice, even inside TLS, until it has a key for UDP.
 	s.connection.sendMessage(&protocol.CryptSetup{Key: generateKey(), ClientNonce: generateKey(), ServerNonce: generateKey()})
@@ -74,9 +77,8 @@ func generateKey() []byte { return []byte(rand.Text()[:udpKeySize]) }
 // end leaves the handset with only the groups of its queued speech.
 func (s *session) end(cause error) {
 	s.endTransmission()
-	s.discardSpeech()
-	s.handset.StopReplay()
-	s.setUserState(client.UserOffline)
+	s.endDelivery()
+	s.handset.SetUserState(client.UserOffline)
 	s.history.endedAt = time.Now()
 	_ = s.handset.SetSelection(idleSelection) // It fails only after the handset has.
 	s.proxies.UpdateScannedGroups(nil)
@@ -112,6 +114,7 @@ func (s *session) handleMessage(message any) {
 	case protocol.Datagram:
 		s.handleDatagram(message)
 	case *protocol.TextMessage:
+		s.assignHeldSpeech(false)
 		s.handleCommand(message.GetHtml())
 	case *protocol.UserState:
 		if message.User == nil || message.GetUser() == ownUser {
@@ -127,6 +130,7 @@ func (s *session) handleMessage(message any) {
 // handleUserState confirms muting, in which a deafened user is also muted, as in Mumble.
 func (s *session) handleUserState(state *protocol.UserState) {
 	if state.Channel != nil {
+		s.assignHeldSpeech(false)
 		s.selectChannel(state.GetChannel())
 	}
 	if state.IsDeafened != nil {
@@ -140,11 +144,7 @@ func (s *session) handleUserState(state *protocol.UserState) {
 	if state.IsDeafened == nil && state.IsMuted == nil {
 		return
 	}
-	userState := client.UserListening
-	if s.isDeafened {
-		userState = client.UserSoundOff
-	}
-	s.setUserState(userState)
+	s.reportUserState()
 	s.connection.sendMessage(&protocol.UserState{User: new(ownUser), IsMuted: &s.isMuted, IsDeafened: &s.isDeafened})
 }
 
@@ -152,7 +152,11 @@ func (s *session) handleEvent(event client.Event) {
 	switch event.Type {
 	case client.EventProfileChanged, client.EventSelectionChanged:
 		s.updateChannels()
-		s.proxies.UpdateScannedGroups(s.scannedGroups)
+		if s.proxies.UpdateScannedGroups(s.scannedGroups); event.Type == client.EventProfileChanged {
+			s.awaitDelivery(s.followIncidents)
+		}
+	case client.EventLeft:
+		delete(s.downlink.bursts, event.Group)
 	case client.EventConnected, client.EventDisconnected:
 		s.announceConnection()
 	case client.EventAlarmChanged:

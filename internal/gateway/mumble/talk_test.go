@@ -228,7 +228,7 @@ func TestCrashOfGatewayCostsOneLoginAndKeepsQueuedSpeech(t *testing.T) {
 	gatewaytest.WaitUntil(t, "the speech and the channel are saved", func() bool {
 		saved, _ := speechfile.DecodeSpeech(crashed.loadStateFile(".speech"))
 		return len(saved["south"]) == 1 && len(saved["south"][0].Frames) == len(queued) &&
-			bytes.Contains(crashed.loadStateFile(".selection"), []byte("south"))
+			bytes.Contains(crashed.loadStateFile(".selection"), []byte(`"selected":"south"`))
 	})
 	require.NoError(t, crashed.Process.Kill())
 	app.waitForText("disconnected")

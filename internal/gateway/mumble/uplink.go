@@ -9,17 +9,25 @@ import (
 	"github.com/pion/opus"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/mumble/protocol"
 )
 
-// transmissionTimeout ends a transmission whose last packet does not arrive. Later packets start a further burst.
-const transmissionTimeout = time.Second
+const (
+	// transmissionTimeout ends a transmission whose last packet does not arrive. Some clients mark no packet as last.
+	transmissionTimeout = time.Second
+	// discardTimeout replaces it while the transmission is discarded, so that the user's next one is not.
+	discardTimeout = 400 * time.Millisecond
+	// minPause between two packets may be the user's release and press of the key.
+	minPause = 100 * time.Millisecond
+)
 
 // uplink is the client's transmission, which lasts from its first voice packet to the one marked as last.
 type uplink struct {
-	isTransmitting bool
+	// isWhisper means that the transmission is not Opus for the channel.
+	isTransmitting, isWhisper bool
 	// receivedAt is zero before the session's first voice packet.
 	receivedAt time.Time
 	// proxy is nil unless the floor is requested for the transmission.
@@ -27,50 +35,123 @@ type uplink struct {
 	packetizer audio.Packetizer
 	// needsRequest means that the speech continues in a further burst.
 	needsRequest bool
+	// refusal says why the rest of the transmission is discarded. It was last sent at refusedAt.
+	refusal   string
+	refusedAt time.Time
+
+	// earlierGroup, unless it is empty, has the transmission, which began before the client learned of a move from there.
+	earlierGroup string
+	// unterminatedGroup is that of the previous transmission if only a timeout has ended it.
+	unterminatedGroup string
+	moves             []move
+	held              *heldSpeech
+}
+
+func (u *uplink) isDiscarding() bool {
+	return u.isTransmitting && u.held == nil && !u.needsRequest && (u.proxy == nil || !u.proxy.IsCapturing())
 }
 
 func (s *session) handleDatagram(datagram protocol.Datagram) {
-	if datagram.IsPing() {
-		return
-	}
-	u := &s.uplink
+	u, now := &s.uplink, time.Now()
 	voice, err := datagram.ParseVoice(false)
-	isStart := !u.isTransmitting && (len(voice.Opus) > 0 || !voice.IsLast)
-	u.isTransmitting, u.receivedAt = true, time.Now()
-	switch {
-	case err == nil && voice.Target == 0:
-		if isStart || u.needsRequest {
-			s.requestFloor()
+	if datagram.HasAudio() {
+		isWhisper := err != nil || voice.Target != 0
+		if u.isTransmitting && isWhisper != u.isWhisper && (isWhisper || !voice.IsLast) {
+			s.endTransmission()
 		}
-		if u.proxy != nil && u.proxy.IsCapturing() && len(voice.Opus) > 0 && u.packetizer.PushOpus(voice.Opus) == 0 {
-			u.proxy.HandleInvalidAudio(1)
+		if !u.isTransmitting {
+			s.startTransmission(now, isWhisper)
+		} else if u.isDiscarding() && now.Sub(u.receivedAt) >= minPause && now.Sub(u.refusedAt) >= transmissionTimeout {
+			s.refuseTransmission(u.refusal)
 		}
-	case isStart || u.proxy != nil: // A whisper must never reach the group.
-		s.releaseFloor()
-		s.refuseAction("Nobody hears you. The gateway takes only Opus, and no whisper or loopback test.")
+		if u.receivedAt = now; u.held != nil {
+			s.holdPacket(now, voice.Opus, voice.IsLast)
+		} else if !u.isWhisper {
+			s.sendPacket(voice.Opus)
+		}
 	}
 	if voice.IsLast {
 		s.endTransmission()
+		u.unterminatedGroup = ""
 	}
 }
 
-// requestFloor requests an emergency while the account has an unacknowledged alarm in the client's group.
+func (s *session) startTransmission(now time.Time, isWhisper bool) {
+	u := &s.uplink
+	if !isWhisper {
+		s.updateChannels()
+		s.handset.BeginTransmission(false)
+	}
+	switch u.isTransmitting, u.isWhisper, u.refusal = true, isWhisper, ""; {
+	case isWhisper:
+		s.refuseTransmission("Nobody hears you. The gateway takes only Opus, and no whisper or loopback test.")
+	case len(u.moves) > 0:
+		u.held = &heldSpeech{startedAt: now}
+	default:
+		u.needsRequest = true
+	}
+}
+
+func (s *session) refuseTransmission(text string) {
+	if s.uplink.refusal, s.uplink.refusedAt = text, time.Now(); text != "" {
+		s.refuseAction(text)
+	}
+}
+
+func (s *session) sendPacket(packet []byte) {
+	u := &s.uplink
+	if u.needsRequest {
+		s.requestFloor()
+	}
+	if u.proxy != nil && u.proxy.IsCapturing() && u.packetizer.PushOpus(packet) == 0 {
+		u.proxy.HandleInvalidAudio(1)
+	}
+}
+
+// followUserMove continues a transmission in the channel that the user has asked for, as a further burst.
+func (s *session) followUserMove() {
+	u := &s.uplink
+	s.assignHeldSpeech(true)
+	s.releaseFloor()
+	u.needsRequest, u.earlierGroup, u.moves = u.isTransmitting && !u.isWhisper, "", nil
+}
+
+// findEmergencyAlarm returns the ID of an unacknowledged alarm that makes speech in group an emergency, or the empty
+// string. A fallback group stands for the account's groups, also after the cut.
+func (s *session) findEmergencyAlarm(group string) (alarmID string) {
+	for _, own := range s.handset.OwnAlarms() {
+		isReplaced := wire.GroupID(own.Group).IsFallbackGroup() || wire.GroupID(group).IsFallbackGroup() ||
+			!slices.Contains(s.handset.Profile().ListTalkGroups(), own.Group)
+		if floorproxy.IsAlarmActive(own) && (own.Group == group || isReplaced && !wire.IsCallGroup(group)) {
+			return own.ID
+		}
+	}
+	return ""
+}
+
 func (s *session) requestFloor() {
 	s.releaseFloor()
-	group, priority := s.view.ownGroup, client.PriorityNormal
+	u := &s.uplink
+	group := cmp.Or(u.earlierGroup, s.view.ownGroup)
 	if group == "" {
-		s.refuseAction("Nobody hears you. " + s.describeChannel())
+		s.refuseTransmission("Nobody hears you. " + s.describeChannel())
 		return
 	}
-	if slices.ContainsFunc(s.handset.OwnAlarms(), func(own client.Alarm) bool {
-		return own.Group == group && !own.IsWithdrawn && own.State != client.AlarmAcknowledged
-	}) {
-		priority = client.PriorityEmergency
-	}
-	u := &s.uplink
+	alarmID := s.findEmergencyAlarm(group)
+	talkGroup, orderToken := s.handset.BeginTransmission(alarmID != "")
 	u.proxy = s.proxies.GetProxy(group)
 	u.packetizer = audio.Packetizer{Bandwidth: opus.BandwidthWideband, HandleFrame: u.proxy.HandleFrame}
-	u.proxy.RequestFloor(priority)
+	if alarmID != "" {
+		u.proxy.RequestForAlarm(alarmID)
+	} else {
+		u.proxy.RequestFloor(client.PriorityNormal)
+	}
+	isQueuedOrder := func(frame speechFrame) bool { return frame.source.Group == group && frame.source.Token == orderToken }
+	if talkGroup != group {
+		s.proxies.UpdateScannedGroups(s.scannedGroups)
+	} else if !slices.ContainsFunc(s.downlink.queue, isQueuedOrder) {
+		u.proxy.MarkReadBack(orderToken)
+	}
 }
 
 func (s *session) releaseFloor() {
@@ -78,18 +159,30 @@ func (s *session) releaseFloor() {
 	if released := u.proxy; released != nil {
 		u.packetizer.Flush()
 		u.proxy = nil
-		released.ReleaseFloor()
+		if released.ReleaseFloor(); len(released.ListBursts()) > 0 {
+			s.saveRequests.RequestSave()
+		}
 	}
 	u.needsRequest = false
 }
 
 func (s *session) endTransmission() {
+	u := &s.uplink
+	if !u.isTransmitting {
+		return
+	}
+	if s.assignHeldSpeech(true); u.proxy != nil {
+		u.unterminatedGroup = u.proxy.Group
+	}
 	s.releaseFloor()
-	s.uplink.isTransmitting = false
+	u.isTransmitting, u.earlierGroup = false, ""
+	s.handset.EndTransmission()
+	s.updateChannels()
 }
 
 func (s *session) expireTransmission() {
-	if s.uplink.isTransmitting && time.Since(s.uplink.receivedAt) >= transmissionTimeout {
+	u := &s.uplink
+	if silence := time.Since(u.receivedAt); silence >= transmissionTimeout || silence >= discardTimeout && u.isDiscarding() {
 		s.endTransmission()
 	}
 }
@@ -135,7 +228,11 @@ func (n floorNotifier) playNotice(tone floorproxy.Tone) {
 }
 
 func (n floorNotifier) reportEnd(tone floorproxy.Tone, reason client.Reason) {
-	n.announce(tone, fmt.Sprintf("You are not heard in %s: %s.", n.proxy.Group, cmp.Or(reasonTexts[reason], string(reason))))
+	text := fmt.Sprintf("You are not heard in %s: %s.", n.proxy.Group, cmp.Or(reasonTexts[reason], string(reason)))
+	if s := n.account.session; s != nil && s.uplink.proxy == n.proxy {
+		s.uplink.refusal, s.uplink.refusedAt = text, time.Now()
+	}
+	n.announce(tone, text)
 }
 
 func (n floorNotifier) NotifyQueued(int, client.Priority) { n.announce(floorproxy.ToneQueued, "") }
@@ -144,7 +241,14 @@ func (n floorNotifier) NotifyGranted(client.Priority, time.Duration) {
 	n.announce(floorproxy.ToneGranted, "")
 }
 
+// NotifyRefused continues an emergency in the group to which a late profile has moved it.
 func (n floorNotifier) NotifyRefused(reason client.Reason) {
+	s := n.account.session
+	if s != nil && s.uplink.proxy == n.proxy && reason == client.ReasonReceiveOnly && s.findEmergencyAlarm(n.proxy.Group) != "" &&
+		s.handset.SelectEmergencyGroup() != n.proxy.Group {
+		s.uplink.needsRequest = true // EventSelectionChanged moves the client.
+		return
+	}
 	n.reportEnd(floorproxy.ToneRefused, reason)
 }
 

@@ -171,9 +171,9 @@ func (s *Set) IsIdle() bool {
 	return true
 }
 
-// HasUnfinishedWork reports whether a handset without a user must stay connected to send an alarm, a burst or the
-// receipts of a crashed run. Close would also wait for its stores, which must not delay the next alarm.
+// HasUnfinishedWork reports whether a handset without a user must stay connected to send an alarm, a burst or
+// receipts. Close would also wait for its stores, which must not delay the next alarm.
 func HasUnfinishedWork(handset *client.Handset) bool {
-	return handset.IsUsingStores() || handset.HasUnconfirmedBursts() || handset.IsReportingCrash() ||
+	return handset.IsUsingStores() || handset.HasUnconfirmedBursts() || handset.IsReportingCrash() || handset.HasUnsentReports() ||
 		slices.ContainsFunc(handset.OwnAlarms(), floorproxy.NeedsRepetition)
 }

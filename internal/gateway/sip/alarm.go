@@ -154,10 +154,13 @@ func (b *bridge) addAlarmGroup(group string) {
 	}
 }
 
-// adoptFallbackAlarms gives a new call the alarms that ended calls have raised in a fallback group. It requires b.mutex.
-func (b *bridge) adoptFallbackAlarms() {
+// adoptOrphanedAlarms gives a new call the alarms that ended calls have raised in a fallback group, or in an
+// incident that has closed since. It requires b.mutex.
+func (b *bridge) adoptOrphanedAlarms() {
 	for _, own := range b.alarms {
-		if wire.GroupID(own.Group).IsFallbackGroup() && !b.account.hasFallbackAlarmOwner(b.listener.connection, own.Group) {
+		isClosed := b.account.settings.FollowsIncidents &&
+			slices.ContainsFunc(b.handset.Profile().Ended, func(ended client.EndedMembership) bool { return ended.Name == own.Group })
+		if isClosed || wire.GroupID(own.Group).IsFallbackGroup() && !b.account.hasFallbackAlarmOwner(b.listener.connection, own.Group) {
 			b.addAlarmGroup(own.Group)
 		}
 	}
@@ -178,7 +181,7 @@ func (h callHandset) RaiseAlarm(group string) (client.Alarm, error) {
 
 func (h callHandset) Release(group string) {
 	h.Handset.Release(group)
-	h.bridge.account.requestSpeechSave()
+	h.bridge.account.speechChanged.RequestSave()
 }
 
 // announceAlarm tells a new call the state of the alarm that was raised before its listener was attached.

@@ -171,7 +171,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	b.handset, b.listener = &callHandset{handset, b}, listener
 	b.proxy.Handset, b.isRunning, b.fallback = b.handset, true, handset.Selection().Fallback
 	b.incidents, b.alarms, b.departedSpeech = handset.Profile().Incidents, handset.OwnAlarms(), map[string][]floorproxy.Burst{}
-	b.adoptFallbackAlarms()
+	b.adoptOrphanedAlarms()
 	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
 	b.proxy.MoveEmergencySpeech = b.moveEmergencySpeech
 	b.reportHearing()

@@ -42,12 +42,22 @@ func (b *bridge) selectFrame(frame client.Frame, now time.Time) bool {
 func (s *sharedHandset) rankFrame(listener *groupListener, frame client.Frame) burstRank {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if token, exists := listener.connection.emergencyTokens[frame.Group]; exists && token == frame.Token {
+	if started := listener.connection.bursts[frame.Group]; started.Priority == client.PriorityEmergency && started.Token == frame.Token {
 		return rankEmergency
 	} else if slices.Contains(listener.connection.broadcastGroups, frame.Group) {
 		return rankBroadcast
 	}
 	return rankOrdinary
+}
+
+// resumeBurst tells the proxy of a burst that began before the call entered its group. It requires b.mutex.
+func (b *bridge) resumeBurst() {
+	b.account.mutex.Lock()
+	started, exists := b.listener.connection.bursts[b.proxy.Group]
+	b.account.mutex.Unlock()
+	if exists {
+		b.proxy.HandleEvent(started)
+	}
 }
 
 // listFrameListeners returns the calls in group. If a broadcast group has none, it returns all calls.

@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/presence"
+	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/gateway/sip/media"
 	"ringtalk/internal/testing/gatewaytest"
 )
@@ -60,7 +62,9 @@ func TestBroadcastMutesTheDialedGroupExceptItsEmergency(t *testing.T) {
 	now := time.Now()
 	b := newEndedBridge(testGroup, &sharedHandset{})
 	b.downlink = media.NewDownlink(now)
-	b.listener = &groupListener{connection: &handsetConnection{broadcastGroups: []string{"all-call", "region"}, emergencyTokens: map[string]uint64{}}}
+	b.listener = &groupListener{connection: &handsetConnection{broadcastGroups: []string{"all-call", "region"}, bursts: map[string]client.Event{},
+		listeners: map[string]*groupListener{testGroup: {group: testGroup}},
+	}}
 	isSelected := func(group string) bool { return b.selectFrame(client.Frame{Group: group, Token: 1}, now) }
 	startEmergency := func(group string) {
 		b.account.handleEvent(b.listener.connection,
@@ -100,4 +104,23 @@ func TestCallOnHoldHearsNoBroadcastGroup(t *testing.T) {
 			return len(group.Presence) == 1 && group.Presence[0].State == step.expected
 		})
 	}
+}
+
+func TestCallThatDialsABroadcastInProgressLearnsItsTalker(t *testing.T) {
+	network := startNetwork(t)
+	require.NoError(t, network.cluster.Servers()[0].Admin.ChangeGroup(t.Context(), directory.GroupChange{
+		Name: "all-call", IsBroadcast: new(true), Members: directory.NewMembers(testUser, nativeUser),
+	}))
+	console := connectCaller(t, network.gateway, testGroup)
+	gatewaytest.WaitUntil(t, "the call hears the broadcast", func() bool {
+		_, _ = network.native.Press("all-call", client.PriorityNormal) // It fails before the join and during the hold.
+		_ = network.native.SendFrame("all-call", createFrames("broadcast", 1)[0])
+		for len(console.audio.datagrams) > 0 {
+			if bytes.Contains(<-console.audio.datagrams, []byte("broadcast")) {
+				return true
+			}
+		}
+		return false
+	})
+	connectCaller(t, network.gateway, "all-call").waitForFloorMessage(mcptt.FloorTaken)
 }

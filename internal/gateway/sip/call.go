@@ -151,6 +151,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 		signalJoined()
 	}
 	c.bridge.updateState(c.bridge.reportHearing)
+	c.bridge.updateState(c.bridge.resumeBurst)
 	c.account.resumeQueuedSpeech(listener)
 	c.bridge.updateState(c.bridge.updateRedirection)
 	if c.isEmergency {

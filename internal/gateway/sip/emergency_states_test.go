@@ -9,7 +9,6 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
@@ -78,9 +77,24 @@ func TestEmergencyIsRaisedFollowedAndWithdrawnInEachState(t *testing.T) {
 			console.sendRequest(sip.BYE, "")
 			return connectCaller(t, n.gateway, "*9north"), testGroup, testGroup
 		},
+		"redial in an incident": func(t *testing.T, n *network) (*caller, string, string) {
+			console := connectCaller(t, n.gateway, testGroup)
+			n.openIncident(t)
+			console.sendRequest(sip.INFO, "Signal=9")
+			n.waitForAlarm(t, testIncident, false)
+			console.sendRequest(sip.BYE, "")
+			return connectCaller(t, n.gateway, testGroup), testIncident, testIncident
+		},
+		"redial without a BYE": func(t *testing.T, n *network) (*caller, string, string) {
+			n.addReceiveOnlyGroup(t)
+			connectCaller(t, n.gateway, "*9allcall")
+			n.waitForAlarm(t, testGroup, false)
+			console := connectCaller(t, n.gateway, "*9allcall")
+			require.Eventually(t, func() bool { return n.waitForAlarm(t, testGroup, false).Sequence == 3 }, testTimeout, client.FrameDuration)
+			return console, testGroup, testGroup
+		},
 		"receive-only": func(t *testing.T, n *network) (*caller, string, string) {
-			change := directory.GroupChange{Name: "allcall", Members: []directory.MemberSpec{{Name: testUser, ReceiveOnly: true}}}
-			require.NoError(t, n.cluster.Servers()[0].Admin.ChangeGroup(t.Context(), change))
+			n.addReceiveOnlyGroup(t)
 			return connectCaller(t, n.gateway, "*9allcall"), testGroup, testGroup
 		},
 	} {

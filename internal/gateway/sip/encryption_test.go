@@ -2,6 +2,9 @@ package sip
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
+	"log/slog"
 	"net/netip"
 	"slices"
 	"strings"
@@ -17,6 +20,7 @@ import (
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/gateway/sip/media"
+	"ringtalk/internal/testing/clustertest"
 	"ringtalk/internal/testing/gatewaytest"
 )
 
@@ -132,4 +136,17 @@ func TestCallerMayKeepOrRestartItsRolloverCounterWithANewKey(t *testing.T) {
 		requireAuthentic(second, 1)
 		requireAuthentic(second, 2)
 	}
+}
+
+func TestFailedHandshakeIsLogged(t *testing.T) {
+	logged, signalMatch := context.WithCancel(t.Context())
+	defer signalMatch()
+	credentials := startIsolatedGateway(t).handsets[testUser].credentials
+	logger := slog.New(slog.NewTextHandler(matchingLog{"no cipher suite supported", signalMatch}, nil))
+	gateway := createGateway(t, credentials, []string{clustertest.ReserveAddress(t)}, logger, enableTLS(t, true))
+	runGateway(t, gateway)
+	_, err := tls.Dial("tcp", gateway.TLSAddress().String(),
+		&tls.Config{MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_RSA_WITH_AES_128_CBC_SHA}})
+	require.Error(t, err)
+	receiveValue(t, logged.Done())
 }

@@ -39,7 +39,9 @@ func (b *bridge) updateRedirection() {
 	appendSpeech(b.departedSpeech, map[string][]floorproxy.Burst{previous: b.proxy.Redirect(group, returnGroup, tone)})
 	if !wire.GroupID(group).IsFallbackGroup() {
 		b.addAlarmGroup(group)
+		b.announceAlarms(floorproxy.NeedsRepetition)
 	}
+	b.resumeBurst()
 	b.reportHearing()
 }
 
@@ -68,7 +70,7 @@ func (s *sharedHandset) redirectListener(listener *groupListener, group string) 
 	}
 	if group == listener.key {
 		// Only a new join repeats a refusal that the listener has missed.
-		connection.handset.Leave(group)
+		connection.leaveGroup(group)
 		_ = connection.handset.Join(group) // An emergency call may have no valid group.
 	} else if connection.handset.Join(group) != nil {
 		return false
@@ -106,8 +108,13 @@ func (c *handsetConnection) updateGroup(group string) {
 	if isUsed {
 		c.handset.SetGroupMuted(group, !isHeard)
 	} else {
-		c.handset.Leave(group)
+		c.leaveGroup(group)
 	}
+}
+
+func (c *handsetConnection) leaveGroup(group string) {
+	c.handset.Leave(group)
+	delete(c.bursts, group)
 }
 
 func (c *handsetConnection) listOtherListeners(listener *groupListener) (others []*groupListener) {
@@ -190,11 +197,10 @@ func (h callHandset) preparePress(group string, isEmergency bool) error {
 	return h.bridge.account.acquireFallbackPress(h.bridge.listener, isEmergency)
 }
 
-// getAudience returns the group whose listener gets event, or the empty string for all. A burst in a fallback group
-// is stored only after the cut, when its talker has returned.
+// getAudience returns the group whose listener gets event, or the empty string for all. A burst may be stored after its
+// talker has moved.
 func getAudience(event client.Event) string {
-	_, isFallback := wire.ParseFallbackGroup(event.Group)
-	if isFallback && (event.Type == client.EventBurstStored || event.Type == client.EventBurstNotStored) {
+	if event.Type == client.EventBurstStored || event.Type == client.EventBurstNotStored {
 		return ""
 	}
 	return event.Group

@@ -19,6 +19,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/signaling"
+	"ringtalk/internal/gateway/speechfile"
 	"ringtalk/internal/network/tlsfile"
 )
 
@@ -159,7 +160,7 @@ func (g *Gateway) loadAccounts() error {
 			credentialsFile: account.CredentialsFile,
 			credentials:     credentials,
 			settings:        account,
-			speechChanged:   make(chan struct{}, 1),
+			speechChanged:   speechfile.NewSaveSignal(),
 			queuedSpeech:    map[string][]floorproxy.Burst{},
 			config:          &g.config,
 			logger:          g.logger.With("user", credentials.Name),

@@ -354,3 +354,21 @@ func TestSpeechWithoutAGroupIsDiscardedAndLogged(t *testing.T) {
 	receiveValue(t, logged.Done())
 	waitUntilDisconnected(t, network.gateway)
 }
+
+func TestSpeechOfACallIsListedAfterItsHandsetHasFailed(t *testing.T) {
+	gateway := startIsolatedGateway(t)
+	connectCaller(t, gateway, "*9north")
+	account, bursts := gateway.handsets[testUser], []floorproxy.Burst{{Frames: createFrames("queued", 5), Priority: client.PriorityNormal}}
+	attached := account.listBridges()[0]
+	attached.updateState(func() { attached.proxy.AddBursts(bursts) })
+	account.mutex.Lock()
+	connection := account.connection
+	account.connection = nil // As runHandset, before the calls have ended.
+	account.mutex.Unlock()
+	listed := account.listQueuedSpeech()
+	account.mutex.Lock()
+	account.connection = connection
+	account.mutex.Unlock()
+	gateway.endListeners(errShutdown)
+	require.Equal(t, bursts, listed[testGroup])
+}

@@ -30,26 +30,9 @@ func (g *Gateway) maintainQueuedSpeech(account *sharedHandset) {
 	}
 }
 
-// saveChangesFor serves requestSpeechSave for duration. It returns false once ctx has ended.
+// saveChangesFor serves s.speechChanged for duration. It returns false once ctx has ended.
 func (s *sharedHandset) saveChangesFor(ctx context.Context, duration time.Duration) bool {
-	for deadline := time.After(duration); ; s.syncSpeechFile() {
-		select {
-		case <-s.speechChanged:
-		case <-deadline:
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-// requestSpeechSave follows each release. The handset saves the backlog of its hold, but not the rest of an
-// interrupted one.
-func (s *sharedHandset) requestSpeechSave() {
-	select {
-	case s.speechChanged <- struct{}{}:
-	default:
-	}
+	return s.speechChanged.ServeRequests(ctx, duration, s.syncSpeechFile)
 }
 
 // listWaitingGroups returns the groups of s.queuedSpeech, each with its listener or nil.

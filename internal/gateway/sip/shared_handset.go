@@ -67,8 +67,8 @@ type handsetConnection struct {
 	// fallbackTalker is the listener whose call has the press in a fallback group. fallbackSuccessor has an emergency
 	// that waits for the end of that press. Either may be nil.
 	fallbackTalker, fallbackSuccessor *groupListener
-	// emergencyTokens has the token of each group's latest emergency burst.
-	emergencyTokens map[string]uint64
+	// bursts has the EventBurstStarted of each group's burst in progress.
+	bursts map[string]client.Event
 	// broadcastGroups are joined for all calls.
 	broadcastGroups []string
 	// refusal is why the servers refuse the handset's certificate, or nil.
@@ -88,8 +88,9 @@ type sharedHandset struct {
 	speechFile speechfile.Writer
 	// hasSpeechFileFailed belongs to syncSpeechFile.
 	hasSpeechFileFailed bool
-	// speechChanged has room for one request to save speechFile before speechSaveInterval has passed.
-	speechChanged chan struct{}
+	// speechChanged follows each grant and release. The handset saves the backlog of its hold, but not the rest of an
+	// interrupted one.
+	speechChanged speechfile.SaveSignal
 	// transferMutex keeps speech from moving between queuedSpeech and a bridge while both are listed. It precedes the
 	// mutex of a bridge, which precedes mutex.
 	transferMutex sync.Mutex
@@ -252,7 +253,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 		return nil
 	}
 	connection := &handsetConnection{
-		listeners: make(map[string]*groupListener), emergencyTokens: map[string]uint64{}, startedAt: time.Now(),
+		listeners: make(map[string]*groupListener), bursts: map[string]client.Event{}, startedAt: time.Now(),
 	}
 	config := client.Config{
 		Credentials: s.credentials,
@@ -325,10 +326,12 @@ func (s *sharedHandset) handleEvent(connection *handsetConnection, event client.
 		connection.refusal = refusal
 	case event.Type == client.EventDisconnected && event.Err != nil:
 		s.logger.Warn("a server refused the handshake", "error", event.Err)
-	case event.Type == client.EventBurstStarted && event.Priority == client.PriorityEmergency:
-		connection.emergencyTokens[event.Group] = event.Token
-	case event.Type == client.EventBurstEnded && connection.emergencyTokens[event.Group] == event.Token:
-		delete(connection.emergencyTokens, event.Group)
+	case event.Type == client.EventBurstStarted && connection.usesGroup(event.Group):
+		connection.bursts[event.Group] = event
+	case event.Type == client.EventBurstEnded && connection.bursts[event.Group].Token == event.Token:
+		delete(connection.bursts, event.Group)
+	case event.Type == client.EventGranted:
+		s.speechChanged.RequestSave()
 	case event.Type == client.EventProfileChanged:
 		connection.updateBroadcastGroups()
 	case event.Type == client.EventAlarmChanged:
@@ -337,6 +340,16 @@ func (s *sharedHandset) handleEvent(connection *handsetConnection, event client.
 	case event.Type == client.EventBurstNotStored && event.Reason != client.ReasonRecordingOff:
 		s.logger.Warn("burst not stored", "group", event.Group, "token", event.Token, "reason", event.Reason)
 	}
+}
+
+// usesGroup is false for a group whose late events follow its Leave. It requires the mutex of the account.
+func (c *handsetConnection) usesGroup(group string) bool {
+	for _, listener := range c.listeners {
+		if listener.group == group || listener.key == group {
+			return true
+		}
+	}
+	return slices.Contains(c.broadcastGroups, group)
 }
 
 // closeHandset requires s.mutex: closing under it keeps two instances of one identity from being

@@ -46,6 +46,7 @@ func (b *bridge) leaveReceiveOnlyGroup() {
 	}
 	b.account.logger.Info("an emergency moved the call from a receive-only group", "group", group, "previous", previous)
 	b.proxy.SetGroup(group)
+	b.resumeBurst()
 	b.reportHearing()
 	b.proxy.AlarmGroups = []string{group}
 	if hasAlarm { // A dispatcher listens to the group that an alarm names.

@@ -15,9 +15,14 @@ import (
 // startNetworkWithAllCall makes testUser a receive-only member of the group "allcall".
 func startNetworkWithAllCall(t *testing.T) *network {
 	network := startNetwork(t)
-	change := directory.GroupChange{Name: "allcall", Members: []directory.MemberSpec{{Name: testUser, ReceiveOnly: true}}}
-	require.NoError(t, network.cluster.Servers()[0].Admin.ChangeGroup(t.Context(), change))
+	network.addReceiveOnlyGroup(t)
 	return network
+}
+
+func (n *network) addReceiveOnlyGroup(t *testing.T) {
+	change := directory.GroupChange{Name: "allcall", Members: []directory.MemberSpec{{Name: testUser, ReceiveOnly: true}}}
+	require.NoError(t, n.cluster.Servers()[0].Admin.ChangeGroup(t.Context(), change))
+	n.waitForMemberships(t, 2)
 }
 
 func TestEmergencyMovesACallFromAReceiveOnlyGroup(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 	targetMask         = 1<<kindShift - 1
 	// terminatorFlag shares an integer with the length of the Opus packet.
 	terminatorFlag = 0x2000
+	// legacyLengthMask selects the length from the header of a CELT or Speex frame.
+	legacyLengthMask = 0x7f
 	// uint32Prefix starts a variable-length integer whose value is in the next four bytes.
 	uint32Prefix = 0xf0
 )
@@ -50,6 +52,20 @@ func AppendVoice(stream []byte, voice Voice) []byte {
 
 // IsPing reports whether d tests the UDP path instead of carrying voice.
 func (d Datagram) IsPing() bool { return len(d) > 0 && d[0]>>kindShift == kindPing }
+
+// HasAudio reports whether d is a client's voice packet with a frame of any codec. Some clients send other datagrams, as
+// a signal that they use TCP.
+func (d Datagram) HasAudio() bool {
+	if len(d) == 0 || d.IsPing() || d[0]>>kindShift > kindOpus {
+		return false
+	}
+	_, rest := readInteger(d[1:])
+	if d[0]>>kindShift != kindOpus {
+		return len(rest) > 1 && rest[0]&legacyLengthMask > 0
+	}
+	length, rest := readInteger(rest)
+	return len(rest) > 0 && length&(terminatorFlag-1) > 0
+}
 
 // ParseVoice ignores the position that may follow the audio. The result refers to d.
 func (d Datagram) ParseVoice(isFromServer bool) (voice Voice, err error) {

@@ -71,3 +71,34 @@ func TestNoticeWaitsForATalkerAndIsRepeatedIfInterrupted(t *testing.T) {
 	require.Equal(t, []floorproxy.Tone{floorproxy.ToneNotStored, floorproxy.AlarmTones[client.AlarmShown],
 		floorproxy.ToneNotStored}, f.tones)
 }
+
+func TestOutcomeOfABurstFollowsItsTalkerToAnotherGroup(t *testing.T) {
+	f := newReleasedFixture(5)
+	f.Redirect("storm", "", floorproxy.ToneGroupChanged)
+	f.HandleEvent(client.Event{Type: client.EventBurstNotStored, Group: "storm", Token: ownToken, Reason: client.ReasonUploadRefused})
+	f.HandleEvent(client.Event{Type: client.EventBurstStored, Token: ownToken})
+	f.advanceTime(time.Minute)
+	require.Equal(t, []floorproxy.Tone{floorproxy.ToneGroupChanged}, f.tones)
+}
+
+func TestSpeechThatIsNeitherLiveNorRecordedIsReported(t *testing.T) {
+	f := newFixture(phoneSession)
+	f.acquireFloor()
+	f.HandleEvent(client.Event{Type: client.EventLiveLost, Token: ownToken})
+	f.receiveAudio(3)
+	f.advanceTime(3 * client.FrameDuration)
+	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 1, Token: ownToken, FrameCount: f.frameCount})
+	f.HandleEvent(client.Event{Type: client.EventBurstNotStored, Token: ownToken, Reason: client.ReasonRecordingOff})
+	require.GreaterOrEqual(t, f.discardedCount, 3)
+}
+
+func TestConsoleWithoutQueueingIsDeniedBehindASilentHolder(t *testing.T) {
+	session := consoleSession
+	session.SupportsQueueing = false
+	f := newFixture(session)
+	f.receiveMessage(mcptt.FloorRequest)
+	f.reportPress(client.EventQueued, "")
+	f.advanceTime(time.Second)
+	f.requireSent(t, mcptt.FloorDeny)
+	require.Equal(t, 1, f.releaseCount)
+}

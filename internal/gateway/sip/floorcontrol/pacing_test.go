@@ -86,3 +86,35 @@ func TestSuppressedSilenceIsRestored(t *testing.T) {
 		}
 	}
 }
+
+func TestStallsCostNoSpeechWithinTheMaximumBurst(t *testing.T) {
+	const speechCount, frameLimit, stallTicks = 2950, 3000, 120
+	f, sentCount := newHolder(media.Opus), 0
+	for tick := range 450 {
+		for isStalled := tick%150 >= 150-stallTicks; !isStalled && sentCount <= tick; sentCount++ {
+			header := rtp.Header{SequenceNumber: uint16(sentCount), Timestamp: uint32(sentCount * 960)}
+			f.HandleAudio(&rtp.Packet{Header: header, Payload: []byte{0xf8, 1}})
+		}
+		f.Tick()
+	}
+	require.Equal(t, stallTicks, f.silenceCount, "only the first stall can be taken for a pause")
+
+	f = newHolder(media.Opus)
+	for tick := range speechCount {
+		if tick == 10+stallTicks {
+			f.receiveAudio(stallTicks)
+		}
+		if tick < 10 || tick >= 10+stallTicks {
+			f.receiveAudio(1)
+		}
+		f.Tick()
+	}
+	require.Zero(t, f.releaseCount, "the talker has not reached the time limit")
+	f.HandleKey('#')
+	f.advanceTime(time.Second)
+	require.Equal(t, frameLimit, f.frameCount+f.silenceCount)
+	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 1, Reason: client.ReasonReleased, FrameCount: frameLimit})
+	f.reportPress(client.EventGranted, "")
+	f.advanceTime(5 * time.Second)
+	require.Equal(t, speechCount, f.frameCount)
+}

@@ -1,0 +1,8 @@
+# inv-speech-save: a save omitted the speech of a failed SIP handset's calls
+
+- **Found by** a developer (a model), in the journal.
+- **Symptom.** By reading, a crash in that second lost it.
+- **Cause.** The listing went through the connection.
+- **Fix.** The account lists its bridges. Each grant, and the end of a queued Mumble transmission, saves at once, which narrows inv-speech-crash.
+- **Tests.** `TestSpeechOfACallIsListedAfterItsHandsetHasFailed`.
+- **Cost.** More writes. If only the burst file cannot be written, the speech file still drops granted speech.
