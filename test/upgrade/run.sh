@@ -2,7 +2,7 @@
 # Upgrades six servers on loopback, one at a time and with two crashes, while the audit runs handsets of both releases in
 # every group, and web/e2e/clients.upgrade.ts runs pages and a SIP gateway of the previous one. It needs the tools of .ci/run.
 # Usage, from the repository root: [BASE_PORT=9400] test/upgrade/run.sh OLD_CHECKOUT NEW_DIRECTORY
-# OLD_CHECKOUT has the previous release, dcdc0b6. The exit status is 0 if every promise held and no data was lost.
+# OLD_CHECKOUT has the previous release, 7d72c679. The exit status is 0 if every promise held and no data was lost.
 set -euo pipefail
 repository=$PWD old_checkout=$(realpath "$1")
 mkdir "$2" && output_directory=$(realpath "$2") && cd "$output_directory"
