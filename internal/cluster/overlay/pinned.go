@@ -94,6 +94,14 @@ func (o *Overlay) placeServerRange(rangeID wire.RangeID) []wire.ID {
 	return nil
 }
 
+// isMovedByVersion4 reports whether a server's range must move to the whole ring, because its server may run protocol
+// version 4, whose drain waits for that.
+func (o *Overlay) isMovedByVersion4(rangeID wire.RangeID) bool {
+	return o.ClusterVersion() < wire.ProtocolVersion5 && slices.ContainsFunc(o.ring, func(entry *memberEntry) bool {
+		return entry.State.IsLeaving() && wire.GetPinnedRange(wire.FormatServerFallbackGroup(entry.Name)) == rangeID
+	})
+}
+
 // IsRangeRetired reports whether rangeID is the range of a server that has left or was replaced.
 func (o *Overlay) IsRangeRetired(rangeID wire.RangeID) bool {
 	return rangeID.IsPinnedToServer() && o.placeServerRange(rangeID) == nil

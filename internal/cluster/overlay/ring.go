@@ -116,7 +116,7 @@ func (r ring) placeReplicas(position uint64) []wire.ID {
 // moves nothing. It has fewer than ReplicaCount elements only if too few servers are eligible.
 // The caller must not modify the result.
 func (o *Overlay) PlaceRange(rangeID wire.RangeID) []wire.ID {
-	if rangeID.IsPinnedToServer() && o.pinnedDescriptors[rangeID] != nil {
+	if rangeID.IsPinnedToServer() && o.pinnedDescriptors[rangeID] != nil && !o.isMovedByVersion4(rangeID) {
 		return o.placeServerRange(rangeID)
 	}
 	servers, isCached := o.placements[rangeID]

@@ -295,3 +295,23 @@ func TestCrewsStayInTheSitesFallbackGroupBesideAnIsolatedServer(t *testing.T) {
 		})
 	}
 }
+
+func TestUpgradeDeletesTheMovedRangeOfADrainedServer(t *testing.T) {
+	f := startFallbackFixture(t, sim.Config{ServerCount: 3, HasFallbackGroups: true, ProtocolVersion: wire.ProtocolVersion4})
+	drained, rangeID := f.Servers[0], f.GetRangeID(f.fallback)
+	_, addition := f.AddServer(0)
+	f.requireWithin(time.Minute, addition.IsEnded)
+	drained.Call(func() { drained.Node.Overlay.RequestDrain(true) })
+	f.requireWithin(time.Minute, func() bool { return drained.Node.Host.GetRange(rangeID) == nil })
+	f.requireWithin(time.Minute, f.DrainServer(drained).IsEnded)
+	hasReplica := func(server *sim.Server) bool { return server.Node.Host.GetRange(rangeID) != nil }
+	require.True(t, slices.ContainsFunc(f.Servers[1:], hasReplica))
+
+	for _, server := range f.Servers[1:] {
+		server.ProtocolVersion = wire.ProtocolVersion5
+		f.InjectServerFault(workload.ActionKill, server).End()
+		f.requireWithin(time.Minute, f.AreServersReady)
+	}
+	f.requireWithin(time.Minute, func() bool { return !slices.ContainsFunc(f.Servers[1:], hasReplica) })
+	f.requireServiceInACut()
+}
