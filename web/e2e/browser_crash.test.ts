@@ -12,8 +12,8 @@ const { cluster } = fixture;
 /** Chromium writes localStorage to its disk no sooner than 5 s after a change. */
 const CRASH_DELAY_MS = 3000;
 
-/** Opens url in a browser of its own, whose profile is on disk. */
-async function startBrowser(url: string): Promise<User> {
+/** Opens url in a browser of its own, whose profile is on disk. savedItems replaces its localStorage. */
+async function startBrowser(url: string, savedItems?: [string, string][]): Promise<User> {
   const context = await chromium.launchPersistentContext(
     path.join(cluster.directory, "profile"),
     getChromiumOptions(cluster, path.join(cluster.directory, "speech.wav")),
@@ -21,6 +21,13 @@ async function startBrowser(url: string): Promise<User> {
   onTestFinished(() => context.close());
   await context.addInitScript(installNetworkFaults);
   const user = new User(await context.newPage());
+  if (savedItems) {
+    await user.page.goto(`${url}/healthz`);
+    await user.page.evaluate((items) => {
+      localStorage.clear();
+      for (const [key, text] of items) localStorage.setItem(key, text);
+    }, savedItems);
+  }
   await user.page.goto(url);
   await user.waitUntilReady();
   return user;
@@ -79,11 +86,13 @@ test("an unsent acknowledgement of an order survives a crash of the browser", as
   await dispatcher.page.mouse.up();
   await crew.waitForText(".notice", "Order from");
   await crew.setCoverage(false);
+  // Chromium's last write of localStorage may precede the answer, at a time that the test cannot choose.
+  const savedItems = await crew.page.evaluate(() => Object.entries<string>(localStorage));
   await crew.clickButton("Acknowledge");
   await crew.waitForText(".notice", "NOT CONFIRMED yet");
   await crew.page.waitForTimeout(CRASH_DELAY_MS);
   await killBrowser(crew);
-  await startBrowser(cluster.getUrl());
+  await startBrowser(cluster.getUrl(), savedItems);
   await dispatcher.waitForText(".notice", "1 acknowledged");
 });
 

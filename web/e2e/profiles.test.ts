@@ -68,3 +68,16 @@ test("a broadcast is heard above the selected group, and does not move Talk", as
   await eve.releaseTalkKey();
   await expect.poll(() => ann.listAudibleGroups()).toEqual(["South"]);
 });
+
+test("saving a profile keeps the fields that someone else has changed meanwhile", async () => {
+  for (const group of ["Ridge", "Valley"]) await cluster.runCommand("group", "create", group, "Van", "Kim");
+  await cluster.addHandset("Van");
+  const kim = await fixture.signIn("Kim", { role: "dispatcher" });
+  await kim.page.locator(".chips button", { hasText: "Van" }).first().click();
+  await kim.clickButton("Home group Ridge");
+  await cluster.runCommand("handset", "profile", "Van", "--emergency=Valley");
+  await kim.clickButton("Save profile");
+  await expect
+    .poll(() => cluster.runCommand("handset", "show", "Van"))
+    .toMatchObject({ profile: { home_group: "Ridge", emergency_group: "Valley" } });
+});

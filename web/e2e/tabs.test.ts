@@ -68,3 +68,25 @@ test("the remaining tab uploads the speech of a tab that was closed in a dead zo
   const listing = JSON.stringify(await cluster.runCommand("recording", "list", "--group", "Upload"));
   expect(Number(/"frame_count":(\d+)/.exec(listing)?.[1])).toBeGreaterThanOrEqual(encodedFrameCount);
 });
+
+test("the voice messages of two tabs are stored in the order in which they were spoken", async () => {
+  const tabs = await openTwoTabs("Order");
+  for (const tab of tabs) await tab.enterDeadZone();
+  for (const tab of tabs) {
+    await tab.pressTalkKey("Recording a voice message");
+    await tab.keepTalking(25);
+    await tab.releaseTalkKey();
+  }
+  for (const tab of tabs.toReversed()) {
+    await tab.setCoverage(true);
+    await tab.waitForText(".display", "Floor is free");
+  }
+  for (const tab of tabs) await tab.waitForText(".notice", "Voice message stored");
+  type Listing = { recordings: { token: number; captured_at: string }[] };
+  const { recordings } = await cluster.runCommand<Listing>("recording", "list", "--group", "Order");
+  const captureTimes = recordings
+    .toSorted((a, b) => a.token - b.token)
+    .map((entry) => Date.parse(entry.captured_at));
+  expect(captureTimes).toHaveLength(2);
+  expect(captureTimes).toEqual(captureTimes.toSorted((a, b) => a - b));
+});

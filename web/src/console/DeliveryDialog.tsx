@@ -141,13 +141,14 @@ function Totals({ group, deliveries }: { group: string; deliveries: Delivery[] }
 }
 
 function renderDelivery(delivery: Delivery, playReadBack: (delivery: Delivery) => void) {
-  const { handset, explanation, since } = delivery;
+  const { handset, explanation, since, may_change } = delivery;
   return (
     <div key={handset} class="row card">
       <div class="row-text">
         <strong>{getLabel(delivery)}</strong>
         <small class={isHeard(delivery) ? undefined : "warning"}>
-          {explanation} {since && `Last report: ${formatTime(since)}.`}
+          {explanation} {since && `Last report: ${formatTime(since)}.`}{" "}
+          {may_change && "This may still change."}
         </small>
       </div>
       {delivery.read_back_token && (

@@ -10,7 +10,7 @@ import { toggleName } from "./NamePicker";
 /** Edits what one handset hears and talks on. */
 export function MemberDialog(props: ConsoleContext & { handset: string; onClose: () => void }) {
   const { session, api, handset, onClose } = props;
-  const [answer, setAnswer] = useState<{ groups?: string[]; error?: string }>({});
+  const [answer, setAnswer] = useState<{ groups?: string[]; stored?: Profile; error?: string }>({});
   const [profile, setProfile] = useState<Profile>({});
   useEffect(() => {
     api.fetchHandset(handset).then(
@@ -22,7 +22,7 @@ export function MemberDialog(props: ConsoleContext & { handset: string; onClose:
           stored.scan_groups ?? [],
         ].flat();
         const standing = groups?.filter((group) => !session.membership.isIncident(group)) ?? [];
-        setAnswer({ groups: [...new Set([...standing, ...named])] });
+        setAnswer({ groups: [...new Set([...standing, ...named])], stored });
         setProfile(stored);
       },
       (error: unknown) => setAnswer({ error: describeError(error) }),
@@ -33,7 +33,7 @@ export function MemberDialog(props: ConsoleContext & { handset: string; onClose:
   const action = {
     label: "Save profile",
     isEnabled: answer.groups !== undefined,
-    run: () => api.replaceProfile(handset, { ...profile, is_selection_locked: isLocked }),
+    run: () => api.updateProfile(handset, answer.stored ?? {}, { ...profile, is_selection_locked: isLocked }),
   };
   return (
     <Dialog title={session.names.lookUpBoth(handset)} action={action} onClose={onClose}>

@@ -53,8 +53,24 @@ export class AdminApi {
   revokeHolder = (group: string, token: string) =>
     this.sendChange<RevokeResult>("POST", `${formatGroupPath(group)}/revoke-holder`, { token });
 
-  replaceProfile = (handset: string, profile: Profile) =>
-    this.sendPreparedChange("POST", `/v1/handsets/${encodeURIComponent(handset)}/profile`, profile);
+  /** Changes only the fields in which edited differs from original, since another dispatcher may have changed others. */
+  async updateProfile(handset: string, original: Profile, edited: Profile): Promise<void> {
+    const formatField = (value: Profile[keyof Profile]) => JSON.stringify([value].flat().filter(Boolean));
+    const names = Object.keys({ ...original, ...edited }) as (keyof Profile)[];
+    const fields = names.filter((name) => formatField(original[name]) !== formatField(edited[name]));
+    if (fields.length === 0) return;
+    const path = `/v1/handsets/${encodeURIComponent(handset)}/profile`;
+    await this.sendPreparedChange("POST", path, { ...edited, fields }).catch(async (error: unknown) => {
+      // A gateway of the previous release replaces all fields.
+      if (!String(error).includes('unknown field "fields"')) throw error;
+      const changes = Object.fromEntries(fields.map((name) => [name, edited[name]]));
+      await this.sendPreparedChange("POST", path, {
+        ...(await this.fetchHandset(handset)).profile,
+        ...changes,
+      });
+    });
+  }
+
   setBroadcast = (group: string, isBroadcast: boolean) =>
     this.sendPreparedChange("POST", formatGroupPath(group), { mode: "update", is_broadcast: isBroadcast });
 

@@ -49,6 +49,7 @@ vi.mock("../core/floor/burst_store", () => ({
         bursts.set(chunk.token, { ...chunk, payloads: [...earlier, ...chunk.payloads] });
         return Promise.resolve().then(onSaved);
       },
+      listLastChunks: () => Promise.resolve([...bursts.values()]),
       deleteBurst: ({ token }: BurstChunk) => bursts.delete(token),
       restoreBursts: (onBurst: (chunk: BurstChunk) => void) =>
         queueMicrotask(() => [...bursts.values()].forEach((chunk) => onBurst(structuredClone(chunk)))),

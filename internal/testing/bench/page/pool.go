@@ -275,14 +275,15 @@ func (p *pool) dialServer(now client.Time) {
 	if now < p.nextDialAt || len(p.connections) >= 2*connectionCount {
 		return
 	}
-	isSpare, windowStart := slices.ContainsFunc(p.connections, (*connection).isUsable), now.Add(-redialWindow)
+	isStaying := func(c *connection) bool { return c.isUsable() && !c.isDraining }
+	isSpare, windowStart := slices.ContainsFunc(p.connections, isStaying), now.Add(-redialWindow)
 	if isSpare && now.Sub(p.completeAt) < p.spareDelay {
 		return
 	}
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
 	candidates, siteRanks, stayingCount := slices.Clone(p.servers), map[string]int{}, 0
 	for _, c := range p.connections {
-		if c.isUsable() && !c.isDraining {
+		if isStaying(c) {
 			stayingCount++
 		}
 		candidates = slices.DeleteFunc(candidates, func(server browser.Server) bool {

@@ -108,10 +108,11 @@ export class Connection {
   isResponsive = true;
   /** Whether the gateway has said that load makes its audio late, which copies and pings would make worse. */
   isCongested = false;
-  /** Until then the page prefers another gateway, because this one has left a press unanswered. */
+  /** Until then the page prefers another gateway, because this one is slow or has left a press unanswered. */
   stalledUntil = 0;
   /** Smoothed, in milliseconds. Zero until the first pong. */
   roundTripTime = 0;
+  latestRoundTrip = 0;
   isClosed = false;
   /** Whether a profile has answered the latest selection. */
   hasConfirmedSelection = false;
@@ -428,6 +429,7 @@ export class Connection {
     const now = readClock();
     this.offset.addSample(sentAt, gatewayTime, now);
     if (!hasJumpedSince(sentAt)) {
+      this.latestRoundTrip = now - sentAt;
       const smoothed =
         this.roundTripTime + (now - sentAt - this.roundTripTime) / (this.roundTripTime ? 4 : 1);
       this.roundTripTime = Math.min(smoothed, now - sentAt + MAX_ROUND_TRIP_EXCESS_MS);

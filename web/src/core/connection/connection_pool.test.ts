@@ -94,3 +94,46 @@ test.each([
   pool.maintainConnections(undefined);
   expect(close.mock.calls.length > 0).toBe(isReplaced);
 });
+
+test.each([
+  [600, 20, "far"],
+  [600, 500, "near"],
+  [200, 20, "near"],
+])(
+  "with round trips of %d ms to the primary and %d ms to the standby, %s is the primary",
+  (nearMs, farMs, expectedName) => {
+    vi.useFakeTimers({ toFake: ["Date", "performance"] });
+    onTestFinished(() => void vi.useRealTimers());
+    const [near, far] = [createConnection("near", 10), createConnection("far", 10)];
+    [near.latestRoundTrip, far.latestRoundTrip] = [nearMs, farMs];
+    for (const connection of [near, far])
+      Object.assign(connection, {
+        latestFrameAt: new Map(),
+        activityAt: new Map(),
+        floors: new Map(),
+        setMode: vi.fn(),
+      });
+    const pool = new ConnectionPool(near.server, [], {} as ConnectionListener);
+    [pool.connections, pool.primary] = [[near, far], near];
+    for (let count = 0; count < 20; count++) {
+      vi.advanceTimersByTime(100);
+      pool.maintainConnections(undefined);
+      pool.assignModes("north");
+    }
+    expect(pool.primary.server.name).toBe(expectedName);
+  },
+);
+
+test("a page whose gateways both drain dials another at once", () => {
+  const [near, far, other] = [
+    createConnection("near", 10),
+    createConnection("far", 10),
+    createConnection("other", 10),
+  ];
+  const pool = new ConnectionPool(near.server, [other.server], {} as ConnectionListener);
+  [pool.connections, pool.primary] = [[near, far], near];
+  pool.maintainConnections(undefined);
+  for (const connection of [near, far]) Object.assign(connection, { isDraining: true, isLeaving: true });
+  pool.maintainConnections(undefined);
+  expect(pool.connections.map(({ server }) => server.name)).toEqual(["near", "far", "other"]);
+});

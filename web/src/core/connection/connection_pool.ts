@@ -41,6 +41,10 @@ const UNPROBED_ATTEMPT_INTERVAL = 50;
 const MIN_DELAY_GAIN_MS = 5;
 /** A gateway that stalls counts as this much slower, which exceeds the detour through another site. */
 const STALL_PENALTY_MS = 50;
+/** Frames begin to expire above this round trip. The page leaves such a gateway for one that is twice as fast. */
+const SLOW_ROUND_TRIP_MS = 250;
+/** That must hold for this long, in which both are pinged several times. */
+const SLOW_PRIMARY_TIMEOUT_MS = 1500;
 
 /** What the pool must know of the latest press. */
 export interface PressActivity {
@@ -57,6 +61,8 @@ export class ConnectionPool {
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly formerPrimaries = new WeakSet<Connection>();
   private hasChangedPrimary = false;
+  /** The time for which the primary connection has been slow, and another fast. */
+  private slowPrimaryTime = 0;
   private readonly lastDialedAt = new Map<string, number>();
   /** The dials and probes of each URL since its last WebSocket that was not refused. */
   private readonly attemptCounts = new Map<string, number>();
@@ -111,6 +117,9 @@ export class ConnectionPool {
         this.attemptCounts.delete(connection.server.url);
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
+    this.slowPrimaryTime = this.isPrimarySlow() ? this.slowPrimaryTime + elapsedTime : 0;
+    if (this.primary && this.slowPrimaryTime > SLOW_PRIMARY_TIMEOUT_MS)
+      this.primary.stalledUntil = now + DEGRADED_TIMEOUT_MS;
     const mayBeSlow = this.hasChangedPrimary || this.primary?.isStalling;
     if (mayBeSlow && !this.connections.some(carriesPress)) this.preferFasterConnection();
     const unreachableServers = selectCutOffServers(this.connections).filter((server) => this.canDial(server));
@@ -277,10 +286,19 @@ export class ConnectionPool {
     const isPrimary = connection === this.primary;
     if (isPrimary && !connection.isCongested && press?.awaitsGateway) return URGENT_PING_INTERVAL_MS;
     const isLate = isPrimary && this.standbyPolicy.isPrimaryLate;
-    if (isLate || connection.hasPendingCall || press?.usesConnection(connection))
+    if (isLate || this.slowPrimaryTime > 0 || connection.hasPendingCall || press?.usesConnection(connection))
       return ACTIVE_PING_INTERVAL_MS;
     const isStandby = connection.mode === "standby" && this.primary?.isUsable;
     return isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
+  }
+
+  /** The load of a congested gateway would only move to the other one. */
+  private isPrimarySlow(): boolean {
+    const { primary } = this;
+    if (!primary || primary.isCongested) return false;
+    const isFaster = (other: Connection) =>
+      other.isUsable && 2 * other.latestRoundTrip < primary.latestRoundTrip;
+    return primary.latestRoundTrip > SLOW_ROUND_TRIP_MS && this.connections.some(isFaster);
   }
 
   private isHealthy(connection: Connection): boolean {
@@ -304,7 +322,7 @@ export class ConnectionPool {
   /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
   private dialServer(now: number): void {
     if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
-    const isSpare = this.findConnection(false) !== undefined;
+    const isSpare = this.connections.some(({ isUsable, isDraining }) => isUsable && !isDraining);
     if (isSpare && now < this.nextSpareDialAt) return;
     const isUsed = (server: Server, key: keyof Server) =>
       this.connections.some((connection) => connection.server[key] === server[key] && !connection.isOverdue);

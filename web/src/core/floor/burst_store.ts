@@ -83,6 +83,20 @@ export class BurstStore {
     }).then(onSaved, logFailure);
   }
 
+  /** Resolves to the last chunk of each saved burst, whichever tab is responsible for it, or to none after a failure. */
+  async listLastChunks(): Promise<BurstChunk[]> {
+    try {
+      const ownKeys = (await keys<ChunkKey>(this.store)).filter(([burstKey]) =>
+        burstKey.startsWith(this.ownerId),
+      );
+      const chunks = await getMany<BurstChunk | undefined>([...new Map(ownKeys)], this.store);
+      return chunks.filter((chunk) => chunk !== undefined);
+    } catch (error) {
+      logFailure(error);
+      return [];
+    }
+  }
+
   deleteBurst(burst: BurstName): void {
     const burstKey = this.getBurstKey(burst);
     this.listChunkKeys(burstKey)

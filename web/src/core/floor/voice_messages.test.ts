@@ -1,6 +1,7 @@
 import { beforeEach, expect, test, vi } from "vitest";
 import * as clock from "../base/clock";
 import { Priority, type Call, type HandsetEvent } from "../protocol/protocol";
+import type { BurstStore } from "./burst_store";
 import { Transmitter } from "./transmitter";
 import { MAX_MESSAGE_COUNT, MAX_MESSAGE_FRAMES } from "./voice_messages";
 
@@ -201,3 +202,22 @@ test.each([
     expect(messages.all[0]?.token === undefined).toBe(state === "waiting");
   },
 );
+
+test("a message is uploaded only after its token has been saved", async () => {
+  const { messages } = transmitter.recorder;
+  const saves: (() => void)[] = [];
+  const saveChunk = () => new Promise<void>((resolve) => saves.push(resolve));
+  const store = { restoreBursts: vi.fn(), listLastChunks: () => Promise.resolve([]), saveChunk };
+  messages.attachStore(store as unknown as BurstStore);
+  await speakMessage("north");
+  const pool = { sendCall: <Result>() => Promise.resolve({ token: "5", ticket: "" } as Result) };
+  const countUploads = async () => {
+    messages.sendMessages(pool);
+    await new Promise((resolve) => setTimeout(resolve));
+    messages.sendMessages(pool);
+    return messages.uploads.kept.length;
+  };
+  expect(await countUploads()).toBe(0);
+  saves.forEach((finishSave) => finishSave());
+  expect(await countUploads()).toBe(1);
+});

@@ -12,6 +12,9 @@ const TICKET_PATH = "/browser/voice-message-ticket";
 const RETRY_INTERVAL_MS = 2000;
 /** The messages of an earlier page load are restored in any order, within this time of each other. */
 const RESTORE_DELAY_MS = 500;
+/** A message waits for an earlier one of another tab at most this many times, since that tab may be suspended. */
+const MAX_TAB_WAIT_COUNT = 40;
+const TAB_WAIT_MS = 500;
 /** Keeps a message whose every ticket is refused from requesting further ones in a loop. */
 const MIN_REPLACED_TICKET_AGE_MS = 10_000;
 
@@ -42,6 +45,7 @@ export interface VoiceMessage extends MessageAudience {
   /** The readUptime() at which this page load got ticket. */
   ticketAt?: number;
   savedFrameCount: number;
+  tabWaitCount?: number;
   /** The readUptime() of the next step. It is Infinity while one is in progress. */
   dueAt: number;
 }
@@ -172,6 +176,14 @@ export class VoiceMessages {
     message: VoiceMessage,
     precedesEmergency: boolean,
   ): Promise<void> {
+    const mayWait = !precedesEmergency && (message.tabWaitCount ?? 0) < MAX_TAB_WAIT_COUNT;
+    if (mayWait && this.store && this.followsOtherTab(message, await this.store.listLastChunks())) {
+      Object.assign(message, {
+        tabWaitCount: (message.tabWaitCount ?? 0) + 1,
+        dueAt: readUptime() + TAB_WAIT_MS,
+      });
+      return;
+    }
     const {
       requestId: id = message.id,
       group,
@@ -216,6 +228,18 @@ export class VoiceMessages {
       await this.saveMessage(message);
       message.dueAt = 0;
     }
+  }
+
+  /** Returns whether one of savedMessages, which this tab does not have, must get its token before message. */
+  private followsOtherTab(message: VoiceMessage, savedMessages: BurstChunk[]): boolean {
+    return savedMessages.some(
+      ({ group, token: id, refusal, voiceMessage: other }) =>
+        other !== undefined &&
+        other.sequence < message.sequence &&
+        (other.token ?? refusal) === undefined &&
+        [group, other.replacedGroup].includes(message.group) &&
+        !this.all.some((own) => own.id === id),
+    );
   }
 
   /** A refusal is saved, because the group's name may belong to other members after a reload. */
