@@ -44,6 +44,7 @@ func sampleOverlay(n *node.Node) []sample {
 		newSample("gossip_records_sent_total", stats.RecordsSent, "Member records and range descriptors sent."),
 		newSample("gossip_digests_sent_total", stats.DigestsSent, "Anti-entropy digests sent."),
 		newSample("down_verdicts_total", stats.DownDeclarations, "Times that a peer was declared down."),
+		newSample("detours_total", stats.DetoursStarted, "Times that a third server began to carry the datagrams to a peer."),
 	}
 }
 

@@ -6,4 +6,6 @@ const (
 	KindOverlayUpdate
 	KindOverlayDigest
 	KindOverlayConflict
+	// KindOverlayDetour has the format of internal/cluster/overlay/detour_message.go.
+	KindOverlayDetour
 )

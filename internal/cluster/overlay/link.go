@@ -46,6 +46,7 @@ type link struct {
 	processes
 	attachments    []attachment
 	sentRumorCount int
+	detour         detour
 }
 
 type linkTable struct {
@@ -62,12 +63,15 @@ type linkTable struct {
 	// lateness has the samples of ticks and answers, and tickLateness only those of ticks.
 	lateness, tickLateness latenessEstimator
 	healthAnnouncements    clock.WindowLimit
+	detourQueue            []queuedDetourMessage
+	detourTimer            *clock.Timer
 }
 
 func (o *Overlay) initializeLinks() {
 	o.links = map[wire.ID]*link{}
 	// The random origin distinguishes echoes of this start from those of an earlier one.
 	o.pingSequence = o.env.Random.Uint64() >> 1
+	o.detourTimer = o.env.Scheduler.NewTimer(o.sendDetourQueue)
 	o.endpoint.OnEstablished(o.handleEstablished)
 	o.endpoint.OnClosed(o.handleClosed)
 }
@@ -258,12 +262,14 @@ func (o *Overlay) maintainLinks() {
 		link.trimHeldMessages(now)
 		isInUse := link.watchCount > 0 || now.Sub(link.lastUsedAt) < linkIdleTimeout
 		if isInUse {
+			o.maintainDetour(link)
 			o.sendHeartbeatIfDue(link, retryInterval)
 			o.reportFailureIfDue(link)
 			continue
 		}
 		link.probeTimer.Stop()
 		link.closeOutbound()
+		o.endDetour(link)
 		if now.Sub(link.pingReceivedAt) >= linkIdleTimeout || link.pingReceivedAt == 0 {
 			o.setHealth(link, false, false)
 			delete(o.links, link.id)

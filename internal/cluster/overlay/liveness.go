@@ -199,6 +199,7 @@ func (o *Overlay) continueProbe(link *link) {
 	case link.unansweredCount >= probeCount && o.IsOverloaded(): // The next heartbeat starts another probe.
 	case link.unansweredCount >= probeCount:
 		o.setHealth(link, true, link.isDiskStalled)
+		o.replaceDetours(link)
 	default:
 		o.sendPing(link, session, true)
 		link.unansweredCount++
@@ -255,6 +256,9 @@ func (o *Overlay) sendHeartbeatIfDue(link *link, retryInterval time.Duration) {
 	link.nextHeartbeatAt = now.Add(o.GetHeartbeatInterval() - tickInterval/2)
 	if link.isDown && now.Sub(link.unhealthySince) < fastRetryPeriod {
 		link.nextHeartbeatAt = now.Add(o.env.AddJitter(retryInterval))
+	}
+	if link.isDown {
+		o.searchDetour(link)
 	}
 	o.sendPing(link, link.outbound, true)
 	o.scheduleProbe(link, now.Add(max(probeInterval, o.lateness.estimate)+estimateRoundTrip(link.outbound)))

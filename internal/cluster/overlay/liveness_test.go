@@ -41,7 +41,9 @@ func TestSuspicionGivesPromptDetectionAndRestartReversesIt(t *testing.T) {
 }
 
 func TestHeartbeatsDetectOneWayPartitionOnBothSides(t *testing.T) {
-	ring, watcher, peer := startPair(t)
+	ring := startRingWithVersion(t, newTestNetwork(), 3, 16, wire.ProtocolVersion4) // It has no detours.
+	ring.network.RunFor(3 * time.Second)
+	watcher, peer := ring.servers[0], ring.servers[1]
 	ring.network.Block(watcher.host, peer.host)
 	ring.network.RunFor(2600 * time.Millisecond)
 	assert.False(t, watcher.IsAlive(peer.SelfID()))

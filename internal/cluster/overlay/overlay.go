@@ -61,6 +61,7 @@ type Stats struct {
 	RecordsSent      uint64
 	DigestsSent      uint64
 	DownDeclarations uint64
+	DetoursStarted   uint64
 }
 
 // Overlay is one server's view of the ring.
@@ -117,6 +118,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) (
 	transport.HandleProto(endpoint, wire.KindOverlayUpdate, transport.FromServers, o.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindOverlayDigest, transport.FromServers, o.handleDigest)
 	transport.HandleProto(endpoint, wire.KindOverlayConflict, transport.FromServers, o.handleConflict)
+	endpoint.Handle(wire.KindOverlayDetour, transport.FromServers, o.handleDetourMessage)
 	o.ticker, o.nextTickAt = env.Scheduler.AfterFunc(0, o.handleTick), env.Scheduler.Now()
 	return o, nil
 }

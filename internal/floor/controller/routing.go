@@ -131,8 +131,8 @@ func (s *Service) handleProxiedStatus(sender *transport.Session, status *wire.Fl
 	key := proxyKey{getRequester(status.Entry), wire.ParseID(status.Group)}
 	if session, _ := s.proxied.find(key); session != nil {
 		session.SendProto(wire.KindFloorStatus, status)
-		return
 	}
+	// The handset may also have sent its request here without receiving from here, so the status takes both paths.
 	floors := s.ranges[s.getRangeID(key.group)]
 	if floors == nil || floors.replica.Leader() != sender.Peer().ID {
 		return // Only a status from the leader takes a further hop, so none circulates.

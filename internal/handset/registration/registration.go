@@ -53,6 +53,9 @@ type Registration struct {
 	// registrar is the acquired session to the current or prospective registrar. While it is nil,
 	// requests go to any server, which redirects them.
 	registrar *transport.Session
+	// formerRegistrar is the acquired session to the server that ended the latest registration, until the next succeeds.
+	// It may be the only replica that the handset reaches, so it also gets each request that is repeated.
+	formerRegistrar *transport.Session
 	// candidates are the untried servers of the latest redirect.
 	candidates []*wire.RegistrarAddress
 	// silentServer is the latest registrar that stopped answering.
@@ -91,7 +94,15 @@ func (r *Registration) Close() {
 	r.exchange.Stop()
 	r.endInterval()
 	r.replaceRegistrar(nil)
+	r.releaseFormerRegistrar()
 	r.site.follow(nil)
+}
+
+func (r *Registration) releaseFormerRegistrar() {
+	if r.formerRegistrar != nil {
+		r.pool.Release(r.formerRegistrar)
+		r.formerRegistrar = nil
+	}
 }
 
 func (r *Registration) endInterval() {
@@ -119,14 +130,20 @@ func (r *Registration) sendRequest() {
 	}
 	if r.exchange.BeginAttempt(session, retryPolicy) {
 		r.endInterval()
-		request := &wire.RegistrationRequest{ProfileRevision: r.revision, Quality: r.reporter.BuildReport()}
-		request.User = r.BuildUserReport()
-		session.SendProtoWithOptions(wire.KindRegistrationRequest, request,
-			transport.SendOptions{IsDeferrable: r.isRegistered})
+		r.transmitRequest(session)
 	}
-	if session == nil || !session.IsHandshakeQueued() {
-		r.serverAttemptCount++
+	if session != nil && session.IsHandshakeQueued() {
+		return
 	}
+	if r.formerRegistrar != nil && r.formerRegistrar != session && r.serverAttemptCount > 0 {
+		r.transmitRequest(r.formerRegistrar)
+	}
+	r.serverAttemptCount++
+}
+
+func (r *Registration) transmitRequest(session *transport.Session) {
+	request := &wire.RegistrationRequest{ProfileRevision: r.revision, Quality: r.reporter.BuildReport(), User: r.BuildUserReport()}
+	session.SendProtoWithOptions(wire.KindRegistrationRequest, request, transport.SendOptions{IsDeferrable: r.isRegistered})
 }
 
 // acquireCandidate returns a session to the next candidate, or nil if none is left.
@@ -157,6 +174,9 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 		return
 	}
 	r.reporter.RemoveIntervals(response.AcknowledgedIntervals)
+	if session == r.formerRegistrar && session != r.registrar && response.IsRegistered {
+		r.replaceRegistrar(nil)
+	}
 	if r.registrar == nil || r.registrar == session {
 		if response.IsRegistered {
 			r.site.follow(response.SiteServer)
@@ -181,6 +201,7 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 	if r.registrar == nil {
 		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
 	}
+	r.releaseFormerRegistrar()
 	r.isRegistered, r.candidates, r.redirectCount = true, nil, 0
 	now, interval := r.env.Scheduler.Now(), refreshInterval
 	if !r.pool.UsesOtherServer(session.Peer().ID, r.site.session) {
@@ -190,6 +211,9 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 }
 
 func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {
+	if r.isRegistered && r.registrar != nil && r.formerRegistrar == nil {
+		r.formerRegistrar = r.pool.Acquire(r.registrar.Peer().ID, r.registrar.RemoteAddress())
+	}
 	r.replaceRegistrar(nil)
 	if len(r.candidates) == 0 {
 		r.env.Random.Shuffle(len(registrars), func(i, j int) {

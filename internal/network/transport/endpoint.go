@@ -45,6 +45,7 @@ type Endpoint struct {
 	// instanceID tells peers whether this endpoint, and so its clock, is the one they knew.
 	instanceID [instanceIDSize]byte
 	linkQueue  linkQueue
+	detours    detourTable
 	stats      Stats
 
 	handlers             handlerTable
@@ -129,6 +130,10 @@ func (e *Endpoint) HandleDatagram(now clock.Time, source netip.AddrPort, datagra
 	e.stats.DatagramsReceived++
 	e.linkQueue.addDatagram(now, source, datagram)
 	e.stats.BytesReceived += uint64(len(datagram))
+	e.dispatchDatagram(source, datagram)
+}
+
+func (e *Endpoint) dispatchDatagram(source netip.AddrPort, datagram []byte) {
 	if len(datagram) > machine.MaxDatagramSize {
 		e.CountDrop(DropOversized)
 		return
@@ -234,6 +239,10 @@ func (e *Endpoint) readEntropy(secret []byte) {
 }
 
 func (e *Endpoint) sendDatagram(destination netip.AddrPort, datagram []byte) {
+	if send := e.detours.findSender(destination); send != nil {
+		send(datagram)
+		return
+	}
 	e.stats.countSent(len(datagram))
 	e.linkQueue.addDatagram(e.now(), destination, datagram)
 	e.env.Sender.SendDatagram(destination, datagram)

@@ -62,7 +62,7 @@ func (e *Endpoint) sendEncrypted(destination netip.AddrPort, keys *sessionKeys, 
 	keys.sendCounter++
 	e.encryption.Cipher, e.encryption.HeaderSize = keys.sendCipher, dataHeaderSize
 	setNonce(&e.encryption.Nonce, header)
-	if e.encryptingSender == nil {
+	if e.encryptingSender == nil || e.detours.findSender(destination) != nil {
 		e.sendDatagram(destination, e.encryption.Seal(buffer))
 		return
 	}

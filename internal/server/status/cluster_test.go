@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -69,7 +70,10 @@ func TestSuspendedVoterIsNoHandoff(t *testing.T) {
 }
 
 func TestReplicaThatCannotFollowItsLeaderIsUnderReplication(t *testing.T) {
-	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 3, RangeCount: 16, SiteDelay: 15 * time.Millisecond})
+	cluster, err := sim.NewCluster(sim.Config{
+		Seed: 1, ServerCount: 3, RangeCount: 16, SiteDelay: 15 * time.Millisecond,
+		ProtocolVersion: wire.ProtocolVersion4, // It has no detours.
+	})
 	require.NoError(t, err)
 	cluster.RunFor(5 * time.Second)
 	cluster.InjectServerFault(sim.ActionCutLinks, cluster.Servers[1], cluster.Servers[2])

@@ -61,11 +61,13 @@ func (c *Cluster) CutAccess(server *Server, handsets []*Handset) *Fault {
 }
 
 // cutLink blocks both directions between two hosts until the fault ends.
-func (f *Fault) cutLink(first, second *simnet.Host) {
-	f.cluster.Block(first, second)
-	f.cluster.Block(second, first)
-	f.reverts = append(f.reverts, func() {
-		f.cluster.Unblock(first, second)
-		f.cluster.Unblock(second, first)
-	})
+func (f *Fault) cutLink(first, second *simnet.Host) { f.blockPath(first, second, false) }
+
+// blockPath drops the traffic from source to destination until the fault ends, and also back unless isOneWay.
+func (f *Fault) blockPath(source, destination *simnet.Host, isOneWay bool) {
+	f.cluster.Block(source, destination)
+	f.reverts = append(f.reverts, func() { f.cluster.Unblock(source, destination) })
+	if !isOneWay {
+		f.blockPath(destination, source, true)
+	}
 }

@@ -81,7 +81,7 @@ func (t *quorumTracker) observeRanges() {
 		hasThreeVoters := len(descriptor.Replicas) == 3 && len(voters) == 3
 		t.updateLoss(quorumLossKey{rangeID, false}, mayLack)
 		t.updateLoss(quorumLossKey{rangeID, true},
-			mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2)
+			mayLack && hasThreeVoters && countConnected(voters, (*Server).IsRunning, c.hasPath) < 2)
 	}
 	t.observedAt = c.getHistoryTime()
 	answering := selectElements(c.Servers, func(server *Server) bool { return server.canCertainlyAnswer(faults) })
@@ -138,20 +138,30 @@ func (c *Cluster) mayLackMajority(descriptor overlay.RangeDescriptor, voters []*
 			break
 		}
 	}
-	return len(voterFaults) > 0 && c.countConnected(voters, func(voter *Server) bool {
+	return len(voterFaults) > 0 && countConnected(voters, func(voter *Server) bool {
 		return voter.canCertainlyVote(descriptor, voterFaults)
-	}) < required
+	}, c.hasLink) < required
 }
 
-// countConnected returns the most available voters that any of them reaches in both directions.
-func (c *Cluster) countConnected(voters []*Server, isAvailable func(*Server) bool) int {
+// countConnected returns the most available voters that any of them reaches.
+func countConnected(voters []*Server, isAvailable func(*Server) bool, isReachable func(first, second *Server) bool) int {
 	available, maxCount := selectElements(voters, isAvailable), 0
 	for _, leader := range available {
-		maxCount = max(maxCount, len(selectElements(available, func(peer *Server) bool {
-			return !c.IsBlocked(leader.Host, peer.Host) && !c.IsBlocked(peer.Host, leader.Host)
-		})))
+		maxCount = max(maxCount, len(selectElements(available, func(peer *Server) bool { return isReachable(leader, peer) })))
 	}
 	return maxCount
+}
+
+// hasLink reports whether two servers reach each other directly, in both directions.
+func (c *Cluster) hasLink(first, second *Server) bool {
+	return !c.IsBlocked(first.Host, second.Host) && !c.IsBlocked(second.Host, first.Host)
+}
+
+// hasPath is hasLink, but also accepts a detour through a running server.
+func (c *Cluster) hasPath(first, second *Server) bool {
+	return c.hasLink(first, second) || slices.ContainsFunc(c.Servers, func(intermediary *Server) bool {
+		return intermediary.IsRunning() && c.hasLink(first, intermediary) && c.hasLink(intermediary, second)
+	})
 }
 
 // canCertainlyVote reports whether none of faults, which are those of the range's voters, keeps the

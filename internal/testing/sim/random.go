@@ -53,6 +53,9 @@ func selectKind(seed uint64) scenarioKind {
 	if seed >= FirstFallbackSeed && seed < FirstFallbackSeed+FirstLinkSeed {
 		return kindFallback
 	}
+	if seed >= FirstReachSeed && seed < FirstReachSeed+FirstLinkSeed {
+		return kindPartialReach
+	}
 	if seed >= FirstLinkSeed {
 		return linkKinds[seed%uint64(len(linkKinds))]
 	}
@@ -127,7 +130,7 @@ func (s *scenario) createGroups() error {
 		}
 		s.groups = append(s.groups, group)
 	}
-	if s.kind != kindRecovery && s.random.IntN(8) == 0 {
+	if s.kind != kindRecovery && s.kind != kindPartialReach && s.random.IntN(8) == 0 {
 		size := sampleElement(s.random, 8, 12, 16, hotGroupSize)
 		s.AddHandsets(size/4, relayBudget)
 		s.AddHandsets(size-size/4, handset.RelayConfig{})
@@ -201,6 +204,8 @@ func (s *scenario) runFaultPhase() {
 		s.scheduleSiteCuts()
 	case kindSiteLink:
 		s.repeatRandomly(time.Second, s.cutSiteLink)
+	case kindPartialReach:
+		s.scheduleLinkCuts()
 	case kindDelayStep:
 		s.repeatRandomly(5*time.Second, s.stepLinkDelay)
 		s.repeatRandomly(time.Second, s.restartServer)
@@ -211,7 +216,7 @@ func (s *scenario) runFaultPhase() {
 	}
 	s.endTime = s.Now() + duration
 	s.repeatRandomly(pressInterval, s.pressRandomly)
-	if s.kind != kindLargeRing && s.kind != kindFallback && s.random.IntN(2) == 0 {
+	if s.kind != kindLargeRing && s.kind != kindFallback && s.kind != kindPartialReach && s.random.IntN(2) == 0 {
 		s.scheduleDirectoryChanges()
 	}
 	s.RunFor(duration)

@@ -42,12 +42,7 @@ func (s *scenario) cutSiteLink() {
 	fault.unavailable = servers
 	for _, source := range s.listSiteHosts(first) {
 		for _, destination := range s.listSiteHosts(second) {
-			if isOneWay {
-				s.Block(source, destination)
-				fault.reverts = append(fault.reverts, func() { s.Unblock(source, destination) })
-			} else {
-				fault.cutLink(source, destination)
-			}
+			fault.blockPath(source, destination, isOneWay)
 		}
 	}
 	s.quorum.startTracking()

@@ -62,7 +62,7 @@ func runScenario(result *Result, options SeedOptions) error {
 		config.DurableMarkerCount = sampleElement(random, 0, 0, 2, maxServerCount)
 	case kindFallback:
 		enableFallbackGroups(&config, random)
-	case kindSiteLink:
+	case kindSiteLink, kindPartialReach:
 		config.SiteCount = 3
 	case kindDelayStep:
 		config.HandsetLink = fastLink

@@ -14,6 +14,18 @@ import (
 // fixedSeedCount is the number of seeds, from 1, that every test run covers.
 const fixedSeedCount = 120
 
+func TestPartialReachSeedsPass(t *testing.T) {
+	const seedCount = 40
+	t.Parallel()
+	incidentCount := 0
+	options := SeedOptions{StubsCryptography: true}
+	require.NoError(t, RunSeeds(t.Context(), FirstReachSeed, seedCount, runtime.GOMAXPROCS(0), options, func(result Result) {
+		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --stub-cryptography --seed %d --log", result.Seed)
+		incidentCount += result.Coverage["incident_during_cut"]
+	}))
+	assert.Positive(t, incidentCount)
+}
+
 func TestFixedSeedsPassAndCoverEveryFault(t *testing.T) {
 	var totals Totals
 	require.NoError(t, RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), SeedOptions{}, func(result Result) {

@@ -1,0 +1,226 @@
+package overlay
+
+import (
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+// A detour carries all datagrams between two servers through a third, the intermediary, while their direct path fails.
+// No layer above the transport notices it, except as a longer round trip. Both legs are direct, so no datagram loops.
+
+const (
+	// directReplyCount is how many consecutive direct round trips end a detour. A very lossy path rarely has them.
+	directReplyCount = 3
+	// detourSilenceLimit is how long the detour to a peer that is down may deliver nothing.
+	detourSilenceLimit = time.Second
+	// detourDrainTime is how long after the end of a detour the peer may still use it.
+	detourDrainTime = time.Second
+)
+
+// detour is the state of one link's detour.
+type detour struct {
+	// intermediary is nil while the link's datagrams go directly.
+	intermediary *link
+	address      netip.AddrPort
+	receivedAt   clock.Time
+	// directConfirmedAt is when direct round trips last ended a detour, or zero.
+	directConfirmedAt clock.Time
+	nextDirectProbeAt clock.Time
+	directReplyCount  int
+	searchCount       int
+	detourSplitter
+}
+
+// searchDetour probes a peer that is down through two other servers: one in a third site, and one in any. Successive
+// calls try all.
+func (o *Overlay) searchDetour(target *link) {
+	entry := o.members[target.id]
+	if o.clusterVersion < wire.ProtocolVersion5 || entry == nil || entry.State == StateLeft {
+		return
+	}
+	var thirdSiteLinks, otherLinks []*link
+	for _, candidate := range o.linkList {
+		switch member := o.members[candidate.id]; {
+		case member == nil || o.findDirectSession(candidate) == nil:
+		case member.Site != entry.Site && member.Site != o.self.Site:
+			thirdSiteLinks = append(thirdSiteLinks, candidate)
+		default:
+			otherLinks = append(otherLinks, candidate)
+		}
+	}
+	// The other sites are tried later, because a failed link between two sites separates all of their servers.
+	if len(thirdSiteLinks) > 0 && target.detour.searchCount == 0 {
+		otherLinks = nil
+	}
+	for _, candidates := range [][]*link{thirdSiteLinks, otherLinks} {
+		if len(candidates) > 0 {
+			// The offset spreads the detours over the intermediaries, and is the same at both ends.
+			offset := int(target.id[0] ^ o.self.ID[0])
+			o.sendThrough(candidates[(offset+target.detour.searchCount)%len(candidates)],
+				encodeDetourMessage(detourProbe, o.self.ID, target.id))
+		}
+	}
+	target.detour.searchCount++
+}
+
+// findDirectSession returns nil unless link, which may be nil, leads to a live peer without a detour.
+func (o *Overlay) findDirectSession(link *link) *transport.Session {
+	if link == nil || link.isDown || link.detour.intermediary != nil {
+		return nil
+	}
+	return o.selectSession(link)
+}
+
+func (o *Overlay) sendThrough(next *link, message []byte) {
+	if session := o.findDirectSession(next); session != nil {
+		session.Send(wire.KindOverlayDetour, message)
+	}
+}
+
+func (o *Overlay) handleDetourMessage(session *transport.Session, payload []byte) {
+	message, isValid := decodeDetourMessage(payload)
+	if !isValid {
+		o.endpoint.CountDrop(transport.DropMalformed)
+		return
+	}
+	sender := o.links[session.Peer().ID]
+	if message.target != o.self.ID {
+		// An intermediary dials nobody, or else every server would come to probe a failed one.
+		if message.source == session.Peer().ID {
+			o.sendThrough(o.links[message.target], payload)
+		}
+		return
+	}
+	entry := o.members[message.source]
+	if sender == nil || entry == nil || entry == o.self || !entry.Address.IsValid() {
+		return
+	}
+	switch message.messageType {
+	case detourProbe:
+		o.sendThrough(sender, encodeDetourMessage(detourProbeReply, o.self.ID, message.source))
+	case detourProbeReply:
+		if source := o.links[message.source]; source != nil && source.isDown && o.tryStartDetour(source, sender, entry.Address) {
+			o.sendPing(source, o.selectSession(source), true)
+		}
+	case directProbe:
+		session.SendDirectly(wire.KindOverlayDetour, encodeDetourMessage(directProbeReply, o.self.ID, message.source))
+		if sender.detour.directReplyCount == 0 {
+			sender.detour.nextDirectProbeAt = 0 // Both ends should end their detours together.
+		}
+	case directProbeReply:
+		o.handleDirectReply(sender)
+	default:
+		o.receiveDetouredDatagram(o.getOrCreateLink(message.source), sender, entry.Address, message)
+	}
+}
+
+// receiveDetouredDatagram also makes the answers take the same path.
+func (o *Overlay) receiveDetouredDatagram(source, intermediary *link, address netip.AddrPort, message detourMessage) {
+	state, now := &source.detour, o.env.Scheduler.Now()
+	isDraining := state.directConfirmedAt != 0 && now.Sub(state.directConfirmedAt) < detourDrainTime
+	if state.intermediary == nil && !isDraining {
+		o.tryStartDetour(source, intermediary, address)
+	}
+	if state.receivedAt = now; source.outbound == nil {
+		source.lastUsedAt = now // maintainLinks ends the detour of an unused link.
+	}
+	if datagram := state.joinParts(message); datagram != nil {
+		o.endpoint.HandleDetouredDatagram(address, datagram)
+	}
+}
+
+func (o *Overlay) tryStartDetour(target, intermediary *link, address netip.AddrPort) bool {
+	if target == intermediary || o.findDirectSession(intermediary) == nil {
+		return false
+	}
+	state := &target.detour
+	if state.intermediary == nil {
+		o.stats.DetoursStarted++
+		o.env.Logger.Info("detour started", "peer", o.getLinkName(target), "intermediary", o.getLinkName(intermediary))
+	}
+	o.endpoint.SetDetour(state.address, nil)
+	state.intermediary, state.address, state.receivedAt, state.nextDirectProbeAt = intermediary, address, o.env.Scheduler.Now(), 0
+	o.endpoint.SetDetour(address, func(datagram []byte) {
+		for _, message := range state.splitDatagram(o.self.ID, target.id, datagram) {
+			o.detourQueue = append(o.detourQueue, queuedDetourMessage{intermediary, message})
+		}
+		o.detourTimer.ResetIfEarlier(o.env.Scheduler.Now())
+	})
+	o.maintainDetour(target)
+	return true
+}
+
+func (o *Overlay) getLinkName(link *link) string {
+	member, _ := o.GetMember(link.id)
+	return member.Name
+}
+
+type queuedDetourMessage struct {
+	intermediary *link
+	message      []byte
+}
+
+// sendDetourQueue runs from a timer, because the transport produces the datagrams while it flushes its sessions.
+func (o *Overlay) sendDetourQueue() {
+	queue := o.detourQueue
+	o.detourQueue = nil
+	for _, queued := range queue {
+		o.sendThrough(queued.intermediary, queued.message)
+	}
+}
+
+// maintainDetour ends a detour that delivers nothing, and tests the direct path.
+func (o *Overlay) maintainDetour(target *link) {
+	state, now := &target.detour, o.env.Scheduler.Now()
+	switch {
+	case state.intermediary == nil:
+	case o.findDirectSession(state.intermediary) == nil || target.isDown && now.Sub(state.receivedAt) > detourSilenceLimit:
+		o.endDetour(target)
+	case now >= state.nextDirectProbeAt:
+		state.directReplyCount, state.intermediary.lastUsedAt = 0, now
+		o.sendDirectProbe(target)
+	}
+}
+
+func (o *Overlay) sendDirectProbe(target *link) {
+	if session := o.selectSession(target); session != nil {
+		target.detour.nextDirectProbeAt = o.env.Scheduler.Now().Add(heartbeatInterval)
+		session.SendDirectly(wire.KindOverlayDetour, encodeDetourMessage(directProbe, o.self.ID, target.id))
+	}
+}
+
+func (o *Overlay) handleDirectReply(target *link) {
+	state := &target.detour
+	if state.intermediary == nil {
+		return
+	}
+	if state.directReplyCount++; state.directReplyCount < directReplyCount {
+		o.sendDirectProbe(target)
+		return
+	}
+	state.directConfirmedAt = o.env.Scheduler.Now()
+	o.endDetour(target)
+}
+
+func (o *Overlay) endDetour(target *link) {
+	if state := &target.detour; state.intermediary != nil {
+		o.env.Logger.Info("detour ended", "peer", o.getLinkName(target))
+		o.endpoint.SetDetour(state.address, nil)
+		state.intermediary, state.address = nil, netip.AddrPort{}
+	}
+}
+
+// replaceDetours runs when a peer is declared down. It is then neither reached by its detour nor an intermediary.
+func (o *Overlay) replaceDetours(failed *link) {
+	for _, affected := range o.linkList {
+		if affected == failed || affected.detour.intermediary == failed {
+			o.endDetour(affected)
+		}
+	}
+	failed.detour.searchCount = 0
+	o.searchDetour(failed)
+}
