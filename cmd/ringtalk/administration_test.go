@@ -111,7 +111,7 @@ func TestRosterImportAndExport(t *testing.T) {
 	codes := s.readCodes("crews-codes.csv")
 	require.Len(t, codes, 2)
 	exported := s.runCommand(0, "roster export")
-	assert.Equal(t, emptyExport+"alice,crew,north; south,weather,,pending\ndana,dispatcher,north,,,pending\n", exported)
+	assert.Equal(t, emptyExport+"alice,crew,\"north; south\",weather,,pending\ndana,dispatcher,north,,,pending\n", exported)
 
 	s.runCommand(0, "enroll "+codes[0]+" first.pem")
 	s.writeRoster(exported)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -76,6 +77,13 @@ func newRecordingListCommand() *cobra.Command {
 			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may be incomplete: %s did not answer\n", names)
 		}
 		defer warnOfLoss(s, page.LostBefore)
+		for _, entry := range page.UnstoredRecordings {
+			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list omits burst %d of %s, which is in progress or not stored yet\n",
+				entry.Token, entry.Group)
+		}
+		if page.OmitsCalls {
+			defer fmt.Fprintln(s.command.ErrOrStderr(), "the list omits the private calls of others, which only an operator may find")
+		}
 		// A list without a start always ends at the retention.
 		if !page.LatestExpiry.IsZero() && (len(page.Recordings) == 0 || !filter.From.IsZero()) {
 			defer fmt.Fprintln(s.command.ErrOrStderr(),
@@ -110,13 +118,20 @@ func warnOfLoss(s *adminSession, lostBefore time.Time) {
 func exportRecordings(s *adminSession, filter export.Filter, args []string) error {
 	selection, err := export.Select(apiSource{s}, filter)
 	if err != nil {
-		return err
+		return errors.Join(err, export.SaveFailedSearch(s.ctx, filter, args[0], err))
 	}
 	summary, err := selection.WriteDirectory(s.ctx, apiSource{s}, args[0], func(doneCount int) {
 		s.client.ReportProgress("exported", doneCount, len(selection.Entries), "recordings")
 	})
 	if err != nil {
 		return err
+	}
+	for _, warning := range summary.Warnings {
+		fmt.Fprintln(s.command.ErrOrStderr(), "warning:", warning)
+	}
+	if summary.InProgressCount > 0 {
+		fmt.Fprintf(s.command.ErrOrStderr(), "%d bursts are in progress; the next export into this directory adds them\n",
+			summary.InProgressCount)
 	}
 	if warnOfLoss(s, selection.LostBefore); summary.EarlierFailureCount > 0 {
 		fmt.Fprintf(s.command.ErrOrStderr(), "earlier exports are incomplete: the column error of %s names %d of their problems\n",

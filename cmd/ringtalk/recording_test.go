@@ -182,7 +182,7 @@ func TestInvestigatorExportsSeveralGroups(t *testing.T) {
 	}
 	assert.Contains(t, s.runCommand(0, "recording export case --group north --group south"), "2 recordings exported, 2 of")
 	assert.Contains(t, s.runCommand(0, "recording export case"), "3 recordings exported, 1 of")
-	for name, expected := range map[string]string{"index.csv": "Alice Lee", "heard.csv": "bob,Bob Ray,unknown"} {
+	for name, expected := range map[string]string{"index.csv": "Alice Lee", "heard.csv": `bob,"Bob Ray",unknown`} {
 		content, err := os.ReadFile(filepath.Join(s.directory, "case", name))
 		require.NoError(t, err)
 		assert.Contains(t, string(content), expected)

@@ -43,7 +43,7 @@ func (f *rosterImport) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "show what would change; with --json, every change")
 	flags.StringVar(&f.codesPath, "codes", "", "`file` to which enrollment codes are appended (default FILE with the ending -codes.csv)")
-	flags.BoolVar(&f.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has none in the codes file")
+	flags.BoolVar(&f.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has no usable one in the codes file")
 	flags.BoolVar(&f.unlisted.Revokes, "revoke-unlisted", false,
 		"revoke the handsets that have no row: for an import, all but operators and those with an expiry date; for mutual aid, only those with the tag")
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
@@ -100,7 +100,7 @@ func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.Code
 	if err != nil {
 		return roster.Plan{}, err
 	}
-	needsCode := func(handset string) bool { return f.reissuesCodes && storedCodes[handset].Text == "" }
+	needsCode := func(handset string) bool { return f.reissuesCodes && !storedCodes[handset].IsUsable(current.GetHandset(handset)) }
 	plan, err := roster.BuildPlan(parsed.Rows, current, f.unlisted.ContractorTag, needsCode)
 	if f.unlisted.Importer = s.config.Credentials.Name; err == nil {
 		err = plan.Check(parsed.Rows, current, f.unlisted.Importer)

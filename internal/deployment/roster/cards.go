@@ -8,7 +8,6 @@ import (
 	"html/template"
 	"slices"
 	"strings"
-	"time"
 
 	qr "github.com/piglig/go-qr"
 
@@ -39,8 +38,7 @@ func RenderCards(
 	var cards []card
 	for _, handset := range handsets {
 		code := codes[handset.Name]
-		isLatest := code.ExpiresAt == handset.CodeExpiresAt.Format(time.RFC3339)
-		if !isLatest || !handset.CodeExpiresAt.After(time.Now()) || handset.State == directory.StateExpired {
+		if !code.IsUsable(handset.HandsetInfo) || handset.State == directory.StateExpired {
 			continue
 		}
 		link := directory.FormatSignInLink(baseURL, code.Text)

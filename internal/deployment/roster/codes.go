@@ -5,22 +5,38 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"strings"
 	"time"
 
+	"ringtalk/internal/base/csvtable"
+	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/server/admin"
 )
 
-const codeFileHeader = byteOrderMark + "name,enrollment_code,expires_at\n"
+var codeFileHeader = csvtable.FormatHeader([]string{"name", "enrollment_code", "expires_at"})
 
 // CodeFile is a CSV file of enrollment codes that only its owner can read. Codes are only appended.
 type CodeFile struct{ Path string }
 
 // Code is one line of a CodeFile.
 type Code struct{ Text, ExpiresAt string }
+
+// IsUsable reports whether c is the latest code of handset, and has not expired.
+func (c Code) IsUsable(handset directory.HandsetInfo) bool {
+	return c.ExpiresAt == handset.CodeExpiresAt.Format(time.RFC3339) && handset.CodeExpiresAt.After(time.Now())
+}
+
+// removeCutLine removes what an interrupted write has left of a line, or of the header.
+func removeCutLine(content []byte) []byte {
+	if !bytes.HasPrefix(content, []byte(codeFileHeader)) && !strings.HasPrefix(codeFileHeader, string(content)) {
+		return content
+	}
+	return content[:bytes.LastIndexByte(content, '\n')+1]
+}
 
 // ReadCodes returns the latest code of each handset in the file, which need not exist. It refuses
 // a file in another format, to which codes must not be appended.
@@ -29,11 +45,12 @@ func (f CodeFile) ReadCodes() (map[string]Code, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read enrollment codes: %w", err)
 	}
+	content = removeCutLine(content)
 	body, hasHeader := bytes.CutPrefix(content, []byte(codeFileHeader))
 	reader := csv.NewReader(bytes.NewReader(body))
 	reader.FieldsPerRecord = strings.Count(codeFileHeader, ",") + 1
 	records, err := reader.ReadAll()
-	if len(content) > 0 && (!hasHeader || err != nil || !bytes.HasSuffix(content, []byte("\n"))) {
+	if len(content) > 0 && (!hasHeader || err != nil) {
 		return nil, fmt.Errorf("%s exists and is not an unmodified file of enrollment codes; pass another path with --codes", f.Path)
 	}
 	codes := map[string]Code{}
@@ -60,13 +77,24 @@ func (f CodeFile) appendCodes(changes []directory.HandsetChange, results []admin
 
 // appendRecords creates the file if necessary and appends records durably.
 func (f CodeFile) appendRecords(records [][]string) error {
-	file, err := os.OpenFile(f.Path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(f.Path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return fmt.Errorf("write enrollment codes: %w", err)
 	}
-	info, err := file.Stat()
-	if err == nil && info.Size() == 0 {
-		_, err = file.WriteString(codeFileHeader)
+	content, err := io.ReadAll(file)
+	size := len(removeCutLine(content))
+	if err == nil && size < len(content) {
+		err = file.Truncate(int64(size))
 	}
-	return errors.Join(err, csv.NewWriter(file).WriteAll(records), file.Sync(), file.Close())
+	var lines strings.Builder
+	if size == 0 {
+		lines.WriteString(codeFileHeader)
+	}
+	for _, record := range records {
+		lines.WriteString(strings.Join(sliceutil.ConvertAll(record, csvtable.FormatField), ",") + "\n")
+	}
+	if err == nil {
+		_, err = file.WriteString(lines.String())
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -32,7 +32,7 @@ func TestParseAcceptsSpreadsheetVariants(t *testing.T) {
 	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"plain":               sampleFile,
-		"BOM and CRLF":        byteOrderMark + strings.ReplaceAll(sampleFile, "\n", "\r\n"),
+		"BOM and CRLF":        "\ufeff" + strings.ReplaceAll(sampleFile, "\n", "\r\n"),
 		"CR":                  strings.ReplaceAll(sampleFile, "\n", "\r"),
 		"UTF-16 with tabs":    utf16,
 		"decomposed accent":   strings.ReplaceAll(sampleFile, "é", "e\u0301"),

@@ -41,7 +41,7 @@ func TestImportChangesOnlyTheProfileColumnsOfTheFile(t *testing.T) {
 	}
 	var exported strings.Builder
 	require.NoError(t, Write(&exported, current.ExportRows()))
-	require.Contains(t, exported.String(), ",north,south; north,,true")
+	require.Contains(t, exported.String(), `,north,"south; north",,true`)
 	require.Empty(t, planChanges(exported.String()))
 	expected := directory.Profile{HomeGroup: "north", ScanGroups: []string{}, IsSelectionLocked: true}
 	require.Equal(t, &expected, planChanges("name,scan_groups\nalice,")[0].Profile)

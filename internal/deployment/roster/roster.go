@@ -2,12 +2,12 @@
 package roster
 
 import (
-	"encoding/csv"
 	"io"
 	"slices"
 	"strings"
 	"time"
 
+	"ringtalk/internal/base/csvtable"
 	"ringtalk/internal/cluster/directory"
 )
 
@@ -35,9 +35,6 @@ var columns = []string{
 	columnHomeGroup, columnScanGroups, columnEmergencyGroup, columnIsLocked, columnDispatcher,
 }
 
-// byteOrderMark makes spreadsheets read a file as UTF-8.
-const byteOrderMark = "\ufeff"
-
 // Row is one handset. Its lists are sorted, except ScanGroups. A list or pointer is nil if the file lacks its column.
 type Row struct {
 	// Line is the row's first line in the file, counted from 1.
@@ -57,7 +54,7 @@ type Row struct {
 // Write writes rows in the format that Parse reads. It omits the last column if all its cells are empty, then the
 // profile's other columns if theirs are, and then the two before them.
 func Write(output io.Writer, rows []Row) error {
-	records, columnCount := [][]string{columns}, slices.Index(columns, columnDisplayName)
+	records, columnCount := [][]string{}, slices.Index(columns, columnDisplayName)
 	for _, row := range rows {
 		var displayName, expiresAt string
 		if row.DisplayName != nil {
@@ -87,10 +84,10 @@ func Write(output io.Writer, rows []Row) error {
 	for index := range records {
 		records[index] = records[index][:columnCount]
 	}
-	if _, err := io.WriteString(output, byteOrderMark); err != nil {
+	if _, err := io.WriteString(output, csvtable.FormatHeader(columns[:columnCount])); err != nil {
 		return err
 	}
-	return csv.NewWriter(output).WriteAll(records)
+	return csvtable.WriteRows(output, records)
 }
 
 func joinList(names []string) string { return strings.Join(names, "; ") }

@@ -93,3 +93,6 @@ func (s Snapshot) exportRow(name string) Row {
 
 // isDefined reports whether the handset has a record of its own, which always has a role.
 func isDefined(handset directory.HandsetInfo) bool { return handset.Role != "" }
+
+// GetHandset returns the zero value for an unknown name.
+func (s Snapshot) GetHandset(name string) directory.HandsetInfo { return s.handsets[name] }

@@ -4,8 +4,10 @@ import (
 	"archive/zip"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -14,12 +16,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringtalk/internal/base/apierror"
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/recording/query"
 	"ringtalk/internal/recording/receipt"
 )
 
 // fetchConcurrency is how many requests an export has in progress.
 const fetchConcurrency = 16
+
+// These values of item.Failure describe a limit of the servers' data, and fail no export.
+const (
+	expiredAudioNotice    = "not exported: it expired during the export"
+	expiredAudienceNotice = "who heard it is not exported: it expired during the export"
+	emptyNotice           = "not exported: none of its frames has reached the servers"
+)
+
+// inProgressFailure is that of a burst which an export could not wait for.
+const inProgressFailure = "not exported: it was still in progress"
 
 // item is what an export knows of one recording.
 type item struct {
@@ -35,6 +49,33 @@ type item struct {
 	baseName string
 }
 
+// hasFailed reports whether a repetition may export more of i.
+func (i *item) hasFailed() bool {
+	return !slices.Contains([]string{"", expiredAudioNotice, expiredAudienceNotice, emptyNotice}, i.Failure)
+}
+
+// isExpiryError reports whether err says that the servers no longer have i, at the end of its retention.
+func (i *item) isExpiryError(err error) bool {
+	return getStatus(err) == http.StatusNotFound && time.Until(i.ExpiresAt) < maxClockOffset
+}
+
+// getStatus returns the HTTP status of a refusal of Source, which may run within a server, or zero.
+func getStatus(err error) int {
+	if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal {
+		return map[apierror.Code]int{
+			apierror.CodeInvalid: http.StatusBadRequest, apierror.CodeNotFound: http.StatusNotFound, apierror.CodeGone: http.StatusGone,
+		}[refusal.Code]
+	}
+	return httpapi.GetStatus(err)
+}
+
+func countPresentFrames(entry query.Entry) int { return entry.FrameCount - entry.MissingFrameCount }
+
+// isSameBurst tolerates the start times of the copies of a burst from protocol version 1, which differ.
+func isSameBurst(a, b query.Entry) bool {
+	return a.Group == b.Group && a.Token == b.Token && a.Talker == b.Talker && a.StartedAt.Sub(b.StartedAt).Abs() < time.Second
+}
+
 // audience is who heard one recording, as the servers knew at CheckedAt.
 type audience struct {
 	CheckedAt  time.Time          `json:"checked_at,omitzero"`
@@ -47,9 +88,9 @@ func (a audience) isPartial() bool {
 }
 
 // mayLackReports reports whether a member's answer may differ once all stores answer.
-func (a audience) mayLackReports() bool {
+func (a audience) mayLackReports(isOrder bool) bool {
 	return slices.ContainsFunc(a.Deliveries, func(delivery receipt.Delivery) bool {
-		return delivery.MayLackReports && !hasHeard(delivery)
+		return delivery.MayLackReports && (isOrder || !hasHeard(delivery))
 	})
 }
 
@@ -83,13 +124,26 @@ func assignNames(items []*item) {
 	}
 }
 
-// fetchAudio writes the item's file. It returns only an error of create, and keeps one of source in Failure.
-func (i *item) fetchAudio(source Source, create createFunc) error {
+// fetchAudio writes the item's file, unless the servers have fewer than minFrameCount frames. It returns only an error
+// of create, and keeps one of source in Failure.
+func (i *item) fetchAudio(source Source, create createFunc, minFrameCount int) error {
 	fetched, err := source.Fetch(i.Group, i.Token)
-	if err != nil {
+	switch status := getStatus(err); {
+	case (status == http.StatusNotFound || status == http.StatusGone) && countPresentFrames(i.Entry) == 0:
+		i.Failure = emptyNotice
+	case i.isExpiryError(err):
+		i.Failure = expiredAudioNotice
+	case err != nil:
 		i.Failure = "not exported: " + err.Error()
-		return nil //nolint:nilerr // The export continues with the other recordings.
+	case !isSameBurst(i.Entry, fetched.Entry):
+		i.Failure = "not exported: the servers returned another burst with its token"
+	case countPresentFrames(fetched.Entry) < minFrameCount:
+		i.Failure = "not updated: the servers returned fewer frames than its file has"
 	}
+	if i.Failure != "" {
+		return nil
+	}
+	fetched.StartedAt = i.StartedAt
 	file := Encode(fetched)
 	i.Entry, i.File = fetched.Entry, i.baseName+path.Ext(file.Name)
 	i.SHA256, i.FrameSizes = computeChecksum(file.Data), ""
@@ -105,13 +159,15 @@ func computeChecksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum25
 func (i *item) fetchAudience(source Source) audience {
 	deliveries, err := source.FetchDeliveries(i.Group, i.Token)
 	if err != nil {
-		i.Failure = "who heard it is not exported: " + err.Error()
+		if i.Failure = "who heard it is not exported: " + err.Error(); i.isExpiryError(err) {
+			i.Failure = expiredAudienceNotice
+		}
 		return audience{}
 	}
 	fetched := audience{time.Now().UTC(), deliveries}
 	if fetched.isPartial() {
 		i.Failure = "who heard it is incomplete: the servers do not know the members at that time"
-	} else if fetched.mayLackReports() {
+	} else if fetched.mayLackReports(i.IsOrder) {
 		i.Failure = "who heard it is incomplete: the servers that may store the reports did not answer"
 	}
 	return fetched
@@ -133,6 +189,7 @@ func visitConcurrently(ctx context.Context, count int, visit func(index int) err
 // WriteZIP streams the recordings and their tables. After an error the archive lacks its central directory, so it
 // does not open.
 func (s Selection) WriteZIP(ctx context.Context, source Source, output io.Writer) error {
+	s = s.waitForBursts(ctx, source)
 	archive := zip.NewWriter(output)
 	var mutex sync.Mutex
 	create := func(name string, write func(io.Writer) error) error {
@@ -149,10 +206,13 @@ func (s Selection) WriteZIP(ctx context.Context, source Source, output io.Writer
 		items = append(items, &item{Entry: entry})
 	}
 	assignNames(items)
-	err := visitConcurrently(ctx, len(items), func(index int) error { return items[index].fetchAudio(source, create) })
+	err := visitConcurrently(ctx, len(items), func(index int) error { return items[index].fetchAudio(source, create, 0) })
+	for _, entry := range s.inProgress {
+		items = append(items, &item{Entry: entry, Failure: inProgressFailure})
+	}
 	if err == nil {
 		loadAudience := func(item *item) (audience, error) { return item.fetchAudience(source), nil }
-		_, err = writeTables(ctx, items, s.listExports(), loadAudience, create)
+		err = writeTables(ctx, items, s.listExportsWithExpiry(source, nil), loadAudience, create)
 	}
 	if err != nil {
 		return err

@@ -180,16 +180,16 @@ func TestRepeatedExportFetchesOnlyWhatIsNew(t *testing.T) {
 	assert.EqualValues(t, 3, source.fetchCount.Load())
 
 	source.outcome = ""
-	assert.Equal(t, 3, source.exportTo(t, outputDirectory).FailureCount)
-	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), ",offline,"))
+	assert.Equal(t, 4, source.exportTo(t, outputDirectory).FailureCount)
+	assert.Equal(t, 4, strings.Count(readFile(t, outputDirectory, heardName), ",offline,"))
 	source.outcome, source.isPartial = receipt.OutcomeReplayed, true
 	source.exportTo(t, outputDirectory)
-	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), "other members are not known"))
+	assert.Equal(t, 4, strings.Count(readFile(t, outputDirectory, heardName), "other members are not known"))
 	source.isPartial = false
 	source.exportTo(t, outputDirectory)
-	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), ",replayed,"))
+	assert.Equal(t, 4, strings.Count(readFile(t, outputDirectory, heardName), ",replayed,"))
 	assert.Zero(t, source.exportTo(t, outputDirectory).FailureCount)
-	assert.Zero(t, source.fetchCount.Load()+source.deliveryCount.Load())
+	assert.Zero(t, source.fetchCount.Load())
 
 	assert.Len(t, readTable(t, outputDirectory, IndexName), 1+5)
 	assert.Len(t, readTable(t, outputDirectory, heardName), 1+5)

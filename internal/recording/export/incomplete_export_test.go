@@ -32,6 +32,13 @@ func newOutageSource() *outageSource {
 	return source
 }
 
+func (s *outageSource) FetchDeliveries(group string, token uint64) ([]receipt.Delivery, error) {
+	if group == "lines" {
+		return s.listSource.FetchDeliveries(group, token)
+	}
+	return []receipt.Delivery{{Handset: "bob", Outcome: receipt.OutcomeLive}}, nil
+}
+
 func (s *outageSource) Search(search query.Request) (query.Page, error) {
 	if search.Group == "lines" {
 		return s.linesPage, s.linesErr

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -40,7 +41,8 @@ func decodeManifestLine(encoded []byte) (line manifestLine, isIntact bool) {
 	if json.Unmarshal(encoded, &line) != nil {
 		return line, false
 	}
-	return line, filepath.IsLocal(line.File) || line.File == "" && (line.Failure != "" || line.IncompleteExports != nil)
+	return line, filepath.IsLocal(line.File) || line.File == "" &&
+		(line.Failure != "" || line.IncompleteExports != nil || !line.RecheckedAt.IsZero())
 }
 
 // checkCompleteness returns an error if the tables name a recording that items lack, so that new ones would drop its
@@ -83,10 +85,23 @@ func (a audience) keepEarlierAnswers(earlier audience) audience {
 		index, isListed := indexes[saved.Handset]
 		if !isListed {
 			a.Deliveries = append(a.Deliveries, saved)
-		} else if current := a.Deliveries[index]; saved.Outcome != receipt.OutcomeUnknown &&
-			(current.Outcome == receipt.OutcomeUnknown || current.MayLackReports && !hasHeard(current)) {
-			a.Deliveries[index] = saved
+			continue
 		}
+		current := &a.Deliveries[index]
+		other := saved
+		if saved.Outcome != receipt.OutcomeUnknown &&
+			(current.Outcome == receipt.OutcomeUnknown || current.MayLackReports && !hasHeard(*current)) {
+			saved.MayChange = true
+			*current, other = saved, *current
+		}
+		// No report withdraws an answer to an order.
+		if current.AcknowledgedAt.IsZero() {
+			current.AcknowledgedAt = other.AcknowledgedAt
+		}
+		if current.ReadBackToken == 0 && current.ReadBackAt.IsZero() {
+			current.ReadBackAt, current.ReadBackToken = other.ReadBackAt, other.ReadBackToken
+		}
+		current.DisplayName = cmp.Or(current.DisplayName, other.DisplayName)
 	}
 	slices.SortFunc(a.Deliveries, func(a, b receipt.Delivery) int { return strings.Compare(a.Handset, b.Handset) })
 	return a

@@ -20,7 +20,7 @@ func newSingleSource(group string, outcome receipt.Outcome) *listSource {
 func TestExportWithDamagedManifestKeepsEarlierRows(t *testing.T) {
 	for name, damage := range map[string]func(string) string{
 		"emptied":       func(string) string { return "" },
-		"invalid JSON":  func(manifest string) string { return strings.Replace(manifest, "{", "z", 1) },
+		"invalid JSON":  func(manifest string) string { return strings.Replace(manifest, `{"group"`, `z"group"`, 1) },
 		"changed value": func(manifest string) string { return strings.Replace(manifest, `"bob"`, `"cob"`, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {

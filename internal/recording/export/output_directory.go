@@ -2,11 +2,15 @@ package export
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +18,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/recording/query"
 	"ringtalk/internal/recording/receipt"
 )
@@ -22,31 +27,52 @@ const (
 	// manifestName is the log from which a repeated export rebuilds the tables, which a spreadsheet may have
 	// rewritten. Each line is a manifestLine, and replaces the earlier ones of its recording.
 	manifestName = ".manifest-v1.jsonl"
-	// reportPeriod is how long after a burst repeated exports ask again about members that have not heard it.
+	// reportPeriod is how long after a burst the exports that do not select it ask about members that have not heard it.
 	reportPeriod = 24 * time.Hour
+
+	overwrittenFailure = "not exported: an earlier release has replaced its file with that of another burst"
 )
 
 type manifestLine struct {
 	item
 	audience
 	exportList
+	// RecheckedAt is set only in a recheckLine.
+	RecheckedAt time.Time `json:"rechecked_at_v1,omitzero"`
+}
+
+// recheckLine says that the servers have repeated the answers of a recording's latest line.
+type recheckLine struct {
+	Group       string    `json:"group"`
+	Token       uint64    `json:"token"`
+	Talker      string    `json:"talker"`
+	StartedAt   time.Time `json:"started_at"`
+	RecheckedAt time.Time `json:"rechecked_at_v1"`
 }
 
 // exportList has a line of its own, which replaces the earlier ones. Earlier releases skip every line without a file.
 type exportList struct {
 	IncompleteExports []incompleteExport `json:"incomplete_exports_v1,omitzero"`
+	SavedPeriods      savedPeriods       `json:"saved_periods_v1,omitempty"`
 }
 
+// burstKey identifies a burst among those of all overlays, whose tokens recur.
 type burstKey struct {
-	group string
-	token uint64
+	group, talker string
+	token         uint64
+	startMillis   int64
+}
+
+func newBurstKey(entry query.Entry) burstKey {
+	return burstKey{entry.Group, entry.Talker, entry.Token, entry.StartedAt.UnixMilli()}
 }
 
 // savedItem is an item of an output directory. Its audience stays in the manifest, at lineOffset.
 type savedItem struct {
 	item
 	lineOffset, lineSize int64
-	isAudienceFinal      bool
+	checkedAt            time.Time
+	isHeardByAll         bool
 }
 
 // Summary is the result of an export to a directory.
@@ -58,19 +84,42 @@ type Summary struct {
 	FailureCount        int    `json:"-"`
 	EarlierFailureCount int    `json:"earlier_error_count,omitempty"`
 	IndexPath           string `json:"index"`
+	// InProgressCount counts the bursts that had not ended. The next export into the directory fetches them.
+	InProgressCount int `json:"in_progress_count,omitempty"`
+	// Warnings says which recordings of the selection no export can fetch. The index has them too.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 type outputDirectory struct {
-	path              string
-	manifest          *os.File
-	items             map[burstKey]*savedItem
-	incompleteExports []incompleteExport
-	fetchedCount      atomic.Int64
+	path     string
+	manifest *os.File
+	items    map[burstKey]*savedItem
+	exportList
+	fetchedCount atomic.Int64
 }
 
-// WriteDirectory adds the recordings to a new directory, or to that of an earlier export. It fetches only those
-// that are absent, damaged or have grown, and keeps those that the servers no longer have. It also repeats the
-// directory's incomplete exports.
+// SaveFailedSearch makes later exports into the directory at path repeat one whose Select has returned searchErr,
+// unless that refuses filter itself.
+func SaveFailedSearch(ctx context.Context, filter Filter, path string, searchErr error) error {
+	response, _ := errors.AsType[*httpapi.Error](searchErr)
+	if status := getStatus(searchErr); status == http.StatusBadRequest || status == http.StatusNotFound ||
+		status == http.StatusForbidden && response.Reason == "" {
+		return nil
+	}
+	d, err := openOutputDirectory(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer d.manifest.Close()
+	if err := d.saveUnfinishedExport(filter); err != nil {
+		return err
+	}
+	return d.writeTables(ctx)
+}
+
+// WriteDirectory adds the recordings to a new directory, or to that of an earlier export. It fetches the audio only of
+// those that are absent, damaged or have grown, and keeps those that the servers no longer have. It also repeats the
+// directory's incomplete exports, and updates the saved recordings that may have changed.
 func (s Selection) WriteDirectory(
 	ctx context.Context, source Source, path string, reportProgress func(doneCount int),
 ) (Summary, error) {
@@ -79,44 +128,119 @@ func (s Selection) WriteDirectory(
 		return Summary{}, err
 	}
 	defer d.manifest.Close()
-	exports := s.listExports()
-	for _, earlier := range d.incompleteExports {
-		exports = append(exports, earlier.repeatSearch(source)...)
+	earlierExports := d.IncompleteExports
+	if err := d.saveUnfinishedExport(s.filter); err != nil {
+		return Summary{}, err
+	}
+	isPastPeriod := s.filter.hasEnded()
+	s = s.waitForBursts(ctx, source)
+	exports := s.listExportsWithExpiry(source, d.SavedPeriods)
+	for _, earlier := range earlierExports {
+		exports = append(exports, earlier.repeatSearch(source, d.SavedPeriods)...)
 	}
 	var entries []query.Entry
 	for _, export := range exports {
 		entries = append(entries, export.entries...)
 	}
 	entries = removeDuplicateEntries(entries)
+	summary := Summary{RecordingCount: len(entries), InProgressCount: len(s.inProgress), IndexPath: filepath.Join(path, IndexName)}
+	entries = append(entries, d.searchChangeableItems(ctx, source, entries)...)
 	selected := make([]*savedItem, len(entries))
 	for index, entry := range entries {
 		selected[index] = d.getOrAddItem(entry)
 	}
-	var items []*item
-	for _, saved := range d.items {
-		items = append(items, &saved.item)
-	}
-	slices.SortFunc(items, func(a, b *item) int { return compareEntries(a.Entry, b.Entry) })
-	assignNames(items)
+	assignNames(d.listItems())
 	err = visitConcurrently(ctx, len(selected), func(index int) error {
 		reportProgress(min(index, len(s.Entries)))
 		return d.updateItem(source, selected[index], entries[index])
 	})
-	if err == nil {
-		err = d.saveIncompleteExports(exports)
+	if err != nil {
+		return Summary{}, errors.Join(err, d.manifest.Sync())
 	}
-	if err := errors.Join(err, d.manifest.Sync(), d.readManifest()); err != nil {
+	if exports[0].SearchFailure == "" {
+		d.SavedPeriods = d.SavedPeriods.addSelection(s)
+	}
+	if err := errors.Join(d.saveExportList(exports), d.readManifest()); err != nil {
 		return Summary{}, err
 	}
+	d.describeProblems(&summary, exports[0])
+	if isPastPeriod {
+		summary.FailureCount += summary.InProgressCount
+	}
+	return summary, d.writeTables(ctx)
+}
+
+// describeProblems completes summary for the current export.
+func (d *outputDirectory) describeProblems(summary *Summary, current incompleteExport) {
+	summary.FetchedCount, summary.FailureCount = int(d.fetchedCount.Load()), d.countFailures(current)
+	summary.EarlierFailureCount = -summary.FailureCount
+	for _, export := range d.IncompleteExports {
+		if export.isWarning() && export.Filter.overlaps(current.Filter) {
+			summary.Warnings = append(summary.Warnings, export.SearchFailure)
+		} else if export.SearchFailure != "" && !export.isWarning() {
+			summary.EarlierFailureCount++
+		}
+	}
+	for _, saved := range d.items {
+		if saved.hasFailed() {
+			summary.EarlierFailureCount++
+		}
+	}
+	for _, entry := range current.entries {
+		if saved := d.getOrAddItem(entry); saved.Failure != "" && !saved.hasFailed() {
+			summary.Warnings = append(summary.Warnings, "a recording: "+saved.Failure)
+		}
+	}
+	summary.Warnings = sortUnique(summary.Warnings)
+}
+
+func (d *outputDirectory) listItems() (items []*item) {
+	for _, saved := range d.items {
+		items = append(items, &saved.item)
+	}
+	slices.SortFunc(items, func(a, b *item) int { return cmp.Or(compareEntries(a.Entry, b.Entry), cmp.Compare(a.Talker, b.Talker)) })
+	return items
+}
+
+func (d *outputDirectory) writeTables(ctx context.Context) error {
+	items := d.listItems()
 	if err := d.checkCompleteness(items); err != nil {
-		return Summary{}, err
+		return err
 	}
-	errorCount, err := writeTables(ctx, items, d.incompleteExports, d.loadAudience, d.createFile)
-	failureCount := d.countFailures(exports[0])
-	return Summary{
-		RecordingCount: len(selected), FetchedCount: int(d.fetchedCount.Load()), IndexPath: filepath.Join(path, IndexName),
-		FailureCount: failureCount, EarlierFailureCount: errorCount - failureCount - (len(s.listExports()) - 1),
-	}, err
+	return writeTables(ctx, items, d.IncompleteExports, d.loadAudience, d.createFile)
+}
+
+// mayChange reports whether an export that does not select i must update it.
+func (i *savedItem) mayChange() bool {
+	awaitsReports := !i.isHeardByAll && i.checkedAt.Sub(i.StartedAt) <= reportPeriod
+	return time.Since(i.ExpiresAt) < maxClockOffset && (i.IsOrder || !i.IsComplete || i.hasFailed() || awaitsReports)
+}
+
+// searchChangeableItems returns the servers' entries of the items that may have changed and are not in selected. The
+// next export repeats a search that fails.
+func (d *outputDirectory) searchChangeableItems(ctx context.Context, source Source, selected []query.Entry) []query.Entry {
+	changeable := maps.Clone(d.items)
+	for _, entry := range selected {
+		delete(changeable, newBurstKey(entry))
+	}
+	maps.DeleteFunc(changeable, func(_ burstKey, saved *savedItem) bool { return !saved.mayChange() })
+	filtersByGroup := map[string]*Filter{}
+	for _, saved := range changeable {
+		own := Filter{Groups: []string{saved.Group}, From: saved.StartedAt, To: saved.StartedAt}
+		filtersByGroup[saved.Group] = cmp.Or(filtersByGroup[saved.Group], &own)
+		filtersByGroup[saved.Group].extendPeriod(own)
+	}
+	filters := slices.Collect(maps.Values(filtersByGroup))
+	found := make([][]query.Entry, len(filters))
+	_ = visitConcurrently(ctx, len(filters), func(index int) error {
+		selection, err := selectRecordings(source, *filters[index], true)
+		found[index] = slices.DeleteFunc(selection.Entries, func(entry query.Entry) bool { return changeable[newBurstKey(entry)] == nil })
+		if getStatus(err) == http.StatusForbidden { // It is a private call of others.
+			return nil
+		}
+		return err
+	})
+	return removeDuplicateEntries(slices.Concat(found...))
 }
 
 func openOutputDirectory(ctx context.Context, path string) (d *outputDirectory, err error) {
@@ -146,7 +270,7 @@ func openOutputDirectory(ctx context.Context, path string) (d *outputDirectory, 
 }
 
 func (d *outputDirectory) getOrAddItem(entry query.Entry) *savedItem {
-	key := burstKey{entry.Group, entry.Token}
+	key := newBurstKey(entry)
 	if d.items[key] == nil {
 		d.items[key] = &savedItem{item: item{Entry: entry}}
 	}
@@ -156,14 +280,28 @@ func (d *outputDirectory) getOrAddItem(entry query.Entry) *savedItem {
 // readManifest skips a damaged line, whose recording is then fetched again.
 func (d *outputDirectory) readManifest() error {
 	offset, err := d.manifest.Seek(0, io.SeekStart)
+	owners := map[string]*savedItem{}
 	for reader := bufio.NewReader(d.manifest); err == nil; {
 		var encoded []byte
 		encoded, err = reader.ReadBytes('\n')
-		if line, isIntact := decodeManifestLine(encoded); isIntact && line.IncompleteExports != nil {
-			d.incompleteExports = line.IncompleteExports
-		} else if isIntact {
+		switch line, isIntact := decodeManifestLine(encoded); {
+		case !isIntact:
+		case line.IncompleteExports != nil:
+			d.exportList = line.exportList
+		case !line.RecheckedAt.IsZero():
+			if saved := d.items[newBurstKey(line.Entry)]; saved != nil {
+				saved.checkedAt = line.RecheckedAt
+			}
+		default:
 			saved := d.getOrAddItem(line.Entry)
-			*saved = savedItem{line.item, offset, int64(len(encoded)), line.isAudienceFinal()}
+			*saved = savedItem{line.item, offset, int64(len(encoded)), line.CheckedAt, line.isHeardByAll()}
+			// An earlier release may have given the file to another burst with the same token.
+			if owner := owners[line.File]; line.File != "" && owner != nil && owner != saved && owner.File == line.File {
+				if owner.File, owner.SHA256, owner.Failure = "", "", overwrittenFailure; isSameBurst(owner.Entry, saved.Entry) {
+					delete(d.items, newBurstKey(owner.Entry))
+				}
+			}
+			owners[line.File] = saved
 		}
 		offset += int64(len(encoded))
 	}
@@ -173,49 +311,72 @@ func (d *outputDirectory) readManifest() error {
 	return err
 }
 
-func (l manifestLine) isAudienceFinal() bool {
-	mayChange := slices.ContainsFunc(l.Deliveries, func(delivery receipt.Delivery) bool { return !hasHeard(delivery) })
-	isComplete := l.Failure == "" && !l.CheckedAt.IsZero() && !l.isPartial() && !l.mayLackReports()
-	return isComplete && (!mayChange || l.CheckedAt.Sub(l.StartedAt) > reportPeriod)
+func (a audience) isHeardByAll() bool {
+	return !slices.ContainsFunc(a.Deliveries, func(delivery receipt.Delivery) bool { return !hasHeard(delivery) || delivery.MayChange })
 }
 
-// updateItem makes saved agree with entry, which the servers have just listed.
+// updateItem makes saved agree with entry, which the servers have just listed. It always asks who heard the burst,
+// since any member may replay it.
 func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry query.Entry) error {
-	countFrames := func(entry query.Entry) int { return entry.FrameCount - entry.MissingFrameCount }
-	earlierFrameCount := countFrames(saved.Entry)
-	hasGrown := countFrames(entry) > earlierFrameCount || entry.IsComplete && !saved.IsComplete
-	saved.Failure = ""
+	previous := manifestLine{item: saved.item}
+	if saved.lineSize > 0 {
+		var err error
+		if previous.audience, err = d.loadAudience(&saved.item); err != nil {
+			return err
+		}
+	}
+	saved.Failure, saved.ExpiresAt = "", entry.ExpiresAt
+	saved.TalkerDisplayName = cmp.Or(saved.TalkerDisplayName, entry.TalkerDisplayName)
 	data, err := os.ReadFile(filepath.Join(d.path, saved.File))
-	if hasGrown || err != nil || computeChecksum(data) != saved.SHA256 {
-		if err := saved.fetchAudio(source, d.createFile); err != nil {
+	isIntact, savedFrameCount := err == nil && computeChecksum(data) == saved.SHA256, countPresentFrames(saved.Entry)
+	if !isIntact || countPresentFrames(entry) > savedFrameCount || entry.IsComplete && !saved.IsComplete {
+		minFrameCount := 0
+		if isIntact {
+			minFrameCount = savedFrameCount
+		} else if saved.File == "" {
+			saved.Entry = entry
+		}
+		if err := saved.fetchAudio(source, d.createFile, minFrameCount); err != nil {
 			return err
 		}
 		if saved.Failure == "" {
 			d.fetchedCount.Add(1)
 		}
-	} else if saved.isAudienceFinal {
-		return nil
 	}
-	var heard audience
+	line := manifestLine{}
 	if saved.Failure == "" {
-		heard = saved.fetchAudience(source)
+		line.audience = saved.fetchAudience(source)
 	}
-	if saved.lineSize > 0 {
-		earlier, err := d.loadAudience(&saved.item)
-		if err != nil {
-			return err
-		}
-		if countFrames(saved.Entry) > earlierFrameCount {
-			earlier.invalidateAnswers(saved.FrameCount)
-		}
-		heard = heard.keepEarlierAnswers(earlier)
+	hasGrown := countPresentFrames(saved.Entry) > savedFrameCount
+	isExpired := saved.Failure == expiredAudioNotice || saved.Failure == expiredAudienceNotice
+	if isExpired && (previous.hasFailed() || saved.Failure == expiredAudienceNotice && !previous.CheckedAt.IsZero() && !hasGrown) {
+		saved.Failure = previous.Failure // The expiry changes nothing of what the directory has.
 	}
-	return d.appendLine(manifestLine{item: saved.item, audience: heard})
+	if hasGrown {
+		previous.invalidateAnswers(saved.FrameCount)
+	}
+	line.item, line.audience = saved.item, line.keepEarlierAnswers(previous.audience)
+	if saved.lineSize > 0 && line.hasSameContent(previous) {
+		if line.CheckedAt.IsZero() {
+			return nil
+		}
+		return d.appendLine(recheckLine{saved.Group, saved.Token, saved.Talker, saved.StartedAt, line.CheckedAt})
+	}
+	return d.appendLine(line)
+}
+
+// hasSameContent reports whether two lines differ at most in CheckedAt.
+func (l manifestLine) hasSameContent(other manifestLine) bool {
+	l.CheckedAt = other.CheckedAt
+	encoded, err := json.Marshal(l)
+	otherEncoded, otherErr := json.Marshal(other)
+	return err == nil && otherErr == nil && bytes.Equal(encoded, otherEncoded)
 }
 
 func (d *outputDirectory) loadAudience(item *item) (loaded audience, err error) {
-	saved := d.items[burstKey{item.Group, item.Token}]
+	saved := d.items[newBurstKey(item.Entry)]
 	err = json.NewDecoder(io.NewSectionReader(d.manifest, saved.lineOffset, saved.lineSize)).Decode(&loaded)
+	loaded.CheckedAt = saved.checkedAt
 	return loaded, err
 }
 

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"net/http"
@@ -11,8 +12,8 @@ import (
 	"time"
 
 	"ringtalk/internal/base/apierror"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/recording/archive"
 	"ringtalk/internal/recording/query"
 	"ringtalk/internal/recording/receipt"
@@ -20,6 +21,12 @@ import (
 
 // MaxRecordingCount bounds one export, whose list is held in memory.
 const MaxRecordingCount = 100_000
+
+// An export of a period that has ended waits for the bursts that began in it.
+const (
+	burstPollInterval = 500 * time.Millisecond
+	burstWaitTimeout  = 5 * time.Minute
+)
 
 // Source is a cluster's recordings. It must be safe for concurrent use.
 type Source interface {
@@ -102,6 +109,8 @@ func SearchPage(source Source, filter Filter, limit int, cursor string) (query.P
 		hasMore = hasMore || page.NextCursor != "" || len(entries) > search.Limit
 		merged.Recordings = entries[:min(len(entries), search.Limit)]
 		merged.UnreachableServers = append(merged.UnreachableServers, page.UnreachableServers...)
+		merged.UnstoredRecordings = append(merged.UnstoredRecordings, page.UnstoredRecordings...)
+		merged.OmitsCalls = merged.OmitsCalls || page.OmitsCalls
 		merged.LatestExpiry = selectLaterTime(merged.LatestExpiry, page.LatestExpiry)
 		merged.LostBefore = selectLaterTime(merged.LostBefore, page.LostBefore)
 	}
@@ -124,6 +133,9 @@ type Selection struct {
 
 	filter       Filter
 	latestExpiry time.Time
+	omitsCalls   bool
+	// inProgress has the bursts that match and have not ended, oldest first. Entries lacks them.
+	inProgress []query.Entry
 }
 
 // Select returns every recording that matches filter.
@@ -135,11 +147,12 @@ func Select(source Source, filter Filter) (Selection, error) {
 // periods may exceed MaxRecordingCount.
 func selectRecordings(source Source, filter Filter, isRepetition bool) (Selection, error) {
 	selection := Selection{filter: filter}
+	var unstored []query.Entry
 	for _, search := range filter.listQueries() {
 		for isLastPage := false; !isLastPage; {
 			search.Limit = query.MaxSearchLimit
 			page, err := source.Search(search)
-			if isRepetition && httpapi.GetStatus(err) == http.StatusNotFound {
+			if isRepetition && getStatus(err) == http.StatusNotFound {
 				selection.latestExpiry = time.Now() // The answer does not say when the name's last recording expired.
 				break
 			}
@@ -152,22 +165,47 @@ func selectRecordings(source Source, filter Filter, isRepetition bool) (Selectio
 				return Selection{}, &apierror.Error{Code: apierror.CodeInvalid, Message: message}
 			}
 			selection.UnreachableServers = sortUnique(append(selection.UnreachableServers, page.UnreachableServers...))
+			unstored, selection.omitsCalls = append(unstored, page.UnstoredRecordings...), selection.omitsCalls || page.OmitsCalls
 			selection.latestExpiry = selectLaterTime(selection.latestExpiry, page.LatestExpiry)
 			selection.LostBefore = selectLaterTime(selection.LostBefore, page.LostBefore)
 			search.Cursor, isLastPage = page.NextCursor, page.NextCursor == ""
 		}
 	}
-	slices.SortFunc(selection.Entries, compareEntries)
-	// The copies of a burst from the previous release differ in their start time, so it can be on two pages.
-	selection.Entries = removeDuplicateEntries(selection.Entries)
+	// The copies of a burst from protocol version 1 differ in their start time, so it can be on two pages.
+	entries := removeDuplicateEntries(append(selection.Entries, unstored...))
+	slices.SortFunc(entries, compareEntries)
+	selection.inProgress = slices.DeleteFunc(slices.Clone(entries), func(entry query.Entry) bool { return !entry.IsInProgress })
+	selection.Entries = slices.DeleteFunc(entries, func(entry query.Entry) bool { return entry.IsInProgress })
 	return selection, nil
 }
 
-// removeDuplicateEntries keeps the first entry of each burst.
+// hasEnded reports whether the period of f is in the past.
+func (f Filter) hasEnded() bool { return !f.To.IsZero() && f.To.Before(time.Now()) }
+
+// waitForBursts returns s once none of its bursts is in progress, or burstWaitTimeout has passed. It does not wait in a
+// period that continues, since that always has further bursts.
+func (s Selection) waitForBursts(ctx context.Context, source Source) Selection {
+	ctx, cancel := context.WithTimeout(ctx, burstWaitTimeout)
+	defer cancel()
+	for len(s.inProgress) > 0 && s.filter.hasEnded() && clock.Sleep(ctx, burstPollInterval) {
+		remainder := s.filter
+		remainder.From = s.inProgress[0].StartedAt
+		later, err := selectRecordings(source, remainder, true)
+		if err != nil {
+			break
+		}
+		s.Entries, s.inProgress = removeDuplicateEntries(slices.Concat(later.Entries, s.Entries)), later.inProgress
+		s.UnreachableServers = sortUnique(slices.Concat(s.UnreachableServers, later.UnreachableServers))
+		slices.SortFunc(s.Entries, compareEntries)
+	}
+	return s
+}
+
+// removeDuplicateEntries keeps the first entry of each burst of one overlay.
 func removeDuplicateEntries(entries []query.Entry) []query.Entry {
 	isSelected := map[burstKey]bool{}
 	return slices.DeleteFunc(entries, func(entry query.Entry) (isRepeated bool) {
-		key := burstKey{entry.Group, entry.Token}
+		key := burstKey{group: entry.Group, token: entry.Token}
 		isRepeated, isSelected[key] = isSelected[key], true
 		return isRepeated
 	})

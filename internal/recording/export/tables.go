@@ -3,7 +3,6 @@ package export
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"ringtalk/internal/base/csvtable"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/recording/receipt"
 )
@@ -23,9 +23,6 @@ const (
 	heardName     = "heard.csv"
 	checksumsName = "SHA256SUMS"
 )
-
-// byteOrderMark makes spreadsheets read a file as UTF-8.
-const byteOrderMark = "\ufeff"
 
 var (
 	indexColumns = []string{
@@ -41,41 +38,38 @@ var (
 
 type loadAudienceFunc func(*item) (audience, error)
 
-// writeTables returns the number of problems that the index names. No cell needs escaping against formulas,
-// because the directory refuses such names.
+// writeTables writes heard.csv, the index and the checksums.
 func writeTables(
 	ctx context.Context, items []*item, exports []incompleteExport, loadAudience loadAudienceFunc, create createFunc,
-) (failureCount int, err error) {
+) error {
 	written := slices.DeleteFunc(slices.Clone(items), func(item *item) bool { return item.File == "" })
 	var checksums []byte
 	for _, item := range written {
 		checksums = fmt.Appendf(checksums, "%s  %s\n", item.SHA256, item.File)
 	}
-	writeTable := func(name string, columns []string, writeRows func(*csv.Writer) error) error {
+	writeTable := func(name string, columns []string, writeRows func(io.Writer) error) error {
 		return create(name, func(file io.Writer) error {
 			digest := sha256.New()
 			output := io.MultiWriter(file, digest)
-			_, err := io.WriteString(output, byteOrderMark)
-			table := csv.NewWriter(output)
-			err = errors.Join(err, table.WriteAll([][]string{columns}), writeRows(table))
+			_, err := io.WriteString(output, csvtable.FormatHeader(columns))
+			err = errors.Join(err, writeRows(output))
 			checksums = fmt.Appendf(checksums, "%x  %s\n", digest.Sum(nil), name)
 			return err
 		})
 	}
-	writeHeard := func(table *csv.Writer) error { return writeHeardRows(ctx, table, written, loadAudience) }
+	writeHeard := func(table io.Writer) error { return writeHeardRows(ctx, table, written, loadAudience) }
 	if err := writeTable(heardName, heardColumns, writeHeard); err != nil {
-		return 0, err
+		return err
 	}
-	rows, failureCount := listIndexRows(items, exports)
-	writeIndex := func(table *csv.Writer) error { return table.WriteAll(rows) }
+	writeIndex := func(table io.Writer) error { return csvtable.WriteRows(table, listIndexRows(items, exports)) }
 	if err := writeTable(IndexName, indexColumns, writeIndex); err != nil {
-		return 0, err
+		return err
 	}
-	return failureCount, create.writeFile(checksumsName, checksums)
+	return create.writeFile(checksumsName, checksums)
 }
 
 // writeHeardRows holds only a few audiences in memory, since each may have a row for 100,000 members.
-func writeHeardRows(ctx context.Context, table *csv.Writer, items []*item, loadAudience loadAudienceFunc) error {
+func writeHeardRows(ctx context.Context, table io.Writer, items []*item, loadAudience loadAudienceFunc) error {
 	for chunk := range slices.Chunk(items, fetchConcurrency) {
 		rows := make([][][]string, len(chunk))
 		err := visitConcurrently(ctx, len(chunk), func(index int) error {
@@ -83,7 +77,7 @@ func writeHeardRows(ctx context.Context, table *csv.Writer, items []*item, loadA
 			rows[index] = loaded.formatRows(chunk[index])
 			return err
 		})
-		if err := errors.Join(err, table.WriteAll(slices.Concat(rows...))); err != nil {
+		if err := errors.Join(err, csvtable.WriteRows(table, slices.Concat(rows...))); err != nil {
 			return err
 		}
 	}
@@ -112,7 +106,7 @@ func (a audience) formatRows(item *item) (rows [][]string) {
 	return rows
 }
 
-func listIndexRows(items []*item, exports []incompleteExport) (rows [][]string, failureCount int) {
+func listIndexRows(items []*item, exports []incompleteExport) (rows [][]string) {
 	for _, item := range items {
 		rows = append(rows, []string{
 			item.File, formatTime(item.StartedAt),
@@ -123,9 +117,6 @@ func listIndexRows(items []*item, exports []incompleteExport) (rows [][]string, 
 			item.FrameSizes, item.Failure, item.TalkerDisplayName, item.SHA256, strconv.FormatBool(item.IsOrder),
 			formatTime(item.CapturedAt),
 		})
-		if item.Failure != "" {
-			failureCount++
-		}
 	}
 	for _, export := range exports {
 		if export.SearchFailure == "" {
@@ -133,9 +124,9 @@ func listIndexRows(items []*item, exports []incompleteExport) (rows [][]string, 
 		}
 		notice := make([]string, len(indexColumns))
 		notice[slices.Index(indexColumns, "error")] = fmt.Sprintf("%s (%s)", export.SearchFailure, export.Filter.formatConditions())
-		rows, failureCount = append(rows, notice), failureCount+1
+		rows = append(rows, notice)
 	}
-	return rows, failureCount
+	return rows
 }
 
 func formatTime(instant time.Time) string {

@@ -51,11 +51,18 @@ type Entry struct {
 	FrameCount        int  `json:"frame_count"`
 	MissingFrameCount int  `json:"missing_frame_count"`
 	IsComplete        bool `json:"is_complete"`
+	// IsInProgress is set only in Page.UnstoredRecordings, if the burst's hold has not ended.
+	IsInProgress bool `json:"is_in_progress,omitempty"`
 }
 
 // Page is one page of a search, newest first.
 type Page struct {
 	Recordings []Entry `json:"recordings"`
+	// UnstoredRecordings has the matching bursts of this page's period that the servers have only in memory: they are in
+	// progress, have just ended, or the stores have refused them.
+	UnstoredRecordings []Entry `json:"unstored_recordings,omitempty"`
+	// OmitsCalls means that the caller may not find the private calls of others, whether or not there are any.
+	OmitsCalls bool `json:"omits_calls,omitempty"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor"`
 	// UnreachableServers did not answer, or have lost copies that one which did not has yet to replace.

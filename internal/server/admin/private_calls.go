@@ -110,8 +110,20 @@ func (r *request) searchVisible(service *query.Service, search query.Request, do
 	var readPage func(earlier query.Page)
 	readPage = func(earlier query.Page) {
 		service.Search(search, func(page query.Page, err error) {
-			r.selectVisible(page.Recordings, func(visible []query.Entry, accessErr error) {
-				page.Recordings = slices.Insert(earlier.Recordings, len(earlier.Recordings), visible...)
+			isUnstored := map[query.Entry]bool{}
+			for _, entry := range page.UnstoredRecordings {
+				isUnstored[entry] = true
+			}
+			r.selectVisible(slices.Concat(page.Recordings, page.UnstoredRecordings), func(visible []query.Entry, accessErr error) {
+				page.Recordings, page.UnstoredRecordings = earlier.Recordings, earlier.UnstoredRecordings
+				for _, entry := range visible {
+					if isUnstored[entry] {
+						page.UnstoredRecordings = append(page.UnstoredRecordings, entry)
+					} else {
+						page.Recordings = append(page.Recordings, entry)
+					}
+				}
+				page.OmitsCalls = search.Group == "" && r.caller.Role < identity.RoleOperator
 				page.UnreachableServers = append(page.UnreachableServers, earlier.UnreachableServers...)
 				if earlier.LatestExpiry.After(page.LatestExpiry) {
 					page.LatestExpiry = earlier.LatestExpiry

@@ -71,7 +71,7 @@ func (s exactSource) Search(search query.Request) (query.Page, error) {
 	if err != nil {
 		return page, err
 	}
-	if len(page.Recordings) == 0 && search.Cursor == "" {
+	if len(page.Recordings)+len(page.UnstoredRecordings) == 0 && search.Cursor == "" {
 		return page, s.checkNames(search)
 	}
 	var fields []displayNameField

@@ -11,8 +11,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
@@ -146,12 +148,41 @@ func encodeRecordingQuery(search query.Request) url.Values {
 	return parameters
 }
 
-// deadlineWriter gives each write of a long response a deadline of its own.
-type deadlineWriter struct{ http.ResponseWriter }
+// deadlineWriter gives each write of a long response a deadline of its own, until the request's context ends.
+type deadlineWriter struct{ request *request }
 
 func (w deadlineWriter) Write(data []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(httpapi.RequestTimeout))
-	return w.ResponseWriter.Write(data)
+	_ = http.NewResponseController(w.request.writer).SetWriteDeadline(time.Now().Add(httpapi.RequestTimeout))
+	if w.request.Context().Err() != nil {
+		w.request.abortResponse()
+		return 0, context.Cause(w.request.Context())
+	}
+	return w.request.writer.Write(data)
+}
+
+// abortResponse makes the current and all later writes fail, so that the client sees a truncated response.
+func (r *request) abortResponse() {
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now())
+}
+
+// streamWhileAuthorized runs stream without the request's timeout. It ends the context and the response once the client
+// has gone, or the caller has lost its access or its role.
+func (r *request) streamWhileAuthorized(stream func(io.Writer) error) error {
+	ctx, cancel := context.WithCancelCause(r.original.Context())
+	r.Request = r.WithContext(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watched := *r // checkRole changes the role of its request.
+	watcher.Go(func() {
+		for clock.Sleep(ctx, slowBodyCheckInterval) {
+			if err := r.handler.checkRole(&watched, r.caller.Role); err != nil && ctx.Err() == nil {
+				cancel(err)
+				r.abortResponse()
+			}
+		}
+	})
+	return stream(deadlineWriter{r})
 }
 
 func exportRecordings(r *request) (any, error) {
@@ -161,9 +192,9 @@ func exportRecordings(r *request) (any, error) {
 	}
 	selection, err := export.Select(recordingSource{r}, filter)
 	return attachment{"recordings.zip", "application/zip", func(io.Writer) error {
-		// The transfer may outlast the request's timeout. It ends at the first write after the caller has gone.
-		r.Request = r.WithContext(context.WithoutCancel(r.Context()))
-		return selection.WriteZIP(r.Context(), recordingSource{r}, deadlineWriter{r.writer})
+		return r.streamWhileAuthorized(func(output io.Writer) error {
+			return selection.WriteZIP(r.Context(), recordingSource{r}, output)
+		})
 	}}, err
 }
 

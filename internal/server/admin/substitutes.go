@@ -29,7 +29,7 @@ func (r *request) probeGroups(groups []string, search query.Request) (groupProbe
 		rpc.VisitAll(groups, func(group string, finish func()) {
 			search.Group, search.Limit, search.Cursor = group, 1, ""
 			r.handler.config.Node.Recordings.Queries.Search(search, func(page query.Page, err error) {
-				if len(page.Recordings) > 0 {
+				if len(page.Recordings)+len(page.UnstoredRecordings) > 0 {
 					probe.groupsWithRecordings = append(probe.groupsWithRecordings, group)
 				}
 				probe.unreachableServers, firstErr = append(probe.unreachableServers, page.UnreachableServers...), cmp.Or(firstErr, err)

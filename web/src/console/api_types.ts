@@ -269,6 +269,7 @@ export interface Recording {
   frame_count: number;
   missing_frame_count: number;
   is_complete: boolean;
+  is_in_progress?: boolean;
   frames: (string | null)[] | null;
 }
 
@@ -285,10 +286,13 @@ export interface RecordingEntry {
   frame_count: number;
   missing_frame_count: number;
   is_complete: boolean;
+  is_in_progress?: boolean;
 }
 
 export interface RecordingPage {
   recordings: RecordingEntry[] | null;
+  unstored_recordings?: RecordingEntry[];
+  omits_calls?: boolean;
   next_cursor: string;
   unreachable_servers: string[] | null;
   latest_expiry?: string;
