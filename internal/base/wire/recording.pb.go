@@ -219,6 +219,8 @@ type BurstInfo struct {
 	FirstFrameVersion uint64 `protobuf:"varint,22,opt,name=first_frame_version,json=firstFrameVersion,proto3" json:"first_frame_version,omitempty"`
 	// When a replica last accepted a frame in time, or zero if that is unknown. From protocol version 4.
 	LiveUntilMs int64 `protobuf:"varint,23,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
+	// Replaces live_until_ms for a handset: that is zero. From protocol version 5.
+	LacksLiveAudio bool `protobuf:"varint,15,opt,name=lacks_live_audio,json=lacksLiveAudio,proto3" json:"lacks_live_audio,omitempty"`
 	// Only in a ticket of a fallback group, as its last field: the granting server's signature of the preceding bytes,
 	// followed by its certificate. From protocol version 5.
 	TicketSignature []byte `protobuf:"bytes,30,opt,name=ticket_signature,json=ticketSignature,proto3" json:"ticket_signature,omitempty"`
@@ -380,6 +382,13 @@ func (x *BurstInfo) GetLiveUntilMs() int64 {
 		return x.LiveUntilMs
 	}
 	return 0
+}
+
+func (x *BurstInfo) GetLacksLiveAudio() bool {
+	if x != nil {
+		return x.LacksLiveAudio
+	}
+	return false
 }
 
 func (x *BurstInfo) GetTicketSignature() []byte {
@@ -2188,12 +2197,14 @@ func (x *DateInterval) GetLastMs() int64 {
 
 // StoreInterval says that server may have records of a group, and bursts from first_token to last_token.
 type StoreInterval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Server        []byte                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	FirstToken    uint64                 `protobuf:"varint,2,opt,name=first_token,json=firstToken,proto3" json:"first_token,omitempty"`
-	LastToken     uint64                 `protobuf:"varint,3,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Server     []byte                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	FirstToken uint64                 `protobuf:"varint,2,opt,name=first_token,json=firstToken,proto3" json:"first_token,omitempty"`
+	LastToken  uint64                 `protobuf:"varint,3,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
+	// A burst that the server had stored, which shows a grant that the log has lost. From protocol version 5.
+	LastBurstToken uint64 `protobuf:"varint,4,opt,name=last_burst_token,json=lastBurstToken,proto3" json:"last_burst_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreInterval) Reset() {
@@ -2243,6 +2254,13 @@ func (x *StoreInterval) GetFirstToken() uint64 {
 func (x *StoreInterval) GetLastToken() uint64 {
 	if x != nil {
 		return x.LastToken
+	}
+	return 0
+}
+
+func (x *StoreInterval) GetLastBurstToken() uint64 {
+	if x != nil {
+		return x.LastBurstToken
 	}
 	return 0
 }
@@ -3677,7 +3695,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\xf8\x04\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xa2\x05\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3700,7 +3718,8 @@ const file_recording_proto_rawDesc = "" +
 	"\bis_order\x18\x14 \x01(\bR\aisOrder\x12$\n" +
 	"\x0ecaptured_at_ms\x18\x15 \x01(\x03R\fcapturedAtMs\x12.\n" +
 	"\x13first_frame_version\x18\x16 \x01(\x04R\x11firstFrameVersion\x12\"\n" +
-	"\rlive_until_ms\x18\x17 \x01(\x03R\vliveUntilMs\x12)\n" +
+	"\rlive_until_ms\x18\x17 \x01(\x03R\vliveUntilMs\x12(\n" +
+	"\x10lacks_live_audio\x18\x0f \x01(\bR\x0elacksLiveAudio\x12)\n" +
 	"\x10ticket_signature\x18\x1e \x01(\fR\x0fticketSignature\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
@@ -3922,13 +3941,14 @@ const file_recording_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"B\n" +
 	"\fDateInterval\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
-	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"g\n" +
+	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"\x91\x01\n" +
 	"\rStoreInterval\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\fR\x06server\x12\x1f\n" +
 	"\vfirst_token\x18\x02 \x01(\x04R\n" +
 	"firstToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x03 \x01(\x04R\tlastToken\"\xcd\x01\n" +
+	"last_token\x18\x03 \x01(\x04R\tlastToken\x12(\n" +
+	"\x10last_burst_token\x18\x04 \x01(\x04R\x0elastBurstToken\"\xcd\x01\n" +
 	"\rGroupLocation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12/\n" +
 	"\x06stores\x18\x02 \x03(\v2\x17.ringtalk.StoreIntervalR\x06stores\x12'\n" +

@@ -42,7 +42,8 @@ const (
 	//   - BurstInfo.ticket_signature, and VoiceMessageRequest.group_version. Version 4 ignores both.
 	//   - HandsetChange.profile_fields.
 	//   - DeliveryReport.part, Receipt.revision, the outages and next states of Receipts, and the refusals, index
-	//     entries and pages of orders' answers.
+	//     entries and pages of orders' answers. A ReceiptsReply follows the write.
+	//   - StoreInterval.last_burst_token, and BurstInfo.lacks_live_audio.
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
 	//   - the deadline of a page's press, which a gateway of version 4 ignores.
 	//   - KindOverlayDetour.

@@ -23,6 +23,8 @@ const (
 	maxUnreportedRangeCount = 4096
 	// amendmentDelay separates the queries after an amendment, and outlasts a server's cached answer.
 	amendmentDelay = 140 * time.Millisecond
+	// maxRefreshGap exceeds the time between two refreshes with one parent.
+	maxRefreshGap = 15 * time.Second
 	// maxUnjoinedPeriodCount bounds the silent ones of listener.unjoinedPeriods.
 	maxUnjoinedPeriodCount = 256
 )
@@ -80,6 +82,8 @@ type listener struct {
 	// some too.
 	sentCounts             []sentCount
 	maxDiscardedCountToken uint64
+	// Refreshes have been answered without a longer gap than maxRefreshGap from contactSince until refreshedAt.
+	contactSince, refreshedAt clock.Time
 	// amendmentCount is that of the latest refresh.
 	amendmentCount uint64
 }
@@ -223,6 +227,11 @@ func (g *groupState) observeRefresh(reply *wire.SubscribeReply) {
 	if !g.isTracked() {
 		return
 	}
+	now := g.client.getTime()
+	if g.refreshedAt < g.joinedAt || now.Sub(g.refreshedAt) > maxRefreshGap {
+		g.contactSince = now
+	}
+	g.refreshedAt = now
 	g.recordReply(reply)
 	g.endedToken = max(g.endedToken, reply.GetEndedToken())
 	g.advanceTo(reply.GetEndedToken(), reply.GetEndedToken())
@@ -239,6 +248,14 @@ func (g *groupState) observeRefresh(reply *wire.SubscribeReply) {
 		g.queryAmended(0)
 	}
 	g.amendmentCount = reply.AmendmentCount
+}
+
+// hasHadContactSince reports whether the group's refreshes have been answered since before the burst of info.
+func (g *groupState) hasHadContactSince(info *wire.BurstInfo) bool {
+	env := g.client.env
+	age := max(time.Duration(info.AgeMs)*time.Millisecond, env.WallClock().Sub(time.UnixMilli(info.StartedAtMs)))
+	return g.isTracked() && g.refreshedAt >= g.joinedAt && env.Scheduler.Since(g.refreshedAt) <= maxRefreshGap &&
+		env.Scheduler.Since(g.contactSince) > age
 }
 
 // queryEnded queries the ranges that wait for the end of a hold with a token up to endedToken.

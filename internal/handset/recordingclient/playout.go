@@ -82,7 +82,7 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch, isPlayable bool) *tok
 	burstAge := time.Duration(batch.FirstSequence) * wire.FrameDuration
 	if observed != nil && observed.lastArrival == 0 && now.Sub(g.joinedAt) < burstAge {
 		observed.reason = ReasonOtherGroup
-		if precedesRun := now.Sub(g.client.startedAt) < burstAge; (g.isResumed || precedesRun) && !g.hasLeft {
+		if precedesRun := now.Sub(g.client.startedAt) < burstAge; (g.isResumed || precedesRun) && !g.hasLeft || g.id.IsCall() {
 			observed.reason = ReasonOffline
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A server acknowledges "played live" at once, and stores it within reportWriteDuration unless it crashes.
+	// A server of protocol version 4 acknowledges "played live" at once, and stores it within reportWriteDuration unless it crashes.
 	reportWriteDuration = 5 * time.Second
 	// maxProvisionalAge exceeds the time between two refreshes with one parent.
 	maxProvisionalAge = 30 * time.Second
@@ -28,7 +28,7 @@ func (g *groupState) addProvisionalReceipts(receipts []queuedReceipt) {
 	session := g.client.config.Sessions.GetSession(g.receiptRequest.server)
 	// Any other receipt makes the server store the whole request first.
 	isDurable := func(queued queuedReceipt) bool { return queued.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE }
-	if session != nil && len(receipts) > 0 && !slices.ContainsFunc(receipts, isDurable) {
+	if session != nil && session.ProtocolVersion() < wire.ProtocolVersion5 && len(receipts) > 0 && !slices.ContainsFunc(receipts, isDurable) {
 		added := provisionalReceipts{slices.Clone(receipts), session, session.AcceptorInstanceID(), g.client.getTime()}
 		g.provisional = append(g.provisional, added)
 	}

@@ -307,6 +307,9 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt)
 	if r.reason == "" && r.joinNumber == 0 && !r.isCompletionReported && !r.isDuplicate() {
 		r.applyUnjoinedPeriods(info)
+		if r.reason == "" && !r.isReasonUncertain && info.LacksLiveAudio && r.group.hasHadContactSince(info) {
+			r.reason = ReasonFramesLost // No frame is known to have left the talker in time.
+		}
 	}
 	if info.HasEnded && r.endedAt == 0 {
 		r.endedAt = c.getTime()
@@ -349,7 +352,8 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 // period before an earlier one.
 func (r *tokenRange) applyUnjoinedPeriods(info *wire.BurstInfo) {
 	g, c, age := r.group, r.group.client, time.Duration(info.AgeMs)*time.Millisecond
-	if c.config.ReportsPlayout { // The user of a gateway's handset may have been joined through another.
+	// The user of a gateway's handset may have been joined through another. A call is joined whenever there is coverage.
+	if c.config.ReportsPlayout || g.id.IsCall() {
 		return
 	}
 	isUnjoined := func(startedAt clock.Time) bool {
@@ -412,7 +416,7 @@ func (r *tokenRange) getReason() Reason {
 	if r.reason == ReasonVoiceMessage {
 		return r.reason
 	}
-	if r.reason == "" && !r.wasJoined && r.group.leftToken < r.lastToken && r.lastToken <= r.group.rejoinToken {
+	if r.reason == "" && !r.wasJoined && !r.group.id.IsCall() && r.group.leftToken < r.lastToken && r.lastToken <= r.group.rejoinToken {
 		return ReasonOtherGroup
 	}
 	if r.reason == "" && (!r.hasStart || !r.isPlayedCountKnown()) && r.getPlayedCount() == 0 {

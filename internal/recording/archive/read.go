@@ -183,6 +183,9 @@ func (a *Archive) ListIntervals() (map[wire.ID]*wire.StoreInterval, error) {
 				if key != nil && prefix != statesPrefix {
 					intervals[group].Include(binary.BigEndian.Uint64(key[1+wire.IDSize:]))
 				}
+				if key != nil && prefix == burstPrefix {
+					intervals[group].LastBurstToken = binary.BigEndian.Uint64(key[1+wire.IDSize:])
+				}
 			}
 			first = findKey(groupEnd, []byte{prefix + 1}, Ascending)
 		}

@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
+	"ringtalk/internal/recording/location"
 	"ringtalk/internal/recording/replication"
 )
 
@@ -55,13 +56,13 @@ func (s *Service) HandleParentReply(id wire.ID, reply *wire.SubscribeReply) {
 // CompleteReply implements forwarder.Observer.
 func (s *Service) CompleteReply(id wire.ID, reply *wire.SubscribeReply) {
 	if s.Locations.HasCurrentReplica(id) {
-		state, location := s.Controller.GetFloor(id), s.Locations.GetLocation(id)
-		endedToken := floor.GetLatestToken(state)
+		state, stores := s.Controller.GetFloor(id), s.Locations.GetLocation(id)
+		endedToken := max(floor.GetLatestToken(state), location.FindLastBurstToken(stores))
 		if state.GetHeld() {
 			endedToken = state.Token - 1
 		}
 		reply.EndedToken, reply.IsHeld = &endedToken, state.GetHeld()
-		reply.AmendmentCount, reply.AmendedToken = location.GetAmendmentCount(), location.GetAmendedToken()
+		reply.AmendmentCount, reply.AmendedToken = stores.GetAmendmentCount(), stores.GetAmendedToken()
 	} else if g := s.groups[id]; g != nil {
 		reply.EndedToken, reply.IsHeld = g.endedToken, g.isHeld
 		reply.AmendmentCount, reply.AmendedToken = g.amendmentCount, g.amendedToken

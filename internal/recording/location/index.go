@@ -65,6 +65,7 @@ func addInterval(location *wire.GroupLocation, added *wire.StoreInterval) {
 	if position := slices.IndexFunc(location.Stores, isOfServer); position >= 0 {
 		location.Stores[position].Include(added.FirstToken)
 		location.Stores[position].Include(added.LastToken)
+		location.Stores[position].LastBurstToken = max(location.Stores[position].LastBurstToken, added.LastBurstToken)
 	} else {
 		location.Stores = append(location.Stores, added)
 	}
@@ -100,6 +101,14 @@ func (x *index) HandleStatusChange() {}
 
 // Close implements replica.StateMachine.
 func (x *index) Close() { x.onClose() }
+
+// FindLastBurstToken returns the highest token of a burst that a store has published, or zero.
+func FindLastBurstToken(location *wire.GroupLocation) (token uint64) {
+	for _, interval := range location.GetStores() {
+		token = max(token, interval.LastBurstToken)
+	}
+	return token
+}
 
 // ListStores returns the servers that may have the bursts with afterToken < token <= lastToken. If lastToken is
 // zero, it returns those with any record of the group. location may be nil.

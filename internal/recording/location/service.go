@@ -117,6 +117,7 @@ func (s *Service) AddIntervals(intervals map[wire.ID]*wire.StoreInterval) {
 	for _, group := range wire.SortedIDs(intervals) {
 		s.AddRecord(group, intervals[group].FirstToken)
 		s.AddRecord(group, intervals[group].LastToken)
+		s.AddBurst(group, intervals[group].LastBurstToken)
 		s.AddAmendment(group, nil)
 	}
 }
@@ -144,6 +145,14 @@ func (s *Service) AddRecord(group wire.ID, token uint64) {
 		}
 	} else {
 		s.AddAmendment(group, nil) // A listener may have been told that the burst does not exist.
+	}
+}
+
+// AddBurst adds the token of a stored burst to the group's next publication. AddRecord must precede it.
+func (s *Service) AddBurst(group wire.ID, token uint64) {
+	// A replica of protocol version 4 would not merge it.
+	if interval := s.getPublication(s.getRangeID(group)).intervals[group]; s.ring.ClusterVersion() >= wire.ProtocolVersion5 {
+		interval.LastBurstToken = max(interval.LastBurstToken, token)
 	}
 }
 

@@ -166,7 +166,7 @@ func fillListReply(reply *wire.ListReply, bursts []*wire.BurstInfo) {
 func describeForHandset(info *wire.BurstInfo) *wire.BurstInfo {
 	reduced := proto.CloneOf(info)
 	reduced.Group, reduced.GroupVersion, reduced.FrameLimit, reduced.IsAwaited = "", 0, 0, false
-	reduced.FirstFrameVersion, reduced.LiveUntilMs = 0, 0
+	reduced.FirstFrameVersion, reduced.LiveUntilMs, reduced.LacksLiveAudio = 0, 0, reduced.LiveUntilMs == 0
 	return reduced
 }
 

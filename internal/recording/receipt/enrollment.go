@@ -70,24 +70,37 @@ func (e *evidence) getDisplayName(handset string) string {
 }
 
 // explainMissingAccess returns why handset had no valid credentials during the burst, or the empty string.
-func (e *evidence) explainMissingAccess(handset string, hasReceipts bool) string {
+func (e *evidence) explainMissingAccess(handset string, receipts []*wire.Receipt) string {
 	record := e.records[handset]
 	if record == nil || handset == directory.FirstOperatorName || e.mayLackChanges(handset) {
 		return ""
 	}
-	// A server that is cut off, and serves a fallback group, does not learn of a change.
 	enforcedBefore, endMillis := e.info.StartedAtMs-reportDuration.Milliseconds(), getPlayoutEndMillis(e.info)
+	expiredAt := max(record.ExpiresAtMs, int64(record.AccessVersion/1000))
 	switch {
-	case e.hasNoMemberList():
-	case wasRevoked(record, enforcedBefore, endMillis):
+	case e.hasNoMemberList(): // A server that is cut off does not learn of a change.
+	case wasRevoked(record, enforcedBefore, endMillis) && e.isDateCredible(record.RevokedAtMs, receipts):
 		return "had been revoked"
-	case record.ExpiresAtMs != 0 && max(record.ExpiresAtMs, int64(record.AccessVersion/1000)) < enforcedBefore:
+	case record.ExpiresAtMs != 0 && expiredAt < enforcedBefore && e.isDateCredible(expiredAt, receipts):
 		return "had lost its access at its expiry"
 	}
-	if !hasReceipts && wasUnenrolled(record, endMillis) {
+	if len(receipts) == 0 && wasUnenrolled(record, endMillis) {
 		return "had not enrolled a device"
 	}
 	return ""
+}
+
+// isDateCredible reports whether a handset's access can have ended at the Unix time millis, before the burst: no clock
+// was changed near either, and it has reported no state between them.
+func (e *evidence) isDateCredible(millis int64, receipts []*wire.Receipt) bool {
+	isAmbiguous := func(interval *wire.DateInterval) bool {
+		return interval.FirstMs <= millis && millis <= interval.LastMs ||
+			interval.FirstMs <= e.info.GetEndMillis() && e.info.StartedAtMs <= interval.LastMs
+	}
+	isLater := func(state *wire.Receipt) bool {
+		return state.ChangedAtMs > millis+reportDuration.Milliseconds() && state.ChangedAtMs <= e.info.StartedAtMs
+	}
+	return !slices.ContainsFunc(e.ambiguousDates, isAmbiguous) && !slices.ContainsFunc(receipts, isLater)
 }
 
 // wasRevoked reports whether record shows that every certificate was revoked between two Unix times.

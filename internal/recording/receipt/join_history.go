@@ -190,7 +190,9 @@ func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
 		}
 	}
 	if found, isIdle := idleFindings[cause.GetType()]; isIdle {
-		found.state = cause
+		if found.state = cause; found.outcome == OutcomeOtherGroup && wire.IsCallGroup(h.info.Group) {
+			found.outcome, found.phrase = OutcomeOffline, "did not join the call, as it does with coverage"
+		}
 		return found, true
 	}
 	return finding{OutcomeOffline, "was out of contact or not running", cmp.Or(h.findLastState(), h.states[0])}, true

@@ -132,6 +132,18 @@ func TestHandsetWasRevokedOnlyUntilItsNextEnrollment(t *testing.T) {
 	}
 }
 
+func TestRevocationThatALaterStateContradictsIsNoEvidence(t *testing.T) {
+	for joinOffset, expected := range map[int64]Outcome{-90_000: OutcomeOffline, -5000: OutcomeUnknown} {
+		e := evidence{
+			info:           &wire.BurstInfo{Token: 7, StartedAtMs: burstStartMillis, ExpiresAtMs: 1},
+			receipts:       map[wire.ID][]*wire.Receipt{wire.HandsetID("bo"): {newStart(joinOffset, 1, 0)}},
+			records:        map[string]*wire.HandsetRecord{"bo": {IsRevoked: true, RevokedAtMs: burstStartMillis - 60_000}},
+			mayLackChanges: func(string) bool { return false },
+		}
+		assert.Equal(t, expected, e.judge("bo").Outcome)
+	}
+}
+
 func TestFailedReadOfARecordIsMarked(t *testing.T) {
 	e := evidence{info: &wire.BurstInfo{Token: 7, ExpiresAtMs: 1}, unreadRecords: map[string]bool{"bo": true}}
 	assert.True(t, e.judge("bo").MayLackReports)

@@ -59,17 +59,20 @@ func (e *evidence) judge(handset string) Delivery {
 	if e.info.IsOrder {
 		delivery.addAnswers(receipts, e.readBackTalkers)
 	}
-	isLastReport := live.state != nil && !delivery.IsHeard() && joins.findCoveringState(getPlayoutEndMillis(e.info)) == nil
-	return e.markChanges(delivery, isLastReport)
+	covering := joins.findCoveringState(getPlayoutEndMillis(e.info))
+	// A run that has missed a burst during a join also sends a count, which says whether it had contact.
+	_, isIdle := idleFindings[live.state.GetType()]
+	awaitsCount := !isIdle && covering.GetJoin().GetRunId() == live.state.GetJoin().GetRunId()
+	return e.markChanges(delivery, live.state != nil && !delivery.IsHeard() && (covering == nil || awaitsCount))
 }
 
-// markChanges says what can still change delivery. isLastReport means that no report of the handset follows the burst.
-func (e *evidence) markChanges(delivery Delivery, isLastReport bool) Delivery {
+// markChanges says what can still change delivery. awaitsReport means that a report of the handset can.
+func (e *evidence) markChanges(delivery Delivery, awaitsReport bool) Delivery {
 	isUnknown := delivery.Outcome == OutcomeUnknown
 	delivery.MayLackReports = e.mayLackReports || e.mayLackReadBacks ||
 		isUnknown && (len(e.unreachable) > 0 || e.unreadRecords[delivery.Handset])
 	isSettled := delivery.IsHeard() && e.info.IsComplete() && !e.isRecent || delivery.Outcome == OutcomeTalker
-	delivery.MayChange = isUnknown || isLastReport || delivery.MayLackReports || e.isMembershipUnknown ||
+	delivery.MayChange = isUnknown || awaitsReport || delivery.MayLackReports || e.isMembershipUnknown ||
 		!isSettled && (e.isRecent || len(e.unreachable) > 0 || !e.info.IsComplete())
 	return delivery
 }
@@ -131,7 +134,7 @@ func (e *evidence) explainLiveAudio(delivery Delivery, receipts []*wire.Receipt,
 	if isAbsent && delivery.PlayedFrameCount == 0 {
 		counts = slices.DeleteFunc(counts, (*wire.Receipt).GetIsLowerBound)
 	}
-	switch reported, missingAccess := e.explainCounts(delivery, counts), e.explainMissingAccess(delivery.Handset, len(receipts) > 0); {
+	switch reported, missingAccess := e.explainCounts(delivery, counts), e.explainMissingAccess(delivery.Handset, receipts); {
 	case reported.phrase != "" && (missingAccess == "" || reported.outcome != OutcomeUnknown || delivery.PlayedFrameCount > 0):
 		return reported
 	case isOutsider && !joins.hasLateJoin:

@@ -28,6 +28,10 @@ const (
 	urgentReportInterval = 100 * time.Millisecond
 	// maxReportBytes bounds the receipts that wait for their stores.
 	maxReportBytes = 16 << 20
+	// The replies to a batch leave in up to about maxAcknowledgementStepCount steps, one per acknowledgementInterval.
+	acknowledgementInterval     = 10 * time.Millisecond
+	minAcknowledgementStepSize  = 16
+	maxAcknowledgementStepCount = 50
 	// A server adds about maxPartBytes to one part of a report, and begins new parts every partInterval. So the size of a
 	// record is bounded by the number of servers, whatever the size and the activity of its group.
 	maxPartBytes = 8 << 10
@@ -39,8 +43,6 @@ type reportQueue struct {
 	ordinary, urgent *reportLane
 	// byteCount includes the batches that are being stored.
 	byteCount int
-	// refusedCount is the number of batches that no store has accepted at the first attempt, and that are retried.
-	refusedCount int
 	// receiptCounts has each handset's receipts until countsExpireAt.
 	receiptCounts  map[wire.ID]int
 	countsExpireAt clock.Time
@@ -79,9 +81,7 @@ type reportBatch struct {
 	group            wire.ID
 	reports          []*wire.DeliveryReport
 	acknowledgements []acknowledgement
-	// hasAcknowledgedReceipts says that the batch may be the last copy of some receipts.
-	hasAcknowledgedReceipts bool
-	isRefused, isUrgent     bool
+	isUrgent         bool
 }
 
 type acknowledgement struct {
@@ -103,9 +103,7 @@ func (a acknowledgement) send() {
 	a.session.SendProtoWithOptions(wire.KindReceiptsReply, reply, transport.SendOptions{IsDeferrable: true})
 }
 
-// handleReceiptsRequest acknowledges receipts once they are durable. Those that say only "played live" are
-// acknowledged at once, in the datagram that answers the refresh: their handset repeats them after a crash.
-// It does so only for a few seconds, so all receipts must be durable while the stores refuse a batch.
+// handleReceiptsRequest acknowledges receipts once they are durable.
 func (s *Service) handleReceiptsRequest(session *transport.Session, request *wire.ReceiptsRequest) {
 	q, id, handset := &s.reports, wire.ParseID(request.Group), session.Peer().ID
 	if now := s.env.Scheduler.Now(); now >= q.countsExpireAt {
@@ -140,22 +138,16 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 				}
 				return expiries[receipt] <= sentAt
 			})
-			isAtRisk := s.Overlay.Self().State != overlay.StateActive || q.refusedCount > 0
-			mustBeDurable := len(receipts) > 0 && (isAtRisk || request.IsUrgent)
+			if reply.isAnswer = slices.ContainsFunc(receipts, (*wire.Receipt).IsAnswer); len(receipts) == 0 {
+				reply.send()
+				return
+			}
 			for _, receipt := range receipts {
 				s.addReceipt(lane, id, receipt, sentAt, expiries[receipt])
-				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
-				s.scheduleReportFlush(lane)
 			}
-			if reply.isAnswer = slices.ContainsFunc(receipts, (*wire.Receipt).IsAnswer); mustBeDurable {
-				batch := s.getReportBatch(lane, id)
-				batch.acknowledgements = append(batch.acknowledgements, reply)
-			} else {
-				if len(receipts) > 0 {
-					s.getReportBatch(lane, id).hasAcknowledgedReceipts = true
-				}
-				reply.send()
-			}
+			batch := s.getReportBatch(lane, id)
+			batch.acknowledgements = append(batch.acknowledgements, reply)
+			s.scheduleReportFlush(lane)
 		})
 	})
 }
@@ -247,7 +239,7 @@ func (s *Service) flushReports(lane *reportLane) {
 }
 
 // storeReports tries again unless one store has the batch, which then finds a partner.
-// If every store is full, it discards a batch that its handsets will repeat.
+// If every store is full, it discards the batch, which its handsets repeat.
 func (s *Service) storeReports(batch *reportBatch) {
 	copies := replication.Placement{Group: batch.group, Policy: replication.PlaceNewReport}
 	var stores []wire.ID
@@ -262,16 +254,9 @@ func (s *Service) storeReports(batch *reportBatch) {
 		})
 	}
 	s.Store.PlaceCopies(copies, func(storedCount int, refusal wire.RecordingRefusal) {
-		if storedCount == 0 && (refusal == unavailable || batch.hasAcknowledgedReceipts) {
-			if !batch.isRefused {
-				batch.isRefused = true
-				s.reports.refusedCount++
-			}
+		if storedCount == 0 && refusal == unavailable {
 			s.env.Scheduler.AfterFunc(reportInterval, func() { s.storeReports(batch) })
 			return
-		}
-		if batch.isRefused {
-			s.reports.refusedCount--
 		}
 		for _, report := range batch.reports {
 			s.reports.byteCount -= len(report.Receipts)
@@ -285,20 +270,33 @@ func (s *Service) storeReports(batch *reportBatch) {
 // acknowledgeBatch replies to the handsets of a batch that stores have committed.
 func (s *Service) acknowledgeBatch(batch *reportBatch, stores []wire.ID, hasBothCopies bool) {
 	answersByGroup := map[wire.ID][]acknowledgement{}
+	var others []acknowledgement
 	for _, reply := range batch.acknowledgements {
 		if !reply.isAnswer {
-			reply.send()
+			others = append(others, reply)
 		} else if hasBothCopies {
 			answersByGroup[reply.group] = append(answersByGroup[reply.group], reply)
 		}
 	}
+	s.sendAcknowledgements(others)
 	for _, group := range wire.SortedIDs(answersByGroup) {
-		s.Store.RunIfIndexed(group, stores, func() {
-			for _, reply := range answersByGroup[group] {
-				reply.send()
-			}
-		})
+		s.Store.RunIfIndexed(group, stores, func() { s.sendAcknowledgements(answersByGroup[group]) })
 	}
+}
+
+// sendAcknowledgements paces replies, which would otherwise delay live audio after each flush.
+func (s *Service) sendAcknowledgements(replies []acknowledgement) {
+	count := max(len(replies)/maxAcknowledgementStepCount, minAcknowledgementStepSize)
+	var sendNext func()
+	sendNext = func() {
+		for _, reply := range replies[:min(count, len(replies))] {
+			reply.send()
+		}
+		if replies = replies[min(count, len(replies)):]; len(replies) > 0 {
+			s.env.Scheduler.AfterFunc(acknowledgementInterval, sendNext)
+		}
+	}
+	sendNext()
 }
 
 // findReportExpiry passes the Unix time until which receipt is kept to done. That is no earlier than the expiry of

@@ -55,6 +55,7 @@ func (s *Store) AcceptWrites(
 func (s *Store) adoptRecord(caller wire.ID, partnerBootID uint64, write *archive.Write) {
 	record, partner := write.Record, wire.ParseID(write.Record.Partner)
 	s.Locations.AddRecord(archive.GetGroup(record), max(record.Info.GetToken(), record.Report.GetToken()))
+	s.Locations.AddBurst(archive.GetGroup(record), record.Info.GetToken())
 	s.repair.sharedBytes[partner] += write.AddedBytes
 	switch member, _ := s.Overlay.GetMember(caller); {
 	case !s.isValidPartner(partner): // The caller may have known fewer servers than this one.

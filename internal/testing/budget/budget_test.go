@@ -42,7 +42,7 @@ var (
 		"between ArchiveCall":   3.4,
 		"between FragmentAck":   0.5,
 		"in Subscribe":          2.9,
-		"out SubscribeReply":    2.9,
+		"out SubscribeReply":    3.8,
 		"out FloorStatus":       2.2,
 		"in Nack":               5.0,
 		"in FloorRequest":       2.1,

@@ -126,6 +126,57 @@ func TestCrashAfterABurstWithAnUnseenEndKeepsItsCount(t *testing.T) {
 	assert.EqualValues(t, listener.PlayedFrames, f.fetchDelivery(press.Token, listener.Name()).PlayedFrameCount)
 }
 
+func TestReportOfLiveAudioOutlastsARestartWithFullStores(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	f.RunFor(20 * time.Second)
+	press := f.storeBurst(f.members[0])
+	for _, isFull := range []bool{true, false} {
+		for _, server := range f.Servers {
+			server.Recordings.SetFull(isFull)
+		}
+		if f.RunFor(45 * time.Second); isFull {
+			f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+			f.RunFor(5 * time.Second)
+		}
+	}
+	for _, listener := range f.members[1:] {
+		assert.Equal(t, receipt.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+	}
+}
+
+func TestListenerWasNotOfflineForABurstThatWasOnlyUploaded(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	talker, listener, absent := f.members[0], f.members[1], f.members[2]
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, absent)
+	f.RunFor(20 * time.Second)
+	press := talker.PressButton(f.group, sim.PressConfig{Duration: time.Second})
+	f.RunFor(time.Millisecond) // The request has left.
+	talker.Uplink.Blocked = true
+	f.RunFor(2500 * time.Millisecond)
+	talker.Uplink.Blocked = false
+	notice := f.requireEvent(listener, handset.EventBurstMissed, press.Token, 30*time.Second)
+	require.Zero(t, notice.PlayedFrameCount)
+	assert.Equal(t, handset.Reason(recordingclient.ReasonFramesLost), notice.Reason)
+	deadZone.End()
+	f.requireOutcome(listener, press, receipt.OutcomeFramesLost)
+	f.requireOutcome(absent, press, receipt.OutcomeOffline)
+}
+
+func TestCalleeWithoutCoverageWasOfflineForASecondCall(t *testing.T) {
+	f := startCallFixture(t, sim.Config{ServerCount: 3})
+	caller, callee := f.members[0], f.members[1]
+	f.storeCallBurst(caller, callee)
+	f.RunFor(40 * time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, callee)
+	f.RunFor(20 * time.Second)
+	press := f.storeCallBurst(caller, callee)
+	f.requireOutcome(callee, press, receipt.OutcomeOffline)
+	deadZone.End()
+	notice := f.requireEvent(callee, handset.EventBurstMissed, press.Token, time.Minute)
+	assert.Equal(t, handset.Reason(recordingclient.ReasonOffline), notice.Reason)
+	f.requireOutcome(callee, press, receipt.OutcomeOffline)
+}
+
 func TestAnswerFromALastReportMayChangeUntilTheNextOne(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	listener := f.members[1]

@@ -4,25 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
-
-// requireNoticeAfterNextGrant takes a stored burst whose grant the log has lost, and of which listener received no
-// frame. A refresh names only the tokens of the log, so nothing shows the burst until grantNext returns.
-func (f *recordingFixture) requireNoticeAfterNextGrant(listener *sim.Handset, press *sim.Press, grantNext func()) {
-	f.t.Helper()
-	f.RunFor(30 * time.Second)
-	notices := f.listEvents(listener, handset.EventBurstMissed, press.Token)
-	grantNext()
-	f.requireEvent(listener, handset.EventBurstMissed, press.Token, 3*time.Second)
-	knownissue.ExpectFailure(f.t, "seeds-18", func(t knownissue.T) { assert.NotEmpty(t, notices) })
-}
 
 func TestCrewLearnsOfAFallbackBurstWhoseGrantAnOldDiskLacks(t *testing.T) {
 	f := startFallbackFixture(t, sim.Config{ServerCount: 3, HasFallbackGroups: true})
@@ -36,7 +23,7 @@ func TestCrewLearnsOfAFallbackBurstWhoseGrantAnOldDiskLacks(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	cut.End()
 	recorded.requireEvent(f.crews[0], handset.EventBurstStored, press.Token, time.Minute)
-	recorded.requireNoticeAfterNextGrant(f.crews[1], press, func() { f.requireBurst(time.Second) })
+	recorded.requireEvent(f.crews[1], handset.EventBurstMissed, press.Token, 30*time.Second)
 }
 
 func TestReturningListenerLearnsOfABurstWhoseGrantTheBackupLacks(t *testing.T) {
@@ -52,5 +39,5 @@ func TestReturningListenerLearnsOfABurstWhoseGrantTheBackupLacks(t *testing.T) {
 	})
 	require.NoError(t, err)
 	outage.End()
-	f.requireNoticeAfterNextGrant(listener, press, func() { f.talk(talker) })
+	f.requireEvent(listener, handset.EventBurstMissed, press.Token, 30*time.Second)
 }
