@@ -11,7 +11,7 @@ and a handset whose own store had not taken the start of a burst.
 | Rule | What it replaces |
 |---|---|
 | A server adds at most 8 KiB to one part of a report, and a store refuses no receipt | One record per group and hour, with a silent limit |
-| A reply acknowledges its own round. States leave in order, and every receipt has a due time | A round that each change restarted, and a wait of up to 20 s for a refresh |
+| A reply follows the write, and acknowledges its own round. States leave in order, and every receipt has a due time | A round that each change restarted, and a wait of up to 20 s for a refresh |
 | A join leaves with its subscription, and is stored at once at its first frame | The next refresh, and the next flush |
 | A missed burst ends the join that had played an earlier one | One count per missed burst as the only evidence |
 | A count is saved when the playout ends, and needs no reply | A count that only a server's description created |

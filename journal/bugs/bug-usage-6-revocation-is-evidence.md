@@ -6,3 +6,4 @@
 - **Fix:** A revocation or an expiry at least 15 s before the burst gives `offline`, also after a later enrollment. That does not apply to a fallback group, whose server may be cut off.
 - **Test:** `TestRevokedHandsetWasOffline`, `TestHandsetWasRevokedOnlyUntilItsNextEnrollment`.
 - **Cost:** None.
+- **Failed attempt:** the first version trusted the date. Random seed 5300174 dated a revocation before a burst that the handset had played, so a later state or a changed clock now cancels the evidence (`TestRevocationThatALaterStateContradictsIsNoEvidence`).

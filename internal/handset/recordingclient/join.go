@@ -92,7 +92,8 @@ func (j *join) describeEnd() []queuedReceipt {
 	interval := proto.CloneOf(j.start.Join)
 	interval.AfterToken, interval.LastToken = j.getUnplayedToken(), j.lastToken
 	end := queuedReceipt{Receipt: &wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_JOIN_ENDED, Join: interval}, createdAt: j.contactAt}
-	if interval = proto.CloneOf(interval); j.contactDelay > 0 {
+	if j.contactDelay > 0 {
+		end.Join = proto.CloneOf(interval)
 		end.Join.ContactDelayMs = encodeAge(j.contactDelay)
 	}
 	if j.start.Join.AfterToken != 0 {

@@ -132,7 +132,7 @@ func (r *tokenRange) invalidateSavedCount() {
 // counted. The servers file their receipts by token, so no wrong clock can hide them.
 func (g *groupState) listUncountedTokens() (tokens []uint64) {
 	for _, open := range g.tokenRanges {
-		if open.isSingle() && open.lastArrival != 0 && open.receipt == nil {
+		if open.isSingle() && open.lastArrival != 0 && open.receipt == nil && !open.isCountSaved {
 			tokens = append(tokens, open.lastToken)
 		}
 	}
