@@ -22,9 +22,10 @@ func TestFallbackCoversOnlyTheGroupsThatWereAskedAbout(t *testing.T) {
 		f.RunFor(3 * time.Second)
 		require.NotContains(t, member.Core.ListUnavailableGroups(), f.group.Name)
 		member.Call(func() { member.Core.SetFallbackCandidates([]string{f.group.Name}) })
-		for range 300 {
+		for index := range 300 {
 			f.RunFor(10 * time.Millisecond)
-			require.False(t, isAvailable && slices.Contains(member.Core.ListUnavailableGroups(), f.group.Name))
+			mayBeUnasked := index < 50 // The answer to an earlier query can still arrive.
+			require.False(t, (isAvailable || mayBeUnasked) && slices.Contains(member.Core.ListUnavailableGroups(), f.group.Name))
 		}
 		require.Equal(t, isAvailable, slices.Contains(member.Core.Fallback().AvailableGroups, f.group.Name))
 		require.NotEqual(t, isAvailable, slices.Contains(member.Core.ListUnavailableGroups(), f.group.Name))
