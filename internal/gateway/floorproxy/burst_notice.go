@@ -117,13 +117,13 @@ func (p *Proxy) handleStorageOutcome(event client.Event) {
 	}
 }
 
-// reportFinalFailure also forgets the earlier warnings, because their ToneStored would seem to cover the failure.
+// reportFinalFailure also forgets the earlier and the pending warnings, because their ToneStored would seem to cover the failure.
 func (p *Proxy) reportFinalFailure() {
 	for index := range p.bursts.unconfirmed {
 		p.bursts.unconfirmed[index].awaitsStoredTone = false
 	}
 	for _, queued := range p.queue {
-		queued.isWarned = false
+		queued.isWarned, queued.needsWarning = false, false
 	}
 	p.queueNotice(ToneNotStored)
 }

@@ -329,7 +329,7 @@ func TestRandomOutagesAndRestartsDiscardNothing(t *testing.T) {
 	for seed := range uint64(300) {
 		m := &model{t: t, random: rand.New(rand.NewPCG(seed, 1)), isDelivered: map[int]bool{}}
 		m.startProxy(true, nil)
-		for range maxQueuedBursts - 1 {
+		for range maxQueuedFrames/maxBufferedFrames - 1 {
 			m.requestFloor(client.PriorityNormal + client.Priority(m.random.IntN(3)))
 			m.speak(1 + m.random.IntN(400))
 			m.releaseKey()
@@ -357,4 +357,40 @@ func TestRandomOutagesAndRestartsDiscardNothing(t *testing.T) {
 		require.Empty(t, m.proxy.Close())
 		require.Equal(t, len(m.frames), len(m.isDelivered), "seed %d", seed)
 	}
+}
+
+func TestOrdinarySpeechLeavesRoomForAnEmergency(t *testing.T) {
+	for _, frameCount := range []int{10, maxBufferedFrames} {
+		m := &model{t: t, random: rand.New(rand.NewPCG(0, 0)), isDelivered: map[int]bool{}}
+		m.startProxy(true, nil)
+		for _, priority := range append(slices.Repeat([]client.Priority{client.PriorityNormal}, 40), client.PriorityEmergency) {
+			m.proxy.RequestFloor(priority)
+			for range frameCount {
+				m.proxy.HandleFrame([]byte{1})
+			}
+			m.proxy.closeRequest(0)
+		}
+		bursts := m.proxy.ListBursts()
+		require.Len(t, bursts, min(40, maxQueuedFrames/frameCount)+1)
+		require.Equal(t, client.PriorityEmergency, bursts[len(bursts)-1].Priority)
+		require.Len(t, bursts[len(bursts)-1].Frames, frameCount)
+		require.Zero(t, m.discardedCount)
+	}
+}
+
+func TestEarlierSpeechGetsNoStoredToneAfterALoss(t *testing.T) {
+	m := &model{t: t, random: rand.New(rand.NewPCG(0, 0)), isDelivered: map[int]bool{}}
+	m.startProxy(true, nil)
+	var tones []Tone
+	m.proxy.PlayTone = func(tone Tone) { tones = append(tones, tone) }
+	for _, frame := range [][]byte{{1}, nil} {
+		m.proxy.RequestFloor(client.PriorityNormal)
+		m.proxy.HandleFrame(frame)
+		m.proxy.closeRequest(0)
+	}
+	for range 2 * maxBufferedFrames {
+		m.proxy.Tick()
+	}
+	require.Equal(t, []Tone{ToneNotStored}, tones)
+	require.False(t, m.proxy.queue[0].isWarned)
 }

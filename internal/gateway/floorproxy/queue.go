@@ -12,8 +12,10 @@ const (
 	// MaxBufferingTime bounds the speech that a burst takes before its grant, and the backlog that a hold adds to it.
 	MaxBufferingTime  = floor.MaxEmergencyBacklog
 	maxBufferedFrames = int(MaxBufferingTime / client.FrameDuration)
-	// maxQueuedBursts bounds the buffered speech of a long outage to about 3 MB.
-	maxQueuedBursts = 16
+	// maxQueuedFrames and maxQueuedBursts bound the buffered speech of a long outage to about 3 MB, and as much again for
+	// emergencies.
+	maxQueuedFrames = 16 * maxBufferedFrames
+	maxQueuedBursts = 256
 )
 
 // Burst is speech that waits for a hold. Its JSON form is part of stored files.
@@ -90,9 +92,20 @@ func (p *Proxy) AddBursts(bursts []Burst) {
 	p.updatePress()
 }
 
+// isQueueFull counts only emergency speech if isEmergency is set.
+func (p *Proxy) isQueueFull(isEmergency bool) bool {
+	burstCount, frameCount := 0, 0
+	for _, queued := range p.queue {
+		if !isEmergency || queued.Priority == client.PriorityEmergency {
+			burstCount, frameCount = burstCount+1, frameCount+len(queued.Frames)
+		}
+	}
+	return burstCount >= maxQueuedBursts || frameCount >= maxQueuedFrames
+}
+
 // openRequest replaces the open request by one for created. A full queue refuses only ordinary requests.
 func (p *Proxy) openRequest(created *queuedBurst, isBuffered bool) {
-	isFull := len(p.queue) >= maxQueuedBursts
+	isFull := p.isQueueFull(created.Priority == client.PriorityEmergency)
 	if isFull && created.Priority != client.PriorityEmergency {
 		p.endpoint.Notifier.NotifyRefused(client.ReasonQueueFull)
 		return
