@@ -19,6 +19,8 @@ import (
 const (
 	// alarmStoreName is the subdirectory of the data directory that holds the alarms.
 	alarmStoreName = "alarms"
+	// auditOverflowName is the subdirectory for the audit records that wait for the audit store.
+	auditOverflowName = "audit-overflow"
 	// archiveCloseTimeout bounds the wait for a stalled or full disk at exit.
 	archiveCloseTimeout = 3 * time.Second
 )
@@ -75,10 +77,17 @@ func (s *server) discardOutdatedConfirmations(storedMembers []datadirectory.Memb
 }
 
 func (s *server) openAlarmDisk() storage.Store {
+	return s.openOptionalDisk(alarmStoreName, func(disk storage.Disk) error {
+		return disk.Load(func(_, _ []byte) error { return nil })
+	})
+}
+
+// openOptionalDisk opens the store in the subdirectory name, with tolerateFailure.
+func (s *server) openOptionalDisk(name string, check func(storage.Disk) error) storage.Store {
 	// A completion that arrives after the loop has stopped is discarded, as in a crash.
 	postCompletion := func(call func()) { _ = s.port.Post(call) }
-	disk, err := storage.OpenPebble(filepath.Join(s.config.DataDirectory, alarmStoreName), postCompletion, s.logger)
-	return s.tolerateFailure(disk, err, func() error { return disk.Load(func(_, _ []byte) error { return nil }) })
+	disk, err := storage.OpenPebble(filepath.Join(s.config.DataDirectory, name), postCompletion, s.logger)
+	return s.tolerateFailure(disk, err, func() error { return check(disk) })
 }
 
 // openArchive opens the store of the audit archive and starts the goroutine that uses it. It is
@@ -102,11 +111,18 @@ func (s *server) openArchive() (closeArchive func()) {
 			_ = s.port.Post(done) // It fails only at shutdown.
 		}
 	}}
+	overflow := s.openOptionalDisk(auditOverflowName, func(disk storage.Disk) error {
+		_, err := audit.LoadOverflow(disk)
+		return err
+	})
+	s.archive.Overflow = overflow
 	return func() {
 		close(jobs)
+		timeout := time.After(archiveCloseTimeout)
+		_ = overflow.Close() // Every write was synchronous.
 		select {
 		case <-closed:
-		case <-time.After(archiveCloseTimeout):
+		case <-timeout:
 		}
 	}
 }

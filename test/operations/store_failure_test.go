@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +14,47 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/serverconfig"
 )
+
+func TestAuditEntriesSurviveARestartOfServersWhoseAuditStoresHaveFailed(t *testing.T) {
+	cluster, ctx := startClusterWithGroup(t, localcluster.Config{}), newContext(t)
+	restartServers := func(prepareStore func(path string)) {
+		for _, server := range cluster.Servers() {
+			require.NoError(t, server.Stop(ctx))
+		}
+		for _, server := range cluster.Servers() {
+			path := filepath.Join(server.DataDirectory, "audit")
+			require.NoError(t, os.RemoveAll(path))
+			prepareStore(path)
+			require.NoError(t, server.Start())
+		}
+		for _, server := range cluster.Servers() {
+			require.NoError(t, server.WaitUntilReady(ctx))
+		}
+	}
+	restartServers(func(path string) { require.NoError(t, os.WriteFile(path, nil, 0o600)) })
+	first := cluster.Servers()[0]
+	alarms := []byte(`[{"handset": "truck-9", "id": "1", "sequence": 1}]`)
+	_ = first.Admin.ImportAlarms(ctx, alarms) // The request's own audit entry may fail it.
+	_, err := first.Admin.AcknowledgeAlarm(ctx, admin.AlarmReference{Handset: "truck-9", ID: "1", Sequence: 1})
+	require.NoError(t, err)
+	restartServers(func(string) {})
+	waitUntil(t, "the audit log has the acknowledgement", func() bool {
+		entries, _ := first.Admin.ListAudit(ctx, audit.Filter{Target: "truck-9"})
+		return slices.ContainsFunc(entries, func(entry audit.Entry) bool { return entry.Action == "alarm.acknowledge" })
+	})
+}
+
+func TestStatusNamesAFullRecordingStore(t *testing.T) {
+	const petabyteInMB = 1 << 30
+	cluster := startClusterWithGroup(t, localcluster.Config{Options: serverconfig.Options{RecordingMinFreeMB: petabyteInMB}})
+	ctx, server := newContext(t), cluster.Servers()[0]
+	waitUntil(t, "the status names the store", func() bool {
+		status, err := server.Admin.GetServerStatus(ctx, server.Name)
+		return err == nil && strings.Contains(status.StoreFaults["recordings"], "recording_min_free_mb")
+	})
+}
 
 func TestServerReportsAndBypassesItsFailedStores(t *testing.T) {
 	cluster := startClusterWithGroup(t, localcluster.Config{})

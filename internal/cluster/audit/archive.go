@@ -37,11 +37,15 @@ var errBusy = errors.New("the audit archive has too many pending requests")
 // Config connects an Archive to its disk.
 type Config struct {
 	Table storage.Table
+	// Overflow, unless nil, keeps the records that wait for Table across a restart. It belongs to the Archive alone.
+	Overflow storage.Disk
 	// Execute runs work, which blocks, after all earlier work, and then done on the event loop.
 	// If it is nil, both run on the event loop, which suits only a table in memory.
 	Execute func(work, done func())
 	// Retention is DefaultRetention if it is zero.
 	Retention time.Duration
+	// GetExpiryTime returns the time by which entries expire. It is the wall clock if it is nil.
+	GetExpiryTime func() time.Time
 }
 
 // Completeness says whether a read can count on an archive.
@@ -66,6 +70,7 @@ type Archive struct {
 	completeness    Completeness
 	notifyArrival   func()
 
+	overflow *overflow
 	buffered []*wire.AuditRecord
 	// unwrittenBytes covers the buffered records and those that are being written.
 	unwrittenBytes int
@@ -87,18 +92,31 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 	if err != nil {
 		return nil, fmt.Errorf("open the audit archive: %w", err)
 	}
+	overflow, unwritten, err := openOverflow(env, config.Overflow)
+	if err != nil {
+		return nil, fmt.Errorf("open the audit archive: %w", err)
+	}
+	if config.GetExpiryTime == nil {
+		config.GetExpiryTime = env.WallClock
+	}
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	if config.Execute == nil {
 		config.Execute = func(work, done func()) { env.Scheduler.AfterFunc(0, func() { work(); done() }) }
 	}
 	a := &Archive{
 		env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival,
-		completeness: opened.getCompleteness(),
+		completeness: opened.getCompleteness(), overflow: overflow,
 	}
 	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
 	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
+	for _, record := range unwritten {
+		a.bufferRecord(record)
+	}
 	return a, nil
 }
+
+// ListBuffered returns the records whose write has not started. After Open, they are those of Config.Overflow.
+func (a *Archive) ListBuffered() []*wire.AuditRecord { return a.buffered }
 
 // LastArrival returns the arrival number of the newest stored record, or zero.
 func (a *Archive) LastArrival() uint64 { return a.lastArrival }
@@ -118,12 +136,23 @@ func (a *Archive) SetPartial(isPartial bool, done func(error)) {
 // IsFlushed reports whether every appended record is stored.
 func (a *Archive) IsFlushed() bool { return a.unwrittenBytes == 0 }
 
-// Append stores record soon. If the disk takes no writes for long, an entry counts the dropped records.
+// Append stores record soon. If the disk takes no writes for long, entries mark and count the dropped records.
 func (a *Archive) Append(record *wire.AuditRecord) {
 	if a.unwrittenBytes >= maxUnwrittenBytes {
-		a.droppedCount++
-		return
+		if a.droppedCount++; a.droppedCount > 1 {
+			return
+		}
+		record = a.newGapRecord("a server began to drop its copy of new entries, because its disk took no writes")
 	}
+	a.overflow.addRecord(record)
+	a.bufferRecord(record)
+}
+
+func (a *Archive) newGapRecord(detail string) *wire.AuditRecord {
+	return Entry{Time: a.env.WallClock(), Action: "audit.gap", Detail: detail}.Encode()
+}
+
+func (a *Archive) bufferRecord(record *wire.AuditRecord) {
 	a.buffered, a.unwrittenBytes = append(a.buffered, record), a.unwrittenBytes+measureRecord(record)
 	a.flushTimer.ResetIfEarlier(a.env.Scheduler.Now().Add(flushDelay))
 }
@@ -144,11 +173,11 @@ func (a *Archive) flushRecords() {
 		}
 		for _, record := range records {
 			a.unwrittenBytes -= measureRecord(record)
+			a.overflow.removeRecord(record)
 		}
 		if count := a.droppedCount; count > 0 {
 			a.droppedCount = 0
-			detail := fmt.Sprintf("a server dropped its copy of %d entries while its disk took no writes", count)
-			a.Append(Entry{Time: a.env.WallClock(), Action: "audit.gap", Detail: detail}.Encode())
+			a.Append(a.newGapRecord(fmt.Sprintf("a server dropped its copy of %d entries while its disk took no writes", count)))
 		}
 	})
 }
@@ -220,7 +249,7 @@ func encodeEntries(entries []Entry) (records []*wire.AuditRecord) {
 	return records
 }
 
-func (a *Archive) computeCutoff() time.Time { return a.env.WallClock().Add(-a.config.Retention) }
+func (a *Archive) computeCutoff() time.Time { return a.config.GetExpiryTime().Add(-a.config.Retention) }
 
 func selectRecordsSince(records []*wire.AuditRecord, cutoff time.Time) []*wire.AuditRecord {
 	cutoffMillis := cutoff.UnixMilli()

@@ -11,8 +11,10 @@ func (s *Service) ListStoreFaults() map[string]string {
 			faults[StoreNames[index]] = fault.Error()
 		}
 	}
-	if fault := s.Recordings.Stats().Fault; fault != "" {
-		faults["recordings"] = fault
+	if stats := s.Recordings.Stats(); stats.Fault != "" {
+		faults["recordings"] = stats.Fault
+	} else if stats.IsDiskFull {
+		faults["recordings"] = "the volume has no free space above recording_min_free_mb"
 	}
 	return faults
 }

@@ -39,6 +39,9 @@ type recentRecord struct {
 func newBypass(s *Service, getFault func() error) *bypass {
 	b := &bypass{service: s, getFault: getFault}
 	b.timer = s.env.Scheduler.NewTimer(b.checkStore)
+	for _, record := range s.Archive.ListBuffered() {
+		b.trackRecord(record)
+	}
 	registerArchiveMethod(s, importMethod, func(entries []audit.Entry, done func(struct{}, error)) {
 		s.Archive.Import(entries, func(err error) { done(struct{}{}, err) })
 	})
@@ -61,6 +64,10 @@ func registerArchiveMethod[Argument, Result any](
 
 func (b *bypass) appendRecord(record *wire.AuditRecord) {
 	b.service.Archive.Append(record)
+	b.trackRecord(record)
+}
+
+func (b *bypass) trackRecord(record *wire.AuditRecord) {
 	if now := b.service.env.Scheduler.Now(); len(b.recent) < maxBypassCount {
 		b.recent = append(b.recent, recentRecord{record, now})
 		b.timer.ResetIfEarlier(now.Add(copyDelay))

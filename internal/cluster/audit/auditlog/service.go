@@ -102,6 +102,7 @@ type copyProgress struct {
 func Open(env machine.Environment, layers Layers, config audit.Config) (s *Service, err error) {
 	s = &Service{Layers: layers, env: env, copies: map[wire.ID]*copyProgress{}}
 	s.copyTimer = s.env.Scheduler.AfterFunc(checkInterval, s.copyArchive)
+	config.GetExpiryTime = s.Overlay.GetExpiryTime
 	s.Archive, err = audit.Open(s.env, config, func() {
 		s.copyTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(copyDelay))
 	})
