@@ -33,6 +33,8 @@ type guardedFS struct {
 	isServing atomic.Bool
 	// failure is the error that has halted the store, and exhaustion one that is being retried.
 	failure, exhaustion atomic.Pointer[error]
+	// flushCount counts the finished flushes of memtables.
+	flushCount atomic.Uint64
 }
 
 func (f *guardedFS) getFault() error {

@@ -64,6 +64,19 @@ func TestCompactionOfADamagedTableIsNotRepeated(t *testing.T) {
 	require.NoError(t, awaitResult(t, database.Close))
 }
 
+func TestWriteThatWaitsForTheCompactionOfADamagedTableReturns(t *testing.T) {
+	database := openDamagedDatabase(t, &pebble.Options{L0CompactionThreshold: 2, L0StopWritesThreshold: 2})
+	require.ErrorContains(t, awaitResult(t, func() (err error) {
+		for err == nil {
+			if err = errors.Join(database.Set([]byte("a"), nil, pebble.NoSync), database.Flush()); err == nil {
+				err = database.WaitForCompactions()
+			}
+		}
+		return err
+	}), "checksum")
+	require.NoError(t, awaitResult(t, database.Close))
+}
+
 func TestCompactionsKeepUpWithoutATimer(t *testing.T) {
 	options := &pebble.Options{L0CompactionThreshold: 1, L0StopWritesThreshold: 2}
 	database, err := OpenDatabase(vfs.NewMem(), "store", options, slog.New(slog.DiscardHandler))
@@ -71,7 +84,7 @@ func TestCompactionsKeepUpWithoutATimer(t *testing.T) {
 	// A write blocks while two flushes await their compaction.
 	require.NoError(t, awaitResult(t, func() (err error) {
 		for index := 0; index < 300 && err == nil; index++ {
-			err = errors.Join(database.Set([]byte("a"), []byte{byte(index)}, pebble.NoSync), database.Flush())
+			err = errors.Join(database.WaitForCompactions(), database.Set([]byte("a"), []byte{byte(index)}, pebble.NoSync), database.Flush())
 		}
 		return err
 	}))

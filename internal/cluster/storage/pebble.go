@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +20,9 @@ const (
 	memTableBytes   = 1 << 20
 	// maxUncompactedFlushes is high because they slow only reads, and a blocked write costs the server its leadership.
 	maxUncompactedFlushes = 256
+	// defaultMaxSublevelCount is Pebble's default of L0StopWritesThreshold.
+	defaultMaxSublevelCount = 12
+	compactionPollInterval  = 5 * time.Millisecond
 	// A Table is read before each write. Its cache and memtables take memory only as they fill.
 	tableCacheBytes    = 24 << 20
 	tableMemTableBytes = 4 << 20
@@ -87,7 +92,7 @@ func (f *guardedFS) openDisk(directory string, options *pebble.Options, post fun
 
 // OpenDatabase opens a Pebble store with the sizes and ReadOnly of options, whose other fields it sets. As in a
 // PebbleDisk, a failed write blocks the store instead of ending the process. A failed read, also by a compaction,
-// blocks no operation in progress, so the caller must check GetFailure before each one.
+// blocks no operation in progress, so the caller must check GetFailure before each read and WaitForCompactions before each write.
 func OpenDatabase(
 	fileSystem vfs.FS, directory string, options *pebble.Options, logger *slog.Logger,
 ) (*Database, error) {
@@ -98,17 +103,36 @@ func OpenDatabase(
 		}
 	}
 	guarded := &guardedFS{FS: fileSystem, logger: logger, ownerChecksFailure: true}
+	// No compaction follows a failure, so Pebble's own wait for one would never end.
+	maxSublevelCount := cmp.Or(options.L0StopWritesThreshold, defaultMaxSublevelCount)
+	options.L0StopWritesThreshold = math.MaxInt32
 	database, err := guarded.openDatabase(directory, options)
 	if err != nil {
 		return nil, err
 	}
-	return &Database{DB: database, fileSystem: guarded}, nil
+	return &Database{DB: database, fileSystem: guarded, maxSublevelCount: maxSublevelCount}, nil
 }
 
 // Database is an open Pebble store.
 type Database struct {
 	*pebble.DB
-	fileSystem *guardedFS
+	fileSystem       *guardedFS
+	maxSublevelCount int
+	// checkedFlushCount is guardedFS.flushCount when WaitForCompactions last returned nil.
+	checkedFlushCount uint64
+}
+
+// WaitForCompactions must precede each write. It blocks while too many flushes await their compaction, and returns
+// the result of GetFailure. Only one goroutine may call it.
+func (d *Database) WaitForCompactions() error {
+	for flushCount := d.fileSystem.flushCount.Load(); flushCount != d.checkedFlushCount && d.GetFailure() == nil; {
+		if int(d.Metrics().Levels[0].Sublevels) < d.maxSublevelCount {
+			d.checkedFlushCount = flushCount
+		} else {
+			time.Sleep(compactionPollInterval)
+		}
+	}
+	return d.GetFailure()
 }
 
 // GetFailure returns the I/O error or corruption after which any further operation may block, or nil.
@@ -119,6 +143,7 @@ func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pe
 	// The operation that finds corruption also returns it as an error.
 	options.EventListener = &pebble.EventListener{
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { f.recordFailure(info.Details) },
+		FlushEnd:        func(pebble.FlushInfo) { f.flushCount.Add(1) },
 		BackgroundError: f.delayBackgroundRetry,
 	}
 	// With small memtables, the default of 2 blocks writes whenever one flush is slow.

@@ -318,6 +318,10 @@ func (v *DiskVolume) Commit(changes []Change) error {
 	if v.isReadOnly.Load() {
 		return ErrFull
 	}
+	if index.WaitForCompactions() != nil {
+		_, err = v.getIndex()
+		return err
+	}
 	batch := &v.batch
 	defer batch.Reset()
 	for _, change := range changes {
