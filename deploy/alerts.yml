@@ -134,6 +134,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No console has shown {{ $value }} emergency alarms. Run `ringtalk alarm list`."
+      - alert: RingtalkAlarmsNotResolved
+        expr: max(ringtalk_alarms_unresolved) > 100
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Every server keeps {{ $value }} acknowledged alarms until they are resolved. Run `ringtalk alarm list --unresolved`."
       - alert: RingtalkAlarmNotAcknowledged
         expr: time() - min(ringtalk_alarm_oldest_open_timestamp_seconds > 0) > 120
         labels: {severity: critical}

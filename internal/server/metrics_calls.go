@@ -33,6 +33,7 @@ func sampleAlarms(n *node.Node) []sample {
 	stats := n.Alarms.Stats()
 	return []sample{
 		newSample("alarms_open", stats.OpenCount, "Unacknowledged alarms of the whole overlay."),
+		newSample("alarms_unresolved", stats.UnresolvedCount, "Acknowledged alarms that need a resolution."),
 		newSample("alarms_unshown", stats.UnshownCount, "Unacknowledged alarms that no console has shown."),
 		newSample("alarm_oldest_open_timestamp_seconds", stats.OldestOpenAtMs/1000,
 			"Arrival of the oldest unacknowledged alarm, or 0."),

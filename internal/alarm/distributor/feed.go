@@ -17,7 +17,7 @@ const (
 	recordOverheadBytes = 3
 	// maxFlightCount bounds the unconfirmed updates. The backlog may use half, so that it delays no change.
 	maxFlightCount = 32
-	// backlogAge is how long after its resolution an alarm is still sent to a new peer.
+	// backlogAge is how long after its resolution an alarm is still sent to a new peer. A server pulls older ones.
 	// For that long after a server has learned of the resolution, or has started, its date may be maxClockError older.
 	backlogAge    = time.Hour
 	maxClockError = clock.Day
@@ -208,7 +208,7 @@ func (f *feed) isNeeded(candidate change, isBacklog bool) bool {
 	if isBacklog {
 		return f.service.isInBacklog(candidate)
 	}
-	return f.recipient.needsChange(candidate.entry)
+	return !candidate.entry.isFromHistory && f.recipient.needsChange(candidate.entry)
 }
 
 func (s *Service) isInBacklog(candidate change) bool {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
@@ -14,9 +16,11 @@ const handoverBatchCount = 256
 
 // handover has an active server commit the alarms of one that is leaving. The mesh confirms only their arrival.
 type handover struct {
-	// uncopied has the alarms that existed when the drain began, and those that this server has changed since.
+	// uncopied has the alarms and tombstones that existed when the drain began, and those that this server has changed since.
 	// It is nil unless the server is leaving.
-	uncopied  map[alarm.Key]bool
+	uncopied map[alarm.Key]bool
+	// queue has the keys of uncopied that the current pass has not reached.
+	queue     []alarm.Key
 	timer     *clock.Timer
 	isSending bool
 }
@@ -37,10 +41,13 @@ func (s *Service) isLeaving() bool {
 
 func (s *Service) updateHandover() {
 	if !s.isLeaving() {
-		s.handover.uncopied = nil
+		s.handover.uncopied, s.handover.queue = nil, nil
 	} else if s.handover.uncopied == nil {
 		s.handover.uncopied = map[alarm.Key]bool{}
 		for key := range s.table.entries {
+			s.addToHandover(key)
+		}
+		for key := range s.table.tombstones {
 			s.addToHandover(key)
 		}
 	}
@@ -55,14 +62,23 @@ func (s *Service) addToHandover(key alarm.Key) {
 
 func (s *Service) sendUncopied() {
 	h := &s.handover
-	maps.DeleteFunc(h.uncopied, func(key alarm.Key, _ bool) bool { return s.table.entries[key] == nil })
 	if h.isSending || len(h.uncopied) == 0 {
 		return
 	}
+	if len(h.queue) == 0 {
+		h.queue = slices.SortedFunc(maps.Keys(h.uncopied), alarm.Key.Compare)
+	}
 	var records []*wire.AlarmRecord
-	keys := slices.SortedFunc(maps.Keys(h.uncopied), alarm.Key.Compare)
-	for _, key := range keys[:min(len(keys), handoverBatchCount)] {
-		records = append(records, s.table.entries[key].record)
+	for ; len(h.queue) > 0 && len(records) < handoverBatchCount; h.queue = h.queue[1:] {
+		if record := s.table.findRetained(h.queue[0]); record != nil {
+			records = append(records, record)
+		} else {
+			delete(h.uncopied, h.queue[0])
+		}
+	}
+	if len(records) == 0 {
+		h.timer.ResetAfter(0)
+		return
 	}
 	h.isSending = true
 	getRecords := func(wire.ID) []*wire.AlarmRecord { return records }
@@ -72,7 +88,7 @@ func (s *Service) sendUncopied() {
 			return
 		}
 		for _, record := range records {
-			if key := alarm.GetKey(record); s.table.entries[key].getRecord() == record {
+			if key := alarm.GetKey(record); proto.Equal(s.table.findRetained(key), record) {
 				delete(h.uncopied, key)
 			}
 		}

@@ -62,6 +62,9 @@ type peer struct {
 	// subscription is what the peer requested at subscribedAt.
 	subscription wire.AlarmUpdate_Subscription
 	subscribedAt clock.Time
+	// historyDigest, unless zero, is that of a history that this server may have to pull, from nextPullAt on.
+	historyDigest uint64
+	nextPullAt    clock.Time
 }
 
 func newMesh(service *Service) *mesh {
@@ -215,6 +218,9 @@ func (m *mesh) handleUpdate(session *transport.Session, update *wire.AlarmUpdate
 	s, source := m.service, session.Peer().ID
 	if update.UpdateId != 0 {
 		receipt := &wire.AlarmReceipt{RunId: s.runID, UpdateId: update.UpdateId}
+		if len(update.Records) == 0 {
+			receipt.HistoryDigest = s.table.history.digest
+		}
 		session.SendProtoWithOptions(wire.KindAlarmReceipt, receipt, transport.SendOptions{IsDeferrable: true})
 	}
 	if update.Subscription != wire.AlarmUpdate_SUBSCRIPTION_NONE {
@@ -248,6 +254,7 @@ func (m *mesh) handleReceipt(source wire.ID, receipt *wire.AlarmReceipt) {
 			m.scheduleSelection()
 		}
 		known.feed.handleReceipt(receipt)
+		m.service.puller.observeDigest(known, receipt.HistoryDigest)
 	}
 }
 

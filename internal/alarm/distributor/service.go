@@ -5,6 +5,7 @@ package distributor
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,8 +27,10 @@ type Stats struct {
 	UnshownCount int
 	// OldestOpenAtMs is the Unix time at which the oldest open alarm arrived, or zero.
 	OldestOpenAtMs int64
-	ConsoleCount   int
-	IsHub          bool
+	// UnresolvedCount counts the acknowledged alarms that need a resolution.
+	UnresolvedCount int
+	ConsoleCount    int
+	IsHub           bool
 	// PressesAccepted and Acknowledgements count those that reached this server first.
 	PressesAccepted  uint64
 	Acknowledgements uint64
@@ -43,6 +46,8 @@ type Service struct {
 	endpoint  *transport.Endpoint
 	ring      *overlay.Overlay
 	directory *directoryservice.Service
+	// getExpiryTime returns the time by which resolved alarms expire.
+	getExpiryTime func() time.Time
 	// runID tells peers that this server has restarted, and may have lost records.
 	runID        uint64
 	startedAt    clock.Time
@@ -56,6 +61,7 @@ type Service struct {
 	mesh       *mesh
 	consoles   *consoleTable
 	handover   handover
+	puller     *historyPuller
 	storeCalls *rpc.Table[*wire.AlarmUpdate, *wire.AlarmReceipt]
 }
 
@@ -68,6 +74,7 @@ func New(
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, directory: groups, runID: env.Random.Uint64() | 1, table: newTable(),
 		startedAt:     env.Scheduler.Now(),
+		getExpiryTime: ring.GetExpiryTime,
 		bucketsFullAt: map[string]clock.Time{},
 	}
 	s.store, s.mesh, s.consoles = newStore(s, disk), newMesh(s), newConsoleTable(s)
@@ -89,6 +96,10 @@ func New(
 func (s *Service) Stats() Stats {
 	stats := s.stats
 	stats.OpenCount, stats.ConsoleCount, stats.IsHub = len(s.table.open), s.consoles.countWatchers(), s.mesh.isHub
+	stats.UnresolvedCount = len(s.table.entries) + len(s.table.tombstones) - stats.OpenCount
+	for index := range s.table.history.buckets {
+		stats.UnresolvedCount -= len(s.table.history.buckets[index].hashes)
+	}
 	for _, open := range s.table.open {
 		press := open.record.Press
 		if open.record.ShownSequence < press.Sequence {
@@ -128,11 +139,12 @@ func (s *Service) ListAlarms(includesAcknowledged bool) []alarm.Info {
 
 // mergeRecord adds update to the table, and passes any change to the disk, the peers and the
 // alarm's handset. source is the server that sent update, or zero. It returns the entry, which is
-// nil if update is too old to be retained.
+// nil if update is so old that only its tombstone is retained.
 func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 	known := s.table.entries[alarm.GetKey(update)]
 	isRestored := false
-	if known == nil && s.isExpired(update) {
+	if known == nil && (update.IsTombstone && alarm.IsResolved(update) || s.isExpired(update)) {
+		s.mergeTombstone(update)
 		return nil
 	} else if known == nil {
 		known = s.restoreTombstone(update)

@@ -106,12 +106,12 @@ func (s *store) startWrite() {
 	// A nil record is a deletion.
 	records, commits := map[alarm.Key]*wire.AlarmRecord{}, s.commits
 	for key := range s.dirty {
-		records[key] = cmp.Or(s.service.table.entries[key].getRecord(), s.service.table.tombstones[key])
+		records[key] = s.service.table.findRetained(key)
 	}
 	for _, pending := range commits {
 		for _, record := range pending.records {
 			key := alarm.GetKey(record)
-			records[key], _ = alarm.Merge(cmp.Or(records[key], s.service.table.entries[key].getRecord()), record)
+			records[key], _ = alarm.Merge(cmp.Or(records[key], s.service.table.findRetained(key)), record)
 		}
 	}
 	keys, batch := slices.SortedFunc(maps.Keys(records), alarm.Key.Compare), &storage.Batch{Sync: true}

@@ -33,6 +33,8 @@ type entry struct {
 	reporter *transport.Session
 	// isCommitting is set while a console's action is being stored.
 	isCommitting bool
+	// isFromHistory means that the latest change is the copy of an old resolution, which is no news to any feed.
+	isFromHistory bool
 }
 
 // getRecord returns nil for a nil entry.
@@ -64,7 +66,10 @@ type table struct {
 	lastIndex uint64
 	// removedUpToMs is the latest resolution time of a record that was removed for lack of capacity.
 	removedUpToMs int64
-	expiryTimer   *clock.Timer
+	// forgottenUpToMs is the same for the tombstones.
+	forgottenUpToMs int64
+	history         historyIndex
+	expiryTimer     *clock.Timer
 }
 
 func newTable() table {
@@ -98,7 +103,8 @@ func (s *Service) putRecord(record *wire.AlarmRecord, mergedAt clock.Time) *entr
 		t.setOpen(key, target, isOpen)
 	}
 	t.lastIndex++
-	target.record, target.changeIndex = record, t.lastIndex
+	target.record, target.changeIndex, target.isFromHistory = record, t.lastIndex, false
+	t.updateHistory(key)
 	t.changes = append(t.changes, change{t.lastIndex, target, mergedAt})
 	if len(t.changes) > 2*len(t.entries) {
 		t.changes = slices.DeleteFunc(t.changes, change.isSuperseded)
@@ -125,8 +131,15 @@ func (s *Service) isResolvedBefore(record *wire.AlarmRecord, age time.Duration) 
 }
 
 func (s *Service) isExpired(record *wire.AlarmRecord) bool {
-	isDisplaced := alarm.IsResolved(record) && alarm.GetResolutionTime(record) <= s.table.removedUpToMs
-	return isDisplaced || s.isResolvedBefore(record, retention)
+	return alarm.IsResolved(record) && isResolvedUpTo(record, s.computeCutoffMillis())
+}
+
+func (s *Service) computeCutoffMillis() int64 {
+	return max(s.table.removedUpToMs, s.getExpiryTime().Add(-retention).UnixMilli())
+}
+
+func isResolvedUpTo(record *wire.AlarmRecord, cutoffMillis int64) bool {
+	return alarm.IsResolved(record) && alarm.GetResolutionTime(record) <= cutoffMillis
 }
 
 // sweepRecords removes the expired records, and confirms the actions that no hub has confirmed.
@@ -156,8 +169,9 @@ func (s *Service) removeExpired() {
 		slices.Sort(times)
 		t.removedUpToMs = max(t.removedUpToMs, times[len(times)-maxResolvedCount-1])
 	}
+	cutoffMillis := s.computeCutoffMillis()
 	for key, candidate := range t.entries {
-		if s.isExpired(candidate.record) {
+		if isResolvedUpTo(candidate.record, cutoffMillis) {
 			candidate.changeIndex = 0
 			delete(t.entries, key)
 			t.addTombstone(candidate.record)

@@ -19,7 +19,7 @@ func loadService(t *testing.T, disk *storage.MemoryDisk, now time.Time) *Service
 	scheduler := clock.NewScheduler(1)
 	disk.Attach(scheduler, func() time.Duration { return 0 })
 	env := machine.Environment{Scheduler: scheduler, WallClock: func() time.Time { return now }}
-	s := &Service{env: env, table: newTable(), mesh: &mesh{}}
+	s := &Service{env: env, table: newTable(), mesh: &mesh{}, getExpiryTime: env.WallClock}
 	s.store, s.table.expiryTimer = newStore(s, disk), scheduler.NewTimer(s.removeExpired)
 	require.NoError(t, s.store.loadRecords())
 	return s

@@ -1,9 +1,9 @@
 package distributor
 
 import (
-	"cmp"
-	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
@@ -18,6 +18,21 @@ func (t *table) addTombstone(record *wire.AlarmRecord) {
 		Handset: record.Handset, Id: record.Id, Press: record.Press, WithdrawnSequence: record.WithdrawnSequence,
 		Acknowledgements: record.Acknowledgements, Resolutions: record.Resolutions, IsTombstone: true,
 	}
+	t.updateHistory(alarm.GetKey(record))
+}
+
+// mergeTombstone retains the tombstone of a resolved alarm that has no entry.
+func (s *Service) mergeTombstone(update *wire.AlarmRecord) {
+	t, key := &s.table, alarm.GetKey(update)
+	known := t.tombstones[key]
+	merged, _ := alarm.Merge(known, update)
+	if !alarm.IsResolved(merged) || alarm.GetResolutionTime(merged) <= t.forgottenUpToMs {
+		return
+	}
+	if t.addTombstone(merged); !proto.Equal(known, t.tombstones[key]) {
+		s.store.scheduleWrite(key, false)
+		t.expiryTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(expiryInterval))
+	}
 }
 
 // restoreTombstone returns a removed alarm to the table if update is unresolved. Otherwise it returns nil.
@@ -31,16 +46,29 @@ func (s *Service) restoreTombstone(update *wire.AlarmRecord) *entry {
 }
 
 func (s *Service) removeOldestTombstones() {
-	tombstones := s.table.tombstones
-	if len(tombstones) <= maxTombstoneCount {
+	if len(s.table.tombstones) <= maxTombstoneCount {
 		return
 	}
-	oldestFirst := slices.SortedFunc(maps.Values(tombstones), func(a, b *wire.AlarmRecord) int {
-		return cmp.Or(cmp.Compare(alarm.GetResolutionTime(a), alarm.GetResolutionTime(b)),
-			alarm.GetKey(a).Compare(alarm.GetKey(b)))
-	})
-	for _, removed := range oldestFirst[:len(oldestFirst)-maxTombstoneCount*7/8] {
-		delete(tombstones, alarm.GetKey(removed))
-		s.store.scheduleWrite(alarm.GetKey(removed), false)
+	times := make([]int64, 0, len(s.table.tombstones))
+	for _, tombstone := range s.table.tombstones {
+		times = append(times, alarm.GetResolutionTime(tombstone))
+	}
+	slices.Sort(times)
+	s.forgetTombstones(times[len(times)-maxTombstoneCount*7/8-1])
+}
+
+// forgetTombstones removes those that were resolved up to cutoffMillis. Peers adopt the cutoff, so that their histories agree.
+func (s *Service) forgetTombstones(cutoffMillis int64) {
+	t := &s.table
+	if cutoffMillis == 0 || cutoffMillis <= t.forgottenUpToMs && len(t.tombstones) <= maxTombstoneCount {
+		return
+	}
+	t.forgottenUpToMs = max(t.forgottenUpToMs, cutoffMillis)
+	for key, tombstone := range t.tombstones {
+		if isResolvedUpTo(tombstone, t.forgottenUpToMs) {
+			delete(t.tombstones, key)
+			t.updateHistory(key)
+			s.store.scheduleWrite(key, false)
+		}
 	}
 }

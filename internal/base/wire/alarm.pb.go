@@ -803,9 +803,11 @@ func (x *AlarmUpdate) GetRecords() []*AlarmRecord {
 }
 
 type AlarmReceipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	UpdateId      uint64                 `protobuf:"varint,2,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RunId    uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	UpdateId uint64                 `protobuf:"varint,2,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	// history_digest covers a server's resolved alarms and tombstones. It answers only an update without records.
+	HistoryDigest uint64 `protobuf:"fixed64,3,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +852,13 @@ func (x *AlarmReceipt) GetRunId() uint64 {
 func (x *AlarmReceipt) GetUpdateId() uint64 {
 	if x != nil {
 		return x.UpdateId
+	}
+	return 0
+}
+
+func (x *AlarmReceipt) GetHistoryDigest() uint64 {
+	if x != nil {
+		return x.HistoryDigest
 	}
 	return 0
 }
@@ -1318,10 +1327,11 @@ const file_alarm_proto_rawDesc = "" +
 	"\fSubscription\x12\x15\n" +
 	"\x11SUBSCRIPTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SUBSCRIPTION_BATCHED\x10\x01\x12\x1a\n" +
-	"\x16SUBSCRIPTION_IMMEDIATE\x10\x02\"B\n" +
+	"\x16SUBSCRIPTION_IMMEDIATE\x10\x02\"i\n" +
 	"\fAlarmReceipt\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
-	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\"\x94\x02\n" +
+	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\x12%\n" +
+	"\x0ehistory_digest\x18\x03 \x01(\x06R\rhistoryDigest\"\x94\x02\n" +
 	"\vAlarmAction\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +

@@ -47,6 +47,7 @@ const (
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
 	//   - the deadline of a page's press, which a gateway of version 4 ignores.
 	//   - KindOverlayDetour.
+	//   - AlarmReceipt.history_digest, which version 4 ignores, and the method "alarm_history" that it triggers.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

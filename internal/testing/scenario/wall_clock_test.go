@@ -96,6 +96,7 @@ func TestServerThatReturnsAfterTheRetentionDoesNotOpenAResolvedAlarm(t *testing.
 	f.resolveAlarm(console, listAlarms(console)[0])
 	f.requireOpenOnServers(2*time.Second, others, 0)
 	f.stepServerClocks(8 * clock.Day)
+	f.InjectServerFault(workload.ActionKill, others...).End() // A running server expires nothing by a step.
 	f.RunFor(2 * time.Minute)
 	f.InjectServerFault(workload.ActionKill, others...).End()
 	f.RunFor(5 * time.Second)
