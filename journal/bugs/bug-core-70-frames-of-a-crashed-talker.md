@@ -12,3 +12,5 @@
 - **Limit.** A crash of the replica within those 6 s still loses the frames, as does its stop while no replica or store can take them.
 - **Narrowed later.** The replica copies a hold's frames to another one when its talker has been silent for 0.8 to 1.2 s (`TestCrashOfAReplicaKeepsTheFramesOfACrashedTalker`).
   Two crashes within that time still lose them. Closing that gap needs a second copy of every hold, on the handset's disk or on a server, which was not built.
+- **Cost of that.** In the simulator, `delay_spikes`, `busy_stalls` and `lte_trace` had the same violations with and without the copy (0, 0 and 8). Over ten seeds of `busy_stalls`, 4,999 pairs were missed
+  without it and 5,138 with it; six seeds were worse and four better, by up to a factor of two. `storm_cellular` did not finish in the time available.

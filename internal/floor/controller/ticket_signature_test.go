@@ -3,6 +3,7 @@ package controller
 import (
 	"bytes"
 	"crypto/rand"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,6 @@ func TestOnlyAServerOfTheOverlaySignsTheTicketOfAFallbackGroup(t *testing.T) {
 		require.Nil(t, verify(group, ticket[:index]), "%d bytes", index)
 	}
 	signedSize := len(ticket) - ticketTagSize
-	extended := append(ticket[:signedSize:signedSize], mustMarshal(&wire.BurstInfo{Token: 8})...)
-	require.Nil(t, verify(group, append(extended, ticket[signedSize:]...)))
+	extended := slices.Concat(ticket[:signedSize], mustMarshal(&wire.BurstInfo{Token: 8}), ticket[signedSize:])
+	require.Nil(t, verify(group, extended))
 }

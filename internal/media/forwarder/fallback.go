@@ -16,4 +16,6 @@ func (s *Service) listFallbackServers(group wire.ID) []overlay.Member {
 	return nil
 }
 
-func (s *Service) isUnknownFallbackGroup(group wire.ID) bool { return s.ring.IsFallbackGroupAbsent(group) }
+func (s *Service) isUnknownFallbackGroup(group wire.ID) bool {
+	return s.ring.IsFallbackGroupAbsent(group)
+}
