@@ -7,10 +7,7 @@ Session 1.
 - No hardware was used. The serial driver has run only against `/dev/null`, and the CM108's report layout is unverified. A kernel under QEMU can
   test serial lines, uinput and uhid in 8 s.
 - Relaying is one setting that is passed to the client, and has no test here. arm64 has not been run, and neither has systemd itself.
-- An evdev key that is down at the start, or an event that the kernel drops, is not noticed until the key's next event.
-- A voice detector that is stuck on noise counts as released after 0.8 s of output, and then keys again until `talk_timeout`.
-- The selected group and the list of bursts to replay are not saved. The radio reports no location, and its presence does not show a failed
-  playback device.
+- The selected group and the list of bursts to replay are not saved. The radio reports no location.
 
 ## Problem
 

@@ -27,6 +27,9 @@ func TestSquelchTailStartsNoBurst(t *testing.T) {
 	require.Greater(t, time.Duration(len(r.talk.preRoll))*client.FrameDuration, audio.PreRollTime, "speech keeps its start")
 	r.now = now.Add(squelchTailTime)
 	require.False(t, r.isInputBlocked())
+	require.NotPanics(t, r.updateTalk, "a silent carrier has started a burst")
+	r.handleCapturedFrame(synthesizeMessage(0, 1)[0])
+	require.False(t, r.isRepeaterHang(r.talk.keys["carrier"]))
 }
 
 func TestStuckVoiceDetectorStaysStuckDuringOutput(t *testing.T) {

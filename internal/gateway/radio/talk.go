@@ -157,7 +157,7 @@ func (r *radio) updateTalk() {
 			r.output.queueTone(floorproxy.ToneRevoked)
 			r.recordSpeechLoss(r.talkGroup, "talk_timeout")
 		}
-		if key.isStuck || r.isEnding || key.action == actionCarrier && r.isInputBlocked() {
+		if key.isStuck || r.isEnding || key.action == actionCarrier && (r.isInputBlocked() || r.isRepeaterHang(key)) {
 			continue
 		}
 		isKeyed, t.hasButton = true, t.hasButton || key.action != actionCarrier
@@ -191,6 +191,14 @@ func (r *radio) isInputBlocked() bool {
 
 func (r *radio) isInSquelchTail() bool {
 	return r.config.Transmitter != nil && !r.output.isActive() && r.now.Sub(r.output.endedAt) < squelchTailTime
+}
+
+// isRepeaterHang reports whether carrier has been present since the squelch tail or before, and is silent.
+func (r *radio) isRepeaterHang(carrier *heldKey) bool {
+	t := &r.talk
+	latestFrames := t.preRoll[max(len(t.preRoll)-int(audio.PreRollTime/client.FrameDuration), 0):]
+	return r.config.Transmitter != nil && t.proxy == nil && carrier.pressedAt.Sub(r.output.endedAt) < squelchTailTime &&
+		!slices.ContainsFunc(latestFrames, func(frame []int16) bool { return audio.MeasureLevel(frame) > silenceLevelDBFS })
 }
 
 func (r *radio) handleCapturedFrame(frame []int16) {
