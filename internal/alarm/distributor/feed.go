@@ -26,6 +26,9 @@ const (
 	// retryMargin is added to 1.5 round trips. The timeout doubles from the third attempt, or after promptDuration.
 	retryMargin      = 30 * time.Millisecond
 	maxRetryInterval = time.Second
+	// The copies of an overdue update are minCopyInterval apart, and use at most 64 kbit/s.
+	minCopyInterval = 40 * time.Millisecond
+	copyTimePerByte = 125 * time.Microsecond
 )
 
 // recipient is the other end of a feed.
@@ -67,6 +70,8 @@ type feed struct {
 	unansweredSince clock.Time
 	// promptDuration is how long the retransmissions continue before their timeout doubles.
 	promptDuration time.Duration
+	// nextCopyAt is the earliest time for the next copy of the latest update.
+	nextCopyAt clock.Time
 }
 
 func newFeed(service *Service, target recipient) *feed {
@@ -147,6 +152,23 @@ func (f *feed) transmit() {
 	if len(f.flights) > 0 {
 		f.timer.ResetIfEarlier(f.flights[0].sentAt.Add(f.getRetryTimeout()))
 	}
+	f.sendDueCopy(now)
+}
+
+// sendDueCopy repeats a sole overdue update between its timeouts, until promptDuration has passed. An idle recipient
+// gets few other datagrams, so a run of losses would otherwise last for as many round trips.
+func (f *feed) sendDueCopy(now clock.Time) {
+	if f.retryCount == 0 || len(f.flights) != 1 || now.Sub(f.unansweredSince) >= f.promptDuration {
+		return
+	}
+	records, _ := f.collectRecords(f.flights[0], func(int) bool { return true })
+	if len(records) == 0 {
+		return
+	}
+	if now >= f.nextCopyAt {
+		f.sendUpdate(f.flights[0].updateID, records)
+	}
+	f.timer.ResetIfEarlier(f.nextCopyAt)
 }
 
 func (f *feed) getRetryTimeout() time.Duration {
@@ -228,5 +250,9 @@ func (f *feed) startFlight(span flight, records []*wire.AlarmRecord) {
 
 func (f *feed) sendUpdate(updateID uint64, records []*wire.AlarmRecord) {
 	f.service.stats.UpdatesSent++
-	f.recipient.sendUpdate(&wire.AlarmUpdate{RunId: f.service.runID, UpdateId: updateID, Records: records})
+	update := &wire.AlarmUpdate{RunId: f.service.runID, UpdateId: updateID, Records: records}
+	if f.promptDuration > 0 {
+		f.nextCopyAt = f.service.env.Scheduler.Now().Add(max(minCopyInterval, copyTimePerByte*time.Duration(proto.Size(update))))
+	}
+	f.recipient.sendUpdate(update)
 }
