@@ -66,14 +66,12 @@ func TestCompactionOfADamagedTableIsNotRepeated(t *testing.T) {
 
 func TestWriteThatWaitsForTheCompactionOfADamagedTableReturns(t *testing.T) {
 	database := openDamagedDatabase(t, &pebble.Options{L0CompactionThreshold: 2, L0StopWritesThreshold: 2})
-	require.ErrorContains(t, awaitResult(t, func() (err error) {
-		for err == nil {
-			if err = errors.Join(database.Set([]byte("a"), nil, pebble.NoSync), database.Flush()); err == nil {
-				err = database.WaitForCompactions()
-			}
-		}
-		return err
-	}), "checksum")
+	require.Eventually(t, func() bool { return database.GetFailure() != nil }, time.Minute, 10*time.Millisecond)
+	// This write stands for one that began before the failure. Its flush exceeds the threshold.
+	require.NoError(t, awaitResult(t, func() error {
+		return errors.Join(database.Set([]byte("a"), nil, pebble.NoSync), database.Flush())
+	}))
+	require.ErrorContains(t, awaitResult(t, database.WaitForCompactions), "checksum")
 	require.NoError(t, awaitResult(t, database.Close))
 }
 

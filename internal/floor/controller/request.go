@@ -201,6 +201,9 @@ func (a *arbiter) removeEndedContacts() {
 		return candidate.proposed == nil &&
 			(phase == wire.FloorPhase_FLOOR_PHASE_ENDED || phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN)
 	})
+	if len(a.contacts) == 0 && a.group.IsCall() {
+		a.contacts = nil // An empty map keeps its slots, and most calls stay idle until they expire.
+	}
 }
 
 func (a *arbiter) proposeEnd(sender *contact, request transmission, reason wire.Reason) {

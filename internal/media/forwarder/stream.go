@@ -17,7 +17,8 @@ const (
 	subscriptionTimeout = 4 * subscription.RefreshInterval
 	// upstreamRetention keeps the frames coming between the joins that one server admits.
 	upstreamRetention = time.Second
-	// streamRetention is how long a stream that has had listeners keeps its counters without any.
+	// streamRetention is how long a stream that has had listeners keeps its counters without any. That of a private
+	// call does not, because the number of such streams would follow the rate of calls.
 	streamRetention = 10 * time.Minute
 )
 
@@ -171,7 +172,7 @@ func (t *stream) update() {
 	if len(t.subscribers) > 0 || t.upstream != nil || t.needsEndState(now) {
 		return
 	}
-	if removeAt := t.emptySince.Add(streamRetention); t.joinsAdmitted > 0 && now < removeAt {
+	if removeAt := t.emptySince.Add(streamRetention); t.joinsAdmitted > 0 && !t.group.IsCall() && now < removeAt {
 		t.buffer, t.talker = subscription.Buffer{}, nil
 		t.timer.ResetAt(removeAt)
 	} else {

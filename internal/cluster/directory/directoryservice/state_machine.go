@@ -74,7 +74,7 @@ func (s *stateMachine) Restore(snapshot []byte) error {
 	affectedGroups := s.Groups
 	maps.Copy(affectedGroups, restored.Groups)
 	for id, call := range restored.Calls {
-		affectedGroups[id], call.AppliedAt = call.Group, s.service.Env.Scheduler.Now()
+		affectedGroups[id], call.AppliedAt = nil, s.service.Env.Scheduler.Now()
 	}
 	s.State = restored
 	s.service.publishAudit(s.Audit)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"time"
+	"weak"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,8 +28,9 @@ const (
 
 // Call is a private call.
 type Call struct {
-	*Group
 	record *wire.CallRecord
+	// group follows from record and is five times as large, so it is kept only while a caller uses it.
+	group weak.Pointer[Group]
 	// AppliedAt is not replicated. It is when this replica applied the latest request for the call, or its snapshot.
 	AppliedAt clock.Time
 }
@@ -39,30 +41,39 @@ func (c *Call) GetOpeningTime() time.Time { return time.UnixMilli(c.record.Opene
 // FindGroup returns an open group or a call, or nil.
 func (s *State) FindGroup(id wire.ID) *Group {
 	if call := s.Calls[id]; call != nil {
-		return call.Group
+		return call.getGroup()
 	}
 	return s.Groups[id]
 }
 
 // storeCall keeps record, unless s has a later one. It reports whether the call is new.
 func (s *State) storeCall(record *wire.CallRecord) (id wire.ID, isNew bool) {
-	name := wire.FormatCallGroup(record.FirstMember, record.SecondMember)
-	id = wire.GroupID(name)
+	id = wire.GroupID(wire.FormatCallGroup(record.FirstMember, record.SecondMember))
 	if known := s.Calls[id]; known != nil {
 		if record.OpenedAtMs > known.record.OpenedAtMs {
 			known.record = record
 		}
 		return id, false
 	}
-	s.Calls[id] = &Call{record: record, Group: DecodeGroup(&wire.GroupRecord{
-		Name: name, Version: callGroupVersion,
+	s.Calls[id] = &Call{record: record}
+	return id, true
+}
+
+func (c *Call) getGroup() *Group {
+	if group := c.group.Value(); group != nil {
+		return group
+	}
+	record := c.record
+	group := DecodeGroup(&wire.GroupRecord{
+		Name: wire.FormatCallGroup(record.FirstMember, record.SecondMember), Version: callGroupVersion,
 		MaxBurstMs: uint32(directory.DefaultMaxBurst.Milliseconds()), QueueLimit: directory.DefaultQueueLimit,
 		Members: []*wire.MemberRecord{
 			{Name: record.FirstMember, MaxPriority: callMaxPriority},
 			{Name: record.SecondMember, MaxPriority: callMaxPriority},
 		},
-	})}
-	return id, true
+	})
+	c.group = weak.Make(group)
+	return group
 }
 
 func (t *Transaction) changeCall(change *wire.CallChange) *apierror.Error {
