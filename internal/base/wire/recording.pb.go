@@ -1979,6 +1979,8 @@ type ArchiveResult struct {
 	AwaitedPeers [][]byte `protobuf:"bytes,11,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
 	// Of Search: the latest expiry of the expired bursts that may have matched, or zero.
 	LatestExpiryMs int64 `protobuf:"varint,12,opt,name=latest_expiry_ms,json=latestExpiryMs,proto3" json:"latest_expiry_ms,omitempty"`
+	// Of Search: the matching bursts that the callee has in memory and does not know to be stored. From protocol version 5.
+	UnstoredBursts []*BurstInfo `protobuf:"bytes,40,rep,name=unstored_bursts,json=unstoredBursts,proto3" json:"unstored_bursts,omitempty"`
 	// Of CatchUp: since the callee's store failed, a run of the caller has confirmed that their shared copies are replaced.
 	AreCopiesReplaced bool `protobuf:"varint,13,opt,name=are_copies_replaced,json=areCopiesReplaced,proto3" json:"are_copies_replaced,omitempty"`
 	// Of a Lookup of one burst: if no server has it, it has been lost, and has not expired.
@@ -2106,6 +2108,13 @@ func (x *ArchiveResult) GetLatestExpiryMs() int64 {
 		return x.LatestExpiryMs
 	}
 	return 0
+}
+
+func (x *ArchiveResult) GetUnstoredBursts() []*BurstInfo {
+	if x != nil {
+		return x.UnstoredBursts
+	}
+	return nil
 }
 
 func (x *ArchiveResult) GetAreCopiesReplaced() bool {
@@ -3201,14 +3210,18 @@ func (x *ArchiveCall_Copy) GetPartnerBootId() uint64 {
 
 // The newest stored bursts from from_ms on that precede the position before.
 type ArchiveCall_Search struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Talker        string                 `protobuf:"bytes,2,opt,name=talker,proto3" json:"talker,omitempty"`
-	FromMs        int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	Before        []byte                 `protobuf:"bytes,4,opt,name=before,proto3" json:"before,omitempty"`
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Talker string                 `protobuf:"bytes,2,opt,name=talker,proto3" json:"talker,omitempty"`
+	FromMs int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	Before []byte                 `protobuf:"bytes,4,opt,name=before,proto3" json:"before,omitempty"`
+	Limit  uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Also selects the voice messages with a position from before up to messages_before that were captured from
+	// from_ms through captured_to_ms. From protocol version 5.
+	MessagesBefore []byte `protobuf:"bytes,6,opt,name=messages_before,json=messagesBefore,proto3" json:"messages_before,omitempty"`
+	CapturedToMs   int64  `protobuf:"varint,7,opt,name=captured_to_ms,json=capturedToMs,proto3" json:"captured_to_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveCall_Search) Reset() {
@@ -3272,6 +3285,20 @@ func (x *ArchiveCall_Search) GetBefore() []byte {
 func (x *ArchiveCall_Search) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ArchiveCall_Search) GetMessagesBefore() []byte {
+	if x != nil {
+		return x.MessagesBefore
+	}
+	return nil
+}
+
+func (x *ArchiveCall_Search) GetCapturedToMs() int64 {
+	if x != nil {
+		return x.CapturedToMs
 	}
 	return 0
 }
@@ -3850,7 +3877,7 @@ const file_recording_proto_rawDesc = "" +
 	"\vBurstNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
-	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\xdf\r\n" +
+	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\xaf\x0e\n" +
 	"\vArchiveCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\x06locate\x18\v \x01(\v2\x1c.ringtalk.ArchiveCall.LookupR\x06locate\x126\n" +
@@ -3881,13 +3908,15 @@ const file_recording_proto_rawDesc = "" +
 	"\apartner\x18\x03 \x01(\fR\apartner\x12\x1b\n" +
 	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12!\n" +
 	"\fis_amendment\x18\x05 \x01(\bR\visAmendment\x12&\n" +
-	"\x0fpartner_boot_id\x18\x06 \x01(\x06R\rpartnerBootId\x1a}\n" +
+	"\x0fpartner_boot_id\x18\x06 \x01(\x06R\rpartnerBootId\x1a\xcc\x01\n" +
 	"\x06Search\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06talker\x18\x02 \x01(\tR\x06talker\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x16\n" +
 	"\x06before\x18\x04 \x01(\fR\x06before\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\x1a\xb0\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12'\n" +
+	"\x0fmessages_before\x18\x06 \x01(\fR\x0emessagesBefore\x12$\n" +
+	"\x0ecaptured_to_ms\x18\a \x01(\x03R\fcapturedToMs\x1a\xb0\x01\n" +
 	"\bReceipts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x18\n" +
 	"\ahandset\x18\x02 \x01(\fR\ahandset\x12\x14\n" +
@@ -3914,7 +3943,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
-	"\x06method\"\x8a\x06\n" +
+	"\x06method\"\xc8\x06\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -3930,7 +3959,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x11knows_earlier_run\x18\n" +
 	" \x01(\bR\x0fknowsEarlierRun\x12#\n" +
 	"\rawaited_peers\x18\v \x03(\fR\fawaitedPeers\x12(\n" +
-	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x12.\n" +
+	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x12<\n" +
+	"\x0funstored_bursts\x18( \x03(\v2\x13.ringtalk.BurstInfoR\x0eunstoredBursts\x12.\n" +
 	"\x13are_copies_replaced\x18\r \x01(\bR\x11areCopiesReplaced\x12)\n" +
 	"\x11is_absence_a_loss\x18\x14 \x01(\bR\x0eisAbsenceALoss\x12?\n" +
 	"\x0fambiguous_dates\x18\x15 \x03(\v2\x16.ringtalk.DateIntervalR\x0eambiguousDates\x12&\n" +
@@ -4125,23 +4155,24 @@ var file_recording_proto_depIdxs = []int32{
 	2,  // 27: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
 	12, // 28: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
 	41, // 29: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
-	20, // 30: ringtalk.ArchiveResult.ambiguous_dates:type_name -> ringtalk.DateInterval
-	20, // 31: ringtalk.ArchiveResult.outages:type_name -> ringtalk.DateInterval
-	21, // 32: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
-	22, // 33: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	25, // 34: ringtalk.SavedUpload.voice_message:type_name -> ringtalk.SavedVoiceMessage
-	24, // 35: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	42, // 36: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
-	2,  // 37: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	28, // 38: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 39: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	28, // 40: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	12, // 41: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	2,  // 30: ringtalk.ArchiveResult.unstored_bursts:type_name -> ringtalk.BurstInfo
+	20, // 31: ringtalk.ArchiveResult.ambiguous_dates:type_name -> ringtalk.DateInterval
+	20, // 32: ringtalk.ArchiveResult.outages:type_name -> ringtalk.DateInterval
+	21, // 33: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	22, // 34: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	25, // 35: ringtalk.SavedUpload.voice_message:type_name -> ringtalk.SavedVoiceMessage
+	24, // 36: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	42, // 37: ringtalk.SavedReceipts.groups:type_name -> ringtalk.SavedReceipts.Group
+	2,  // 38: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	28, // 39: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 40: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	28, // 41: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	12, // 42: ringtalk.SavedReceipts.Group.receipts:type_name -> ringtalk.Receipt
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }

@@ -143,6 +143,12 @@ func buildScope(group, talker string) [scopeSize]byte {
 	return [scopeSize]byte(scope[:])
 }
 
+// buildMessageScope is buildScope for the voice messages alone. Those that an earlier release stored lack its keys.
+func buildMessageScope(group, talker string) [scopeSize]byte {
+	scope := wire.HashID("voice messages of "+group, talker)
+	return [scopeSize]byte(scope[:])
+}
+
 func buildExpiryKey(expiresAtMillis int64, key []byte) []byte {
 	return buildKey(expiryPrefix, encodeNumber(expiresAtMillis), key)
 }
@@ -157,6 +163,10 @@ func appendSearchChanges(changes []Change, record *wire.ArchiveRecord, value []b
 		for _, talker := range []string{"", record.Info.Talker} {
 			scope := buildScope(group, talker)
 			changes = append(changes, Change{buildKey(searchPrefix, scope[:], position), value})
+			if record.Info.IsVoiceMessage() {
+				scope = buildMessageScope(group, talker)
+				changes = append(changes, Change{buildKey(searchPrefix, scope[:], position), value})
+			}
 		}
 	}
 	return changes

@@ -83,27 +83,37 @@ func (a *Archive) Read(group wire.ID, token uint64, now int64) (*wire.ArchiveRec
 	return record, audio, err
 }
 
-// Search returns the bursts with audio that match query, newest first. Its cost depends only on
-// query.Limit. latestExpiry is the value of ArchiveResult.latest_expiry_ms.
+// Search returns the bursts with audio that match query, newest first. Its cost depends only on query.Limit and the
+// number of later voice messages. latestExpiry is the value of ArchiveResult.latest_expiry_ms.
 func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*wire.BurstInfo, latestExpiry int64, err error) {
 	removed, boundsErr := readExpiredBounds(a.volume)
 	if removed.StartedAtMs >= query.FromMs {
 		latestExpiry = removed.ExpiresAtMs
 	}
-	scope := buildScope(query.Group, query.Talker)
-	lower := buildKey(searchPrefix, scope[:], encodeNumber(max(query.FromMs, 0)))
-	upper := buildKey(searchPrefix, scope[:], query.Before)
-	scanErr := a.volume.Scan(lower, upper, Descending, func(key, _ []byte) bool {
-		var record *wire.ArchiveRecord
-		record, err = readRecord(a.volume, buildKey(burstPrefix, key[len(key)-burstIDSize:]))
-		if GetExpiry(record) > now {
-			bursts = append(bursts, record.Info)
-		} else {
-			latestExpiry = max(latestExpiry, GetExpiry(record))
+	scanScope := func(scope [scopeSize]byte, first, before []byte, isMatch func(*wire.BurstInfo) bool) error {
+		if err != nil || len(bursts) >= int(query.Limit) || bytes.Compare(first, before) >= 0 {
+			return nil
 		}
-		return err == nil && len(bursts) < int(query.Limit)
-	})
-	return bursts, latestExpiry, cmp.Or(boundsErr, err, scanErr)
+		lower, upper := buildKey(searchPrefix, scope[:], first), buildKey(searchPrefix, scope[:], before)
+		return a.volume.Scan(lower, upper, Descending, func(key, _ []byte) bool {
+			var record *wire.ArchiveRecord
+			switch record, err = readRecord(a.volume, buildKey(burstPrefix, key[len(key)-burstIDSize:])); {
+			case !isMatch(record.GetInfo()):
+			case GetExpiry(record) > now:
+				bursts = append(bursts, record.Info)
+			default:
+				latestExpiry = max(latestExpiry, GetExpiry(record))
+			}
+			return err == nil && len(bursts) < int(query.Limit)
+		})
+	}
+	messageErr := scanScope(buildMessageScope(query.Group, query.Talker), query.Before, query.MessagesBefore,
+		func(info *wire.BurstInfo) bool {
+			return info.GetCapturedAtMs() >= query.FromMs && info.GetCapturedAtMs() <= query.CapturedToMs
+		})
+	scanErr := scanScope(buildScope(query.Group, query.Talker), encodeNumber(max(query.FromMs, 0)), query.Before,
+		func(*wire.BurstInfo) bool { return true })
+	return bursts, latestExpiry, cmp.Or(boundsErr, err, messageErr, scanErr)
 }
 
 // Selection selects records, expired or not.

@@ -29,7 +29,6 @@ const fetchConcurrency = 16
 const (
 	expiredAudioNotice    = "not exported: it expired during the export"
 	expiredAudienceNotice = "who heard it is not exported: it expired during the export"
-	emptyNotice           = "not exported: none of its frames has reached the servers"
 )
 
 // inProgressFailure is that of a burst which an export could not wait for.
@@ -51,7 +50,7 @@ type item struct {
 
 // hasFailed reports whether a repetition may export more of i.
 func (i *item) hasFailed() bool {
-	return !slices.Contains([]string{"", expiredAudioNotice, expiredAudienceNotice, emptyNotice}, i.Failure)
+	return !slices.Contains([]string{"", expiredAudioNotice, expiredAudienceNotice}, i.Failure)
 }
 
 // isExpiryError reports whether err says that the servers no longer have i, at the end of its retention.
@@ -63,7 +62,7 @@ func (i *item) isExpiryError(err error) bool {
 func getStatus(err error) int {
 	if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal {
 		return map[apierror.Code]int{
-			apierror.CodeInvalid: http.StatusBadRequest, apierror.CodeNotFound: http.StatusNotFound, apierror.CodeGone: http.StatusGone,
+			apierror.CodeInvalid: http.StatusBadRequest, apierror.CodeNotFound: http.StatusNotFound,
 		}[refusal.Code]
 	}
 	return httpapi.GetStatus(err)
@@ -128,9 +127,7 @@ func assignNames(items []*item) {
 // of create, and keeps one of source in Failure.
 func (i *item) fetchAudio(source Source, create createFunc, minFrameCount int) error {
 	fetched, err := source.Fetch(i.Group, i.Token)
-	switch status := getStatus(err); {
-	case (status == http.StatusNotFound || status == http.StatusGone) && countPresentFrames(i.Entry) == 0:
-		i.Failure = emptyNotice
+	switch {
 	case i.isExpiryError(err):
 		i.Failure = expiredAudioNotice
 	case err != nil:

@@ -19,7 +19,9 @@ func (p savedPeriods) addSelection(s Selection) savedPeriods {
 		if len(s.Entries) == 0 {
 			return p
 		}
-		added.To = s.Entries[len(s.Entries)-1].StartedAt
+		if latest := s.Entries[len(s.Entries)-1].StartedAt; added.To.IsZero() || latest.Before(added.To) {
+			added.To = latest
+		}
 	}
 	if len(s.inProgress) > 0 && !added.To.Before(s.inProgress[0].StartedAt) {
 		added.To = s.inProgress[0].StartedAt.Add(-time.Millisecond)

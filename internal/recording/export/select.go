@@ -39,7 +39,7 @@ type Source interface {
 type Filter struct {
 	Groups  []string `json:"groups,omitempty"`
 	Talkers []string `json:"talkers,omitempty"`
-	// From and To bound the start of a burst, inclusively.
+	// From and To are those of query.Request.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
 }

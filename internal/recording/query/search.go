@@ -26,7 +26,7 @@ const (
 // Request selects recordings. A zero field selects all.
 type Request struct {
 	Group, Talker string
-	// From and To bound the start of a burst, inclusively.
+	// From and To bound the start of a burst, or the capture of a voice message, inclusively.
 	From, To time.Time
 	// Limit of zero means DefaultSearchLimit.
 	Limit int
@@ -101,6 +101,7 @@ func (q Request) encode() (*wire.ArchiveCall_Search, error) {
 		Before: archive.EncodePosition(math.MaxInt64, wire.ID{}, 0),
 	}
 	if !q.To.IsZero() {
+		search.MessagesBefore, search.CapturedToMs = search.Before, q.To.UnixMilli()
 		search.Before = archive.EncodePosition(q.To.UnixMilli()+1, wire.ID{}, 0)
 	}
 	cursor, err := hex.DecodeString(q.Cursor)
@@ -113,7 +114,9 @@ func (q Request) encode() (*wire.ArchiveCall_Search, error) {
 	case err != nil || q.Cursor != "" && len(cursor) != archive.PositionSize:
 		return nil, newRefusal(apierror.CodeInvalid, "cursor is not the next_cursor of a page")
 	case q.Cursor != "" && bytes.Compare(cursor, search.Before) < 0:
-		search.Before = cursor
+		search.Before, search.MessagesBefore = cursor, nil
+	case q.Cursor != "" && !q.To.IsZero():
+		search.MessagesBefore = cursor
 	}
 	return search, cmp.Or(validateOptionalName("group", q.Group), validateOptionalName("talker", q.Talker))
 }
@@ -137,6 +140,7 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 		info     *wire.BurstInfo
 	}
 	var found []positioned
+	var unstored []*wire.BurstInfo
 	var latestExpiryMillis int64
 	limit := int(search.Limit)
 	search.Limit++ // The extra burst shows whether another page follows.
@@ -152,6 +156,7 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 	}
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}
 	s.Store.AskStores(replication.NewDispatcherQuery(query.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
+		unstored = append(unstored, result.UnstoredBursts...)
 		latestExpiryMillis = max(latestExpiryMillis, result.LatestExpiryMs)
 		for _, info := range result.Bursts {
 			found = append(found, positioned{archive.GetPosition(info), info})
@@ -166,9 +171,10 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 		if latestExpiryMillis != 0 {
 			page.LatestExpiry = time.UnixMilli(latestExpiryMillis).UTC()
 		}
-		periodStart := query.From
+		periodStart, firstPosition := query.From, []byte(nil)
 		if len(found) > limit {
-			page.NextCursor = hex.EncodeToString(found[limit-1].position)
+			firstPosition = found[limit-1].position
+			page.NextCursor = hex.EncodeToString(firstPosition)
 			periodStart = time.UnixMilli(found[limit-1].info.StartedAtMs)
 		}
 		if lossTime := s.Store.FindLossTime(); periodStart.Before(lossTime) {
@@ -177,8 +183,36 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 		for _, match := range found[:min(len(found), limit)] {
 			page.Recordings = append(page.Recordings, describeEntry(match.info))
 		}
+		page.UnstoredRecordings = describeUnstored(unstored, page.Recordings, firstPosition)
 		done(page, err)
 	})
+}
+
+// describeUnstored merges the servers' lists of the bursts in memory, without those in stored or before firstPosition.
+func describeUnstored(bursts []*wire.BurstInfo, stored []Entry, firstPosition []byte) (entries []Entry) {
+	type burstKey struct {
+		group string
+		token uint64
+	}
+	isListed, hasEnded := map[burstKey]bool{}, map[burstKey]bool{}
+	for _, entry := range stored {
+		isListed[burstKey{entry.Group, entry.Token}] = true
+	}
+	for _, info := range bursts {
+		key := burstKey{info.Group, info.Token}
+		hasEnded[key] = hasEnded[key] || info.HasEnded
+	}
+	slices.SortFunc(bursts, func(a, b *wire.BurstInfo) int {
+		return cmp.Or(bytes.Compare(archive.GetPosition(b), archive.GetPosition(a)), ingest.CompareProgress(b, a))
+	})
+	for _, info := range bursts {
+		if key := (burstKey{info.Group, info.Token}); !isListed[key] && bytes.Compare(archive.GetPosition(info), firstPosition) >= 0 {
+			entry := describeEntry(info)
+			entry.IsInProgress, isListed[key] = !hasEnded[key], true
+			entries = append(entries, entry)
+		}
+	}
+	return entries
 }
 
 // NewNotFoundError returns the error for a burst that no store has.

@@ -35,6 +35,8 @@ type Layers struct {
 type Cache interface {
 	// ServeCall answers the calls that concern more than the archive.
 	ServeCall(caller wire.ID, request *wire.ArchiveCall, reply ReplyFunc)
+	// ListUnstoredBursts returns ArchiveResult.UnstoredBursts.
+	ListUnstoredBursts(search *wire.ArchiveCall_Search) []*wire.BurstInfo
 	// ExtendExpiry applies a raised retention to one burst.
 	ExtendExpiry(group wire.ID, token uint64, expiresAtMillis int64)
 	// EvictSettled drops the settled bursts of group, or of all groups if that is zero.

@@ -164,10 +164,14 @@ func (s *Store) serveSearch(search *wire.ArchiveCall_Search, reply ReplyFunc) {
 	if search.Group != "" {
 		group = wire.GroupID(search.Group)
 	}
+	unstored := s.cache.ListUnstoredBursts(search) // In this order, a burst that is stored meanwhile is in either list.
 	s.readUnexpired(group, func(result *wire.ArchiveResult, now int64) (err error) {
 		result.Bursts, result.LatestExpiryMs, err = s.archive.Search(search, now)
 		return err
-	}, reply)
+	}, func(result *wire.ArchiveResult) {
+		result.UnstoredBursts = unstored
+		reply(result)
+	})
 }
 
 func (s *Store) serveReceipts(query *wire.ArchiveCall_Receipts, reply ReplyFunc) {
