@@ -38,7 +38,7 @@ func printAudit(s *adminSession, filter audit.Filter) error {
 	if limit > 0 {
 		filter.Limit++ // The extra entry shows that the list is incomplete.
 	}
-	entries, err := s.client.ListAudit(s.ctx, filter)
+	entries, err := listAuditWithSubstitutes(s, filter)
 	if err != nil {
 		return err
 	}

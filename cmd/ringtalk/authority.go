@@ -175,9 +175,24 @@ func renewOperator(s *adminSession, overlay *deployment.Deployment, _ []string) 
 func rotateAuthority(
 	overlay *deployment.Deployment, clusterStatus status.Cluster, output io.Writer, _ []string,
 ) error {
-	if err := overlay.AdvanceRotation(); err != nil {
-		return err
+	checkPrevious := func(startedAt time.Time) error {
+		for _, server := range clusterStatus.Servers {
+			if issuedAt := server.CertificateIssuedAt; server.IsReachable && !issuedAt.IsZero() && issuedAt.Before(startedAt) {
+				return fmt.Errorf("nothing was changed: server %s does not use the files of the previous step; copy them from %s",
+					server.Name, overlay.GetServerDirectory(server.Name))
+			}
+		}
+		return nil
 	}
+	return overlay.RunRotationStep(checkPrevious, func(isResumed bool) error {
+		if isResumed {
+			fmt.Fprintln(output, "This run finishes the step that the previous one left incomplete.")
+		}
+		return writeRotationFiles(overlay, clusterStatus, output)
+	})
+}
+
+func writeRotationFiles(overlay *deployment.Deployment, clusterStatus status.Cluster, output io.Writer) error {
 	if len(overlay.Authority.PublicKeys()) == 1 {
 		fmt.Fprintln(output, "This is the last step: servers with the new files no longer trust the old CA key.")
 	} else {

@@ -82,7 +82,7 @@ func writeBackup(
 		return path, err
 	})
 	if err == nil && len(created.PartialViews) > 0 {
-		err = fmt.Errorf("%s was not written, because data may be missing: %s; all ranges are in %s",
+		err = fmt.Errorf("%s was not written, because data may be missing: %s; the rest is in %s",
 			path, strings.Join(created.PartialViews, "; "), path+partialBackupSuffix)
 	}
 	return s.printResponse(err, created, func(w io.Writer) {
@@ -114,12 +114,19 @@ func restoreBackup(s *adminSession, path string, options backup.RestoreOptions) 
 	if err != nil {
 		return err
 	}
+	keptSettings, err := decoded.ListKeptSettings(s.ctx, s.client)
+	if err != nil {
+		keptSettings = []string{"the retention and the call policy, which could not be read: " + err.Error()}
+	}
 	result := struct {
 		backup.Manifest
 		admin.AccessReport
-	}{decoded.Manifest, report}
+		KeptSettings []string `json:"kept_settings,omitempty"`
+	}{decoded.Manifest, report, keptSettings}
 	return s.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Restored the state of %s.\n", formatLocalTime(decoded.CreatedAt))
+		printSection(w, "WARNING: the backup is partial, because when it was written", decoded.PartialViews, strings.Clone)
+		printSection(w, "Settings that keep their later value", keptSettings, strings.Clone)
 		printAccessReport(w, report)
 	})
 }

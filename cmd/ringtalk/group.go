@@ -32,7 +32,7 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 	change := directory.GroupChange{Mode: mode}
 	var maxBurst time.Duration
 	var isBroadcast bool
-	command := newAdminCommand(template, func(s *adminSession, args []string) error {
+	command := newAdminCommand(template, withOpenSubstitute(func(s *adminSession, args []string) error {
 		maxBurst = maxBurst.Truncate(time.Millisecond)
 		if err := checkNonzeroFlags(s.command, "max-burst", "queue-limit"); err != nil {
 			return err
@@ -43,7 +43,7 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 			change.IsBroadcast = &isBroadcast
 		}
 		return changeGroup(s, change, outcome)
-	})
+	}))
 	command.Flags().DurationVar(&maxBurst, "max-burst", 0,
 		fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
 	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0,

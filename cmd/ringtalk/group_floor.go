@@ -16,13 +16,13 @@ func init() {
 	groupCommand.AddCommand(
 		newAdminCommand(cobra.Command{
 			Use: "show GROUP", Short: "Show a group's controller, epoch, holder, queue, tree and listeners", Args: cobra.ExactArgs(1),
-		}, showGroup),
+		}, withOpenSubstitute(showGroup)),
 		newAdminCommand(cobra.Command{
 			Use: "revoke-holder GROUP", Short: "Take the floor from the current talker", Args: cobra.ExactArgs(1),
-		}, revokeHolder),
+		}, withOpenSubstitute(revokeHolder)),
 		newAdminCommand(cobra.Command{
 			Use: "acknowledge GROUP", Short: "Acknowledge the emergencies that `group show` has listed to you", Args: cobra.ExactArgs(1),
-		}, acknowledgeGroup),
+		}, withOpenSubstitute(acknowledgeGroup)),
 	)
 }
 

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -171,4 +172,33 @@ func TestServerWithoutTheCAKeyForwardsARenewal(t *testing.T) {
 	for range 2 { // The second renewal authenticates with the result of the first.
 		s.runCommand(0, renewal+" --url "+forwarder.URL)
 	}
+}
+
+func TestRotationSkipsNoStep(t *testing.T) {
+	s := startOperatorShell(t)
+	// The servers keep their files, because the command writes to a copy of the overlay directory.
+	overlayDirectory, server := filepath.Join(s.directory, "copy"), s.cluster.Servers()[0].Name
+	require.NoError(t, os.CopyFS(filepath.Join(overlayDirectory, "enrolled"), os.DirFS(filepath.Join(s.cluster.Deployment.Directory, "enrolled"))))
+	for _, name := range []string{"overlay.yaml", "authority.key", "tls-ca.pem", "tls-ca.key", "operator.credentials"} {
+		content, err := os.ReadFile(filepath.Join(s.cluster.Deployment.Directory, name))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(overlayDirectory, name), content, 0o600))
+	}
+	obstacle, rotate := filepath.Join(overlayDirectory, "servers"), "authority rotate --overlay "+overlayDirectory
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	time.Sleep(time.Second) // Certificates are dated in seconds.
+	assert.Contains(t, s.runCommand(2, rotate), "repeat the command to finish it")
+	require.NoError(t, os.Remove(obstacle))
+	for _, other := range s.cluster.Servers() {
+		require.NoError(t, os.MkdirAll(filepath.Join(obstacle, other.Name), 0o700))
+	}
+	firstStep, err := identity.LoadAuthority(filepath.Join(overlayDirectory, "authority.key"))
+	require.NoError(t, err)
+
+	assert.Contains(t, s.runCommand(0, rotate), "finishes the step")
+	assert.Contains(t, s.runCommand(2, rotate), "does not use the files of the previous step")
+	current, err := identity.LoadAuthority(filepath.Join(overlayDirectory, "authority.key"))
+	require.NoError(t, err)
+	assert.Equal(t, firstStep.Marshal(), current.Marshal())
+	assert.FileExists(t, filepath.Join(obstacle, server, "server.credentials"))
 }

@@ -18,9 +18,9 @@ func init() {
 		newMemberAddCommand(),
 		newAdminCommand(cobra.Command{
 			Use: "remove GROUP HANDSET...", Short: "Remove members", Args: cobra.MinimumNArgs(2),
-		}, removeMembers),
+		}, withOpenSubstitute(removeMembers)),
 		newAdminCommand(cobra.Command{Use: "list GROUP", Short: "List the members", Args: cobra.ExactArgs(1)},
-			listMembers),
+			withOpenSubstitute(listMembers)),
 	)
 	rootCommand.AddCommand(command)
 }
@@ -31,7 +31,7 @@ func newMemberAddCommand() *cobra.Command {
 		Use: "add GROUP HANDSET...", Short: "Add members, or change the permissions that the flags name",
 		Args: cobra.MinimumNArgs(2),
 	}
-	command := newAdminCommand(template, func(s *adminSession, args []string) error {
+	command := newAdminCommand(template, withOpenSubstitute(func(s *adminSession, args []string) error {
 		if err := checkNonzeroFlags(s.command, "max-priority"); err != nil {
 			return err
 		}
@@ -41,7 +41,7 @@ func newMemberAddCommand() *cobra.Command {
 			change.Members = append(change.Members, member)
 		}
 		return changeGroup(s, change, "updated")
-	})
+	}))
 	command.Flags().BoolVar(&member.ReceiveOnly, "receive-only", false,
 		"let the members listen but not talk; --receive-only=false lets them talk again")
 	command.Flags().IntVar(&member.MaxPriority, "max-priority", 0,

@@ -35,11 +35,11 @@ func init() {
 		newAdminCommand(cobra.Command{
 			Use: "get GROUP TOKEN", Short: "Write one recording to standard output, as Ogg Opus or raw frames",
 			Example: "  ringtalk recording get north 17 | ffplay -", Args: cobra.ExactArgs(2),
-		}, writeRecording),
+		}, withRecordedSubstitute(writeRecording)),
 		newAdminCommand(cobra.Command{
 			Use: "heard GROUP TOKEN [HANDSET]", Short: "Show whether each member, or one handset, heard a burst, or why not",
 			Args: cobra.RangeArgs(2, 3),
-		}, printDelivery),
+		}, withRecordedSubstitute(printDelivery)),
 	)
 	rootCommand.AddCommand(parent)
 }

@@ -281,3 +281,45 @@ func TestSearchOfAStandingGroupIsPartialWhileTheStoresOfASubstituteAreDown(t *te
 		assert.Contains(t, string(index), voter)
 	}
 }
+
+func TestCommandsFindAnIncidentUnderASubstituteName(t *testing.T) {
+	s := startOperatorShell(t)
+	s.runCommand(0, "group create north alice bob")
+	s.runCommand(0, "incident open --wait 0s storm~2 --group north")
+	s.storeBursts("storm~2")
+	token := runForJSON[query.Page](s, "recording list").Recordings[0].Token
+	for _, commandLine := range []string{
+		"member add storm bob --receive-only", "member remove storm bob", "group show storm", "group set storm --queue-limit 3",
+		"audit --target storm",
+	} {
+		assert.Contains(t, s.runCommand(0, commandLine), "storm~2", commandLine)
+	}
+	assert.Equal(t, "storm~2", s.runCommand(0, fmt.Sprint("recording get storm ", token)))
+	assert.Contains(t, s.runCommand(0, fmt.Sprint("recording heard storm ", token)), "talker")
+	assert.Contains(t, s.runCommand(2, "group show flood"), `"flood" does not exist`)
+}
+
+func TestExportNamesABurstInProgressAndTheCallsThatItOmits(t *testing.T) {
+	s := startOperatorShell(t)
+	code := enrollmentCodePattern.FindString(s.runCommand(0, "handset add dana --role dispatcher"))
+	s.runCommand(0, "enroll "+code+" dana.pem")
+	s.runCommand(0, "group create north alice")
+	s.runCommand(0, "group create south")
+	events := make(chan client.Event, 1000)
+	handset := s.connectHandset("alice", func(event client.Event) { events <- event })
+	waitForEvent := func(expected client.EventType) {
+		s.waitUntil(string(expected), func() bool { return len(events) > 0 && (<-events).Type == expected })
+	}
+	require.NoError(t, handset.Join("north"))
+	_, err := handset.Press("north", client.PriorityNormal)
+	require.NoError(t, err)
+	waitForEvent(client.EventGranted)
+	require.NoError(t, handset.SendFrame("north", []byte("audio")))
+	output := s.runCommand(0, "recording export case --credentials dana.pem")
+	assert.Contains(t, output, "1 bursts are in progress")
+	assert.Contains(t, output, "private calls of other handsets are omitted")
+
+	handset.Release("north")
+	waitForEvent(client.EventBurstStored)
+	assert.Contains(t, s.runCommand(0, "recording export case --group south"), "1 of them new")
+}

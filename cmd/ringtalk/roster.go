@@ -100,7 +100,9 @@ func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.Code
 	if err != nil {
 		return roster.Plan{}, err
 	}
-	needsCode := func(handset string) bool { return f.reissuesCodes && !storedCodes[handset].IsUsable(current.GetHandset(handset)) }
+	needsCode := func(handset string) bool {
+		return f.reissuesCodes && !storedCodes[handset].IsUsable(current.GetHandset(handset))
+	}
 	plan, err := roster.BuildPlan(parsed.Rows, current, f.unlisted.ContractorTag, needsCode)
 	if f.unlisted.Importer = s.config.Credentials.Name; err == nil {
 		err = plan.Check(parsed.Rows, current, f.unlisted.Importer)
@@ -125,6 +127,7 @@ func printImportSummary(w io.Writer, plan roster.Plan) {
 	for _, removal := range plan.Removals {
 		fmt.Fprintf(w, "removed from\t%s\n", removal)
 	}
+	printSection(w, "WARNING: listed handsets that cannot work as their row says", plan.Warnings, strings.Clone)
 	printSection(w, fmt.Sprintf("%d handsets have no row and are revoked", len(plan.Revoked)),
 		plan.Revoked, strings.Clone)
 	title := fmt.Sprintf("%d handsets have no row and keep their access (see --revoke-unlisted)", len(plan.Unlisted))

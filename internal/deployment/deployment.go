@@ -2,6 +2,7 @@
 //
 //	overlay.yaml          range count, founders and default server options
 //	authority.key         the CA, and a copy of the HTTPS CA
+//	rotation.yaml         the latest step of a rotation of the CA key
 //	tls-ca.pem, .key      the CA of the default HTTPS certificates
 //	enrolled/NAME.yaml    what was issued to each server, for renewal
 //	operator.credentials  the first operator

@@ -17,6 +17,10 @@ func (m *Manifest) addAlarms(ctx context.Context, client *admin.Client, file *fi
 		m.addPartialView("no server can confirm that there is no open alarm")
 		return nil
 	}
+	if err != nil && ctx.Err() == nil {
+		m.addPartialView("the alarms are missing: " + err.Error())
+		return nil
+	}
 	if m.AlarmCount = len(alarms); err != nil || m.AlarmCount == 0 {
 		return err
 	}

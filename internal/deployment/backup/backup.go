@@ -6,6 +6,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -119,11 +120,16 @@ func writeFile(ctx context.Context, client *admin.Client, output io.Writer, sele
 		defer mutex.Unlock()
 		manifest.addPartialView(cause)
 	})}
+	var writeErr error
 	err = client.ScanAudit(ctx, time.Time{}, func(entries []audit.Entry) error {
-		return manifest.addAuditPages(file, entries)
+		writeErr = cmp.Or(writeErr, manifest.addAuditPages(file, entries))
+		return writeErr
 	})
-	if err != nil {
+	if err := cmp.Or(writeErr, ctx.Err()); err != nil {
 		return manifest, err
+	}
+	if err != nil { // The ranges are worth a file without the rest.
+		manifest.addPartialView("the audit log is incomplete: " + err.Error())
 	}
 	if err := manifest.addAlarms(ctx, client, file); err != nil {
 		return manifest, err

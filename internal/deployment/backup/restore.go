@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/restore"
+	"ringtalk/internal/cluster/directory/revocation"
 	"ringtalk/internal/cluster/directory/state"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/status"
@@ -143,6 +145,12 @@ func (b *Backup) checkTarget(
 	if err := b.checkEmptiedRanges(clusterStatus.EmptiedAtMillis, options.Ranges); err != nil {
 		return err
 	}
+	if err := b.checkMissingRanges(clusterStatus.AwaitingRestore, options.Ranges); err != nil {
+		return err
+	}
+	if err := b.checkRevocations(client, clusterStatus, options.Ranges); err != nil {
+		return err
+	}
 	if options.Overwrites {
 		return b.checkOperators(ctx, client, options.Ranges)
 	}
@@ -155,16 +163,88 @@ func (b *Backup) checkTarget(
 	return b.checkRangesAreEmpty(ctx, client, unawaited)
 }
 
+func (b *Backup) inspectRange(rangeID wire.RangeID) (restore.SnapshotInfo, error) {
+	exported, err := b.readEntry(formatSnapshotName(rangeID))
+	if err != nil {
+		return restore.SnapshotInfo{}, err
+	}
+	return restore.InspectSnapshot(exported)
+}
+
+// checkMissingRanges refuses to replace a working range with the empty state of one that awaited its restore.
+func (b *Backup) checkMissingRanges(awaiting, ranges []wire.RangeID) error {
+	var missing []wire.RangeID
+	for _, rangeID := range ranges {
+		if slices.Contains(awaiting, rangeID) {
+			continue
+		}
+		info, err := b.inspectRange(rangeID)
+		if err != nil {
+			return fmt.Errorf("range %d: %w", rangeID, err)
+		}
+		if info.RestoreState.GetAwaitsRestore() {
+			missing = append(missing, rangeID)
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("nothing was changed: the backup lacks the ranges %v, which awaited their restore when it was written; "+
+			"name the others with --range", missing)
+	}
+	return nil
+}
+
+// checkRevocations refuses a restore whose revocations, which go by name and date, would also end the certificates of
+// the target. That happens if it was initialized before them, as a standby.
+func (b *Backup) checkRevocations(client *admin.Client, clusterStatus status.Cluster, ranges []wire.RangeID) error {
+	info, err := b.inspectRange(state.RevocationRange)
+	if err != nil {
+		return fmt.Errorf("range %d: %w", state.RevocationRange, err)
+	}
+	var problems []string
+	entries, restoresList := revocation.Entries(info.Revocations), slices.Contains(ranges, state.RevocationRange)
+	for _, server := range clusterStatus.Servers {
+		if issuedAt := server.CertificateIssuedAt; restoresList && !issuedAt.IsZero() && entries.RevokesServer(server.Name, issuedAt) {
+			problems = append(problems, fmt.Sprintf("server %[1]s: run 'ringtalk authority renew-server %[1]s', and copy its new files", server.Name))
+		}
+	}
+	restoresOperator := restoresList || slices.Contains(ranges, wire.HandsetID(client.GetName()).Range(b.RangeCount))
+	if restoresOperator && client.GetName() == directory.FirstOperatorName && entries.RevokesFirstOperator(client.GetIssuedAt()) {
+		problems = append(problems, "the first operator: run 'ringtalk authority renew-operator'")
+	}
+	if len(problems) > 0 {
+		return fmt.Errorf("nothing was changed: the backup would revoke these certificates, which are older than its revocations of their names:\n  %s",
+			strings.Join(problems, "\n  "))
+	}
+	return nil
+}
+
+// ListKeptSettings describes each setting of the overlay that differs from the backup's. A restore keeps the later one.
+func (b *Backup) ListKeptSettings(ctx context.Context, client *admin.Client) (kept []string, err error) {
+	info, inspectErr := b.inspectRange(state.RevocationRange)
+	retention, retentionErr := client.GetDefaultRetention(ctx)
+	calls, policyErr := client.GetCallPolicy(ctx)
+	if err := cmp.Or(inspectErr, retentionErr, policyErr); err != nil {
+		return nil, err
+	}
+	savedRetention, savedPolicy := revocation.Entries(info.Revocations).GetSettings()
+	if retention.Retention != savedRetention {
+		kept = append(kept, fmt.Sprintf("the retention is %s; the backup's is set by 'ringtalk recording retention %s'", retention.Retention, savedRetention))
+	}
+	if calls.Policy != savedPolicy {
+		kept = append(kept, fmt.Sprintf("the call policy is %s; the backup's is set by 'ringtalk call-policy %s'", calls.Policy, savedPolicy))
+	}
+	return kept, nil
+}
+
 // checkEmptiedRanges refuses a restore that would stop halfway, at a range that has continued without this backup.
 func (b *Backup) checkEmptiedRanges(emptiedAtMillis map[wire.RangeID]int64, ranges []wire.RangeID) error {
 	for _, rangeID := range ranges {
 		if emptiedAtMillis[rangeID] == 0 {
 			continue
 		}
-		exported, readErr := b.readEntry(formatSnapshotName(rangeID))
-		info, decodeErr := restore.InspectSnapshot(exported)
+		info, readErr := b.inspectRange(rangeID)
 		refusal := state.CheckRestorable(&wire.RestoreState{EmptiedAtMs: emptiedAtMillis[rangeID]}, info.RestoreState)
-		if err := cmp.Or(readErr, decodeErr, refusal); err != nil {
+		if err := cmp.Or(readErr, refusal); err != nil {
 			return fmt.Errorf("range %d: %w", rangeID, err)
 		}
 	}

@@ -25,6 +25,8 @@ type Plan struct {
 	Revoked  []string `json:"revoked"`
 	// Promotions names each handset that becomes a dispatcher or an operator, sorted.
 	Promotions []string `json:"promotions"`
+	// Warnings names each listed handset that stays without access, or keeps a profile that it cannot follow, sorted.
+	Warnings []string `json:"warnings,omitempty"`
 
 	// addedGroups has the new groups of each member of an open incident.
 	addedGroups map[string][]string
@@ -52,6 +54,8 @@ type planner struct {
 	groups   map[wire.ID]*directory.GroupChange
 
 	promotions  []string
+	warnings    []string
+	isListed    map[string]bool
 	addedGroups map[string][]string
 }
 
@@ -62,7 +66,10 @@ type planner struct {
 func BuildPlan(rows []Row, current Snapshot, contractorTag string, needsCode func(handset string) bool) (Plan, error) {
 	p := &planner{
 		current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{},
-		promotions: []string{}, addedGroups: map[string][]string{},
+		promotions: []string{}, addedGroups: map[string][]string{}, isListed: map[string]bool{},
+	}
+	for _, row := range rows {
+		p.isListed[row.Name] = true
 	}
 	var failures []error
 	spellings, unlistedNumbers := newGroupSpellings(current), indexUnlistedNumbers(rows, current, contractorTag)
@@ -92,6 +99,7 @@ func BuildPlan(rows []Row, current Snapshot, contractorTag string, needsCode fun
 	plan.Removals = append([]string{}, p.removals...)
 	slices.Sort(plan.Removals)
 	slices.Sort(p.promotions)
+	plan.Warnings = slices.Compact(slices.Sorted(slices.Values(p.warnings)))
 	plan.Promotions, plan.addedGroups = p.promotions, p.addedGroups
 	for _, id := range wire.SortedIDs(p.handsets) {
 		plan.Handsets = append(plan.Handsets, p.handsets[id])
@@ -141,6 +149,11 @@ func (p *planner) planHandset(row Row, needsCode func(string) bool) {
 	}
 	if changesRole && row.Role != identity.RoleCrew.String() && existing.Role != identity.RoleOperator.String() {
 		p.promotions = append(p.promotions, row.Name+": role "+row.Role)
+	}
+	if !isNew && existing.State == directory.StateRevoked {
+		p.warnings = append(p.warnings, row.Name+": it stays revoked; 'ringtalk handset code' gives it a new code")
+	} else if !isNew && existing.State == directory.StateExpired && change.ExpiresAt == nil {
+		p.warnings = append(p.warnings, row.Name+": its access stays expired")
 	}
 	if change.IssueCode {
 		p.summary.CodesIssued++

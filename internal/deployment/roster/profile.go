@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"ringtalk/internal/cluster/directory"
@@ -72,5 +73,19 @@ func formatFlag(isSet bool) string {
 func (p *planner) checkProfile(row Row, memberships map[string]directory.MemberSpec) error {
 	previous := p.current.handsets[row.Name].Profile
 	profile := row.mergeInto(previous)
+	// CheckMemberships exempts the groups of previous, but only one that has already ended is no mistake of this row.
+	for _, group := range profile.ListGroups() {
+		_, wasMember := p.current.memberships[row.Name][group]
+		rowGroups := row.mergeInto(directory.Profile{}).ListGroups()
+		if _, isMember := memberships[group]; wasMember && !isMember && slices.Contains(rowGroups, group) {
+			return fmt.Errorf("the profile of handset %q names %q, which is not one of its standing groups", row.Name, group)
+		} else if wasMember && !isMember {
+			p.warnings = append(p.warnings, fmt.Sprintf("%s: its profile still names %s, which it has left", row.Name, group))
+		}
+	}
+	if name := profile.Dispatcher; name != "" && name != previous.Dispatcher && !p.isListed[name] &&
+		!isDefined(p.current.handsets[name]) && name != directory.FirstOperatorName {
+		return fmt.Errorf("%s is %q, which is neither a row of the file nor an existing handset", columnDispatcher, name)
+	}
 	return cmp.Or(profile.Validate(), profile.CheckMemberships(row.Name, previous, memberships))
 }

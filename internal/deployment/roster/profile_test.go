@@ -47,3 +47,28 @@ func TestImportChangesOnlyTheProfileColumnsOfTheFile(t *testing.T) {
 	require.Equal(t, &expected, planChanges("name,scan_groups\nalice,")[0].Profile)
 	require.Equal(t, []string{"scan_groups"}, planChanges("name,home_group,scan_groups\nalice,north,")[0].ProfileFields)
 }
+
+func TestImportRefusesOrNamesARowThatCannotWork(t *testing.T) {
+	current := newSnapshot([]admin.Handset{
+		{HandsetInfo: directory.HandsetInfo{
+			Name: "alice", Role: "crew", State: directory.StateEnrolled, Groups: []string{"north"}, Profile: directory.Profile{HomeGroup: "north"},
+		}},
+		{HandsetInfo: directory.HandsetInfo{Name: "bob", Role: "crew", State: directory.StateRevoked}},
+	}, []directory.GroupInfo{{Name: "north", Members: directory.NewMembers("alice")}})
+	for content, expected := range map[string]string{
+		"name,groups,home_group\nalice,south,north":                 "error: .*not one of its standing groups",
+		"name,role,dispatcher\n00417,dispatcher,\nalice,crew,417":   `error: .*dispatcher is "417"`,
+		"name,role,dispatcher\n00417,dispatcher,\nalice,crew,00417": "^$",
+		"name,groups\nalice,south":                                  "^alice: its profile still names north",
+		"name\nbob":                                                 "^bob: it stays revoked",
+	} {
+		parsed, err := Parse([]byte(content), "", nil)
+		require.NoError(t, err)
+		plan, err := BuildPlan(parsed.Rows, current, "", func(string) bool { return false })
+		actual := strings.Join(plan.Warnings, "\n")
+		if err != nil {
+			actual = "error: " + err.Error()
+		}
+		require.Regexp(t, expected, actual, content)
+	}
+}

@@ -161,7 +161,7 @@ func (l requestLimit) admit(r *request, serve serveFunc) (any, error) {
 		return nil, httpapi.NewError(http.StatusTooManyRequests,
 			"%d requests are in progress; retry later", cap(l.slots))
 	}
-	if err := cmp.Or(r.readBody(l.maxBodySize), r.checkRepeatedParameters()); err != nil {
+	if err := cmp.Or(r.readBody(l.maxBodySize), r.checkParameters()); err != nil {
 		return nil, err
 	}
 	if err := r.assembleUpload(l.maxBodySize); err != nil {

@@ -48,6 +48,9 @@ func (h *Handler) checkRestorable(r *request, rangeID wire.RangeID, imported *wi
 	if refusal := state.CheckRestorable(current, imported); refusal != nil {
 		return httpapi.NewError(http.StatusConflict, "%v", refusal)
 	}
+	if err == nil && imported.GetAwaitsRestore() && !current.GetAwaitsRestore() {
+		return httpapi.NewError(http.StatusConflict, "the backup lacks range %d, which awaited its restore when it was written", rangeID)
+	}
 	return err
 }
 

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
@@ -24,6 +26,8 @@ const (
 	rangesPath  = "/v1/ranges"
 	rangePath   = rangesPath + "/{id}"
 	repairsPath = rangesPath + "/repairs"
+	// commandVersionParameter has the protocol version of the Client that exports a range, from version 5.
+	commandVersionParameter = "command_version"
 )
 
 func (h *Handler) addRangeRoutes() {
@@ -58,7 +62,39 @@ func (h *Handler) exportRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.checkBackupCommand(r, rangeID); err != nil {
+		return nil, err
+	}
 	return restore.SetExportVersion(exported)
+}
+
+func newOldCommandError(effect string) error {
+	return httpapi.NewError(http.StatusConflict,
+		"the ringtalk command of an earlier release may %s; use that of the servers' release", effect)
+}
+
+// checkBackupCommand refuses the command of an earlier release while the overlay has state that those of protocol
+// version 3 silently omit. Their requests do not differ from those of version 4, which must work during an upgrade.
+func (h *Handler) checkBackupCommand(r *request, rangeID wire.RangeID) error {
+	if !r.isSignedByKey || r.URL.Query().Has(commandVersionParameter) {
+		return nil
+	}
+	return awaitError(r, func(done func(error)) {
+		isOmitted := func(info alarm.Info) bool { return info.IsAcknowledged() && !info.IsResolved() }
+		switch {
+		case h.config.Node.Overlay.ClusterVersion() < wire.ProtocolVersion5:
+			done(nil)
+		case slices.ContainsFunc(h.config.Node.Alarms.ListAlarms(true), isOmitted):
+			done(newOldCommandError("omit the alarms that are acknowledged and not resolved"))
+		default:
+			h.config.Directory.FetchRestoreState(rangeID, func(current *wire.RestoreState, err error) {
+				if current.GetAwaitsRestore() {
+					err = newOldCommandError("take a range that awaits its restore for an empty one")
+				}
+				done(err)
+			})
+		}
+	})
 }
 
 func (h *Handler) fetchGeneration(r *request, rangeID wire.RangeID) (any, error) {
@@ -132,6 +168,9 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}
+	if info.LacksImportPlan {
+		return nil, newOldCommandError("discard a part of the snapshot")
+	}
 	if err := h.checkRestorable(r, rangeID, info.RestoreState); err != nil || !info.NeedsCorrection {
 		return snapshot, err
 	}
@@ -169,7 +208,8 @@ func formatRangePath(rangeID wire.RangeID, resource string) string {
 
 // ExportRange returns a consistent snapshot of one range.
 func (c *Client) ExportRange(ctx context.Context, rangeID wire.RangeID) ([]byte, error) {
-	return fetchJSON[[]byte](ctx, c, formatRangePath(rangeID, "snapshot"))
+	path := fmt.Sprintf("%s?%s=%d", formatRangePath(rangeID, "snapshot"), commandVersionParameter, wire.CurrentProtocolVersion)
+	return fetchJSON[[]byte](ctx, c, path)
 }
 
 // ImportRange replaces the state of one range with a snapshot, in a new generation. Once it has succeeded, no delayed

@@ -8,7 +8,6 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -111,12 +110,6 @@ func parseRecordingFilter(r *request) (export.Filter, error) {
 	parseTime := func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) }
 	parameters := r.URL.Query()
 	filter := export.Filter{Groups: parameters["group"], Talkers: parameters["talker"]}
-	for name := range parameters {
-		// A misspelled filter would otherwise select everything.
-		if !slices.Contains([]string{"group", "talker", "from", "to", "limit", "cursor"}, name) {
-			return filter, httpapi.NewError(http.StatusBadRequest, "query parameter %.40q is unknown", name)
-		}
-	}
 	if count := max(len(filter.Groups), 1) * max(len(filter.Talkers), 1); count > maxQueryCount {
 		return filter, httpapi.NewError(http.StatusBadRequest,
 			"request has %d pairs of a group and a talker, the limit is %d", count, maxQueryCount)

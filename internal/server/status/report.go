@@ -75,6 +75,9 @@ func describeMember(member overlay.Member) Server {
 		Name: member.Name, Site: member.Site, ID: member.ID.String(), URL: member.URL,
 		State: member.State.String(), IsFailed: member.IsFailed,
 	}
+	if member.CertificateIssuedAtS != 0 {
+		status.CertificateIssuedAt = time.Unix(member.CertificateIssuedAtS, 0).UTC()
+	}
 	if member.Address.IsValid() {
 		status.Address = member.Address.String()
 	}
@@ -95,6 +98,7 @@ func (s *Service) DescribeSelf() Server {
 	status.DatagramsSent, status.DatagramsReceived = transportStats.DatagramsSent, transportStats.DatagramsReceived
 	status.DatagramsPerSecond = s.datagramRate
 	status.FramesSent = forwarderStats.FramesSent
+	status.CertificateIssuedAt = s.Endpoint.Credentials().IssuedAt
 	status.CertificateExpiresAt = s.Endpoint.Credentials().ExpiresAt
 	for _, local := range s.Host.ListLocalRanges() {
 		if local.Leader() == s.Overlay.SelfID() && local.HandoffPhase() != replica.PhaseStable {

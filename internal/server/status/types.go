@@ -89,6 +89,7 @@ type Server struct {
 	DatagramsReceived    uint64         `json:"datagrams_received"`
 	DatagramsPerSecond   int            `json:"datagrams_per_second"`
 	FramesSent           uint64         `json:"frames_sent"`
+	CertificateIssuedAt  time.Time      `json:"certificate_issued_at,omitzero"`
 	CertificateExpiresAt time.Time      `json:"certificate_expires_at,omitzero"`
 	// KeyShare is absent unless the server's disk has a share of the CA key.
 	KeyShare *KeyShare `json:"key_share,omitempty"`

@@ -344,6 +344,7 @@ export interface ServerStatus {
   datagrams_received: number;
   datagrams_per_second: number;
   frames_sent: number;
+  certificate_issued_at?: string;
   certificate_expires_at?: string;
   key_share?: KeyShare;
 }

@@ -56,6 +56,10 @@ type SnapshotInfo struct {
 	NeedsCorrection bool
 	// RestoreState may be nil.
 	RestoreState *wire.RestoreState
+	// LacksImportPlan means that a command from before protocol version 4 has corrected it, without the later fields.
+	LacksImportPlan bool
+	// Revocations is empty except in state.RevocationRange.
+	Revocations map[wire.ID]*wire.Revocation
 }
 
 // InspectSnapshot describes an exported range.
@@ -66,6 +70,7 @@ func InspectSnapshot(exported []byte) (SnapshotInfo, error) {
 	}
 	return SnapshotInfo{
 		Version: restored.GetCompleteVersion(), NeedsCorrection: !restored.IsImport, RestoreState: restored.RestoreState,
+		LacksImportPlan: restored.IsImport && restored.Rollback.GetImportPlan() == nil, Revocations: restored.Revocations,
 	}, nil
 }
 
