@@ -147,7 +147,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 	}
 	c.bridge.setHandset(handset, listener)
 	c.announceAlarm()
-	if err = handset.Join(c.group); c.account.isHeardByOtherCall(listener) {
+	if err = handset.Join(c.group); listener.sharesJoin {
 		signalJoined()
 	}
 	c.bridge.updateState(c.bridge.reportHearing)

@@ -3,24 +3,47 @@ package sip
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
+	"github.com/pion/opus"
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/server/admin"
 )
 
-func (c *caller) waitForToneLength(tone floorproxy.Tone) {
+// waitForNote waits for frequency in Hz to last for segmentCount segments of a tone, which another may precede at once.
+func (c *caller) waitForNote(frequency, segmentCount int) {
 	c.t.Helper()
-	for count := 0; c.countTonePackets() != countPackets(tone); count++ {
-		require.Less(c.t, count, 20, "no tone has the length of %v", tone)
-	}
+	const packetsPerSegment, blurredCount = 3, 2
+	codec, packetCount := audio.NewCodec(opus.BandwidthNarrowband), 0
+	receiveMatch(c.t, c.audio.datagrams, func(datagram []byte) bool {
+		var packet rtp.Packet
+		require.NoError(c.t, packet.Unmarshal(datagram))
+		samples, periodCount := codec.DecodePacket(packet.Payload), 0
+		for index := 1; index < len(samples); index++ {
+			if samples[index-1] < 0 && samples[index] >= 0 {
+				periodCount++
+			}
+		}
+		expected := frequency / int(time.Second/client.FrameDuration)
+		if packetCount++; periodCount < expected-1 || periodCount > expected+1 {
+			packetCount = 0
+		}
+		return packetCount >= segmentCount*packetsPerSegment-blurredCount
+	})
 }
+
+func (c *caller) waitForStoredTone() { c.t.Helper(); c.waitForNote(700, 3) }
+
+func (c *caller) waitForAcknowledgedTone() { c.t.Helper(); c.waitForNote(1400, 4) }
 
 func (n *network) setPaused(t *testing.T, servers []*localcluster.Server, isPaused bool) {
 	for _, server := range servers {
@@ -39,7 +62,7 @@ func TestEmergencyIsRaisedFollowedAndWithdrawnInEachState(t *testing.T) {
 		"starting": func(t *testing.T, n *network) (*caller, string, string) {
 			n.setPaused(t, n.cluster.Servers(), true)
 			console := connectCaller(t, n.gateway, "*9north")
-			console.waitForToneLength(floorproxy.AlarmTones[client.AlarmNotSent])
+			console.waitForTone()
 			n.setPaused(t, n.cluster.Servers(), false)
 			return console, testGroup, testGroup
 		},
@@ -54,18 +77,18 @@ func TestEmergencyIsRaisedFollowedAndWithdrawnInEachState(t *testing.T) {
 		"in fallback": func(t *testing.T, n *network) (*caller, string, string) {
 			console := connectCaller(t, n.gateway, testGroup)
 			group := n.pauseOtherSites(t)
-			console.waitForToneLength(floorproxy.ToneFallback)
+			require.Equal(t, countPackets(floorproxy.ToneFallback), console.countTonePackets())
 			console.requestEmergency()
 			console.waitForFloorMessage(mcptt.FloorGranted)
 			console.sendFloorMessage(mcptt.FloorRelease)
-			console.waitForToneLength(floorproxy.AlarmTones[client.AlarmStored])
+			console.waitForStoredTone()
 			n.setPaused(t, n.cluster.Servers()[1:], false)
 			return console, group, ""
 		},
 		"redial after fallback": func(t *testing.T, n *network) (*caller, string, string) {
 			console := connectCaller(t, n.gateway, testGroup)
 			group := n.pauseOtherSites(t)
-			console.waitForToneLength(floorproxy.ToneFallback)
+			require.Equal(t, countPackets(floorproxy.ToneFallback), console.countTonePackets())
 			console.sendRequest(sip.INFO, "Signal=9")
 			console.sendRequest(sip.BYE, "")
 			n.setPaused(t, n.cluster.Servers()[1:], false)
@@ -103,7 +126,7 @@ func TestEmergencyIsRaisedFollowedAndWithdrawnInEachState(t *testing.T) {
 			console, group, talkGroup := raiseAlarm(t, network)
 			raised := network.waitForAlarm(t, group, false)
 			if !wire.GroupID(group).IsFallbackGroup() {
-				console.waitForToneLength(floorproxy.AlarmTones[client.AlarmStored])
+				console.waitForStoredTone()
 				console.requestFloorUntilGranted()
 				frames := createFrames("emergency", 10)
 				console.sendFrames(frames)
@@ -115,7 +138,7 @@ func TestEmergencyIsRaisedFollowedAndWithdrawnInEachState(t *testing.T) {
 				_, err := network.cluster.Servers()[0].Admin.AcknowledgeAlarm(t.Context(), reference)
 				return err == nil
 			}, testTimeout, client.FrameDuration)
-			console.waitForToneLength(floorproxy.AlarmTones[client.AlarmAcknowledged])
+			console.waitForAcknowledgedTone()
 			require.Equal(t, sip.StatusOK, console.sendRequest(sip.INFO, "Signal=0").StatusCode)
 			network.waitForAlarm(t, group, true)
 		})

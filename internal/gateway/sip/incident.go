@@ -56,11 +56,3 @@ func (s *sharedHandset) isRedirectionRefusal(listener *groupListener, event clie
 	mayBeRedirection := s.settings.FollowsIncidents || wire.GroupID(event.Group).IsFallbackGroup()
 	return event.Type == client.EventJoinRefused && mayBeRedirection && event.Group != listener.key
 }
-
-// isHeardByOtherCall reports whether another call has already joined the listener's group. A second Join has no event.
-func (s *sharedHandset) isHeardByOtherCall(listener *groupListener) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	connection := listener.connection
-	return len(connection.listOtherListeners(listener)) > 0 || slices.Contains(connection.broadcastGroups, listener.group)
-}

@@ -43,6 +43,8 @@ type groupListener struct {
 	isRestored bool
 	// key is that of the listener's entry. For a call it is the group in which it is without a redirection.
 	key string
+	// sharesJoin means that the handset had joined group before the listener was attached. A second Join has no event.
+	sharesJoin bool
 	// dialedGroup is the first value of group.
 	dialedGroup string
 	// hasEnded means that the listener has no caller, and gives way to one.
@@ -140,6 +142,7 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 	if len(s.connection.listeners) >= subscription.MaxGroupsPerHandset && listener.group != "" {
 		return nil, client.ErrTooManyGroups
 	}
+	listener.sharesJoin = s.connection.usesGroup(listener.group)
 	listener.connection, listener.detached = s.connection, make(chan struct{})
 	if s.connection.listeners[listener.key] = listener; listener.bridge != nil {
 		s.bridges = append(s.bridges, listener.bridge)
