@@ -46,5 +46,10 @@ None of these was built.
 - a notice with one frame too few, after a leave and a join;
 - `unknown` for a join that had reported its tokens, because the first rule for outages accepted only a later date.
 
-It allows two delays beyond 15 s. A handset without a subscription takes up to 30 s to notice that all of its servers have restarted. And if no replica has dated a burst's audio,
+Seeds up to 90 gave no false answer of `heard`. Seed 67 found that a count was not saved after a leave, and seed 80 that a state which an outage had delayed was not renewed. Two still fail:
+
+- Seed 85: an unjoined handset whose own servers survive does not notice an outage of the stores, and stays `unknown` until its hourly report.
+- Seed 29: a handset that missed a burst without coverage, and then changed groups while servers were failing, got no notice. Its queries after each leave found no burst; the cause is not traced.
+
+The model allows two delays beyond 15 s. A handset without a subscription takes up to 30 s to notice that all of its servers have restarted. And if no replica has dated a burst's audio,
 a join of the next minute makes the answer `unknown` until it has reported its tokens.

@@ -218,6 +218,13 @@ func (c *Client) handleReceiptsReply(session *transport.Session, reply *wire.Rec
 	g.discardRounds(index + 1)
 	g.addProvisionalReceipts(acknowledged)
 	g.removeReceipts(acknowledged)
+	// The stores may have had an outage since that state, which then covers none of its bursts.
+	if g.joinedAt == 0 && !c.isClosing && !c.config.Exchanges.AreServersOverloaded() &&
+		slices.ContainsFunc(acknowledged, func(queued queuedReceipt) bool {
+			return queued.Type == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED && c.env.Scheduler.Since(queued.dueAt) > reportWriteDuration
+		}) {
+		g.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+	}
 	for _, queued := range acknowledged {
 		if done := g.answerCallbacks[queued.Receipt]; done != nil {
 			var err error

@@ -56,7 +56,7 @@ func (c *Client) saveReceipts() {
 	}
 	saved := &wire.SavedReceipts{FormatVersion: savedReceiptsVersion}
 	for _, id := range wire.SortedIDs(c.groups) {
-		if g := c.groups[id]; g.join != nil || len(g.receipts)+len(g.provisional) > 0 {
+		if g := c.groups[id]; g.join != nil || len(g.receipts)+len(g.provisional) > 0 || slices.ContainsFunc(g.tokenRanges, (*tokenRange).isUncounted) {
 			saved.Groups = append(saved.Groups, g.encodeReceipts())
 		}
 	}
@@ -110,6 +110,11 @@ func (g *groupState) encodeReceipts() *wire.SavedReceipts_Group {
 	return saved
 }
 
+// isUncounted reports whether a batch of the burst of r has arrived, and no count has been queued.
+func (r *tokenRange) isUncounted() bool {
+	return r.isSingle() && r.lastArrival != 0 && r.receipt == nil
+}
+
 // saveCount runs when no frame of r is waiting to be played, so that the next run can report how many were.
 func (r *tokenRange) saveCount() {
 	c := r.group.client
@@ -132,7 +137,7 @@ func (r *tokenRange) invalidateSavedCount() {
 // counted. The servers file their receipts by token, so no wrong clock can hide them.
 func (g *groupState) listUncountedTokens() (tokens []uint64) {
 	for _, open := range g.tokenRanges {
-		if open.isSingle() && open.lastArrival != 0 && open.receipt == nil && !open.isCountSaved {
+		if open.isUncounted() && !open.isCountSaved {
 			tokens = append(tokens, open.lastToken)
 		}
 	}

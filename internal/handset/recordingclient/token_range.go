@@ -86,8 +86,8 @@ type burstOutcome struct {
 	hasUnheardReason bool
 	// hasPendingOutput is set by SetPendingOutput.
 	hasPendingOutput bool
-	// joinNumber is the latest join with a playable frame, and boundCount the latest count of reportBound.
-	joinNumber, boundCount uint32
+	// joinNumber is the latest join with a playable frame, and boundJoinNumber and boundCount are those of reportBound.
+	joinNumber, boundJoinNumber, boundCount uint32
 	// isNoticePostponed says that Config.OnMissed follows awaitingLastFrames.
 	isNoticePostponed bool
 	// isCountSaved says that the saved receipts have the present count.
@@ -446,12 +446,12 @@ func (r *tokenRange) reportBound() {
 	g, playedCount := r.group, r.getPlayedCount()
 	isRepeated := r.request.AttemptCount()+r.request.unavailableCount+r.retryCount+r.pollCount > 0
 	hasEnded := g.join == nil || g.joinCount > r.joinNumber || r.hasEnd || r.lastToken <= g.endedToken
-	if !isRepeated || !hasEnded || r.joinNumber == 0 || r.receipt != nil || playedCount == r.boundCount ||
-		!r.isPlayedCountKnown() || r.isPlaying() || r.isOutputPending() {
+	if !isRepeated || !hasEnded || r.joinNumber == 0 || r.receipt != nil || !r.isPlayedCountKnown() ||
+		r.joinNumber == r.boundJoinNumber && playedCount == r.boundCount || r.isPlaying() || r.isOutputPending() {
 		return
 	}
 	join := g.identifyLatestJoin()
-	join.Number, r.boundCount = r.joinNumber, playedCount
+	join.Number, r.boundJoinNumber, r.boundCount = r.joinNumber, r.joinNumber, playedCount
 	r.queueCount(&wire.Receipt{
 		Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: playedCount, IsLowerBound: true, Join: join,
 	})

@@ -48,8 +48,9 @@ type observedPlayout struct {
 	countsByRun map[int]int
 	// hasCrashed says that the listener crashed during the burst, and hasChanged that it stopped or left near it.
 	hasCrashed, hasChanged bool
-	// noticedCount is that of the latest EventBurstMissed, or nil.
-	noticedCount *int
+	// noticedCount is that of the latest EventBurstMissed, or nil. It counts the frames of the run with noticeRunIndex.
+	noticedCount   *int
+	noticeRunIndex int
 	// finalOutcome is that of the first answer without MayChange.
 	finalOutcome receipt.Outcome
 }
@@ -103,7 +104,8 @@ func (m *faultModel) addListener(device *sim.Handset) {
 	device.OnFrame = func(frame handset.Frame) { m.findPlayout(frame.Token, l).countsByRun[l.runIndex]++ }
 	device.OnEvent = func(event handset.Event) {
 		if event.Type == handset.EventBurstMissed {
-			m.findPlayout(event.Token, l).noticedCount = &event.PlayedFrameCount
+			playout := m.findPlayout(event.Token, l)
+			playout.noticedCount, playout.noticeRunIndex = &event.PlayedFrameCount, l.runIndex
 		}
 	}
 	m.listeners = append(m.listeners, l)
@@ -296,7 +298,7 @@ func (m *faultModel) checkNoticesAndStatus(burst *observedBurst) {
 			heardCount++
 			assert.Nil(m.t, playout.noticedCount, "a whole burst was reported as missed: %s", context)
 		case playout.noticedCount != nil:
-			assert.Equal(m.t, playedCount, *playout.noticedCount, context)
+			assert.Equal(m.t, playout.countsByRun[playout.noticeRunIndex], *playout.noticedCount, context)
 		default:
 			assert.True(m.t, playout.hasChanged, "a missed burst has no notice: %s", context)
 		}
@@ -312,7 +314,12 @@ func (m *faultModel) checkNoticesAndStatus(burst *observedBurst) {
 }
 
 func TestAnswersAgreeWithThePlayoutUnderFaults(t *testing.T) {
+	// These found a count that was not saved after a leave, and a state that an outage had delayed.
+	seeds := map[uint64]bool{67: true, 80: true}
 	for seed := range uint64(*faultModelSeedCount) {
+		seeds[seed] = true
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			config := sim.Config{ServerCount: 3 + 3*int(seed%2), Acceleration: sim.Acceleration{StubsCryptography: true}}
 			config.UseHomeServer = seed%4 == 3
