@@ -233,7 +233,7 @@ proctype run_confirmed_end() {
 }
 
 /*
- * 3. The withheld grant: the next grant commits before the previous burst is over, and an emergency may pre-empt it.
+ * 3. The withheld grant: the next grant commits before the previous burst is over, and a higher priority may overtake it.
  *
  * A controller that has committed a grant and has not sent it returns the grantee to the queue without asking it.
  * Nothing is then awaited but the end of the previous burst, whose confirmation stays valid until a grant is sent.

@@ -52,6 +52,9 @@ func (h *Handset) startConnectionMonitor() {
 			return candidate.relayLink.session == session
 		})
 		isGeneral := h.isGeneralRejection(err)
+		if isGeneral && !isRelay {
+			h.refuseQueuedPresses()
+		}
 		// The text of err also names the server.
 		cause := fmt.Sprint(h.Credentials().Serial, isGeneral, cmp.Or(errors.Unwrap(err), err))
 		if !isGeneral && IsCertificateRefusal(err) {
@@ -65,6 +68,15 @@ func (h *Handset) startConnectionMonitor() {
 		h.connection.rejection, h.connection.rejectedAt = cause, h.env.Scheduler.Now()
 		h.reportConnection(Event{Type: EventDisconnected, Err: err})
 	})
+}
+
+// refuseQueuedPresses runs when no server will answer this handset again. Every other press has a deadline.
+func (h *Handset) refuseQueuedPresses() {
+	for _, c := range slices.Clone(h.calls) {
+		if open := c.getOpenPress(); open != nil && open.phase == phaseQueued {
+			open.end(ReasonRevoked)
+		}
+	}
 }
 
 // IsCertificateRefusal reports whether the Err of an EventDisconnected says that the handset's own certificate is

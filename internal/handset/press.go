@@ -363,11 +363,14 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	p.leaseEnd = leaseEnd
 	// After a stall many old grants arrive together, and the latest request stands for the renewal of each.
 	p.exchange.Start(max(nonce.Add(renewalInterval), slices.Max(p.nonces).Add(retryInterval)).Sub(now))
+	maxBurst := time.Duration(status.MaxBurstMs) * time.Millisecond
 	if p.phase == phaseHolding {
+		// The limit may have been lowered since the grant. The frames that were captured until now stay in the burst.
+		p.maxBurstEnd = min(p.maxBurstEnd, max(p.grantedAt.Add(maxBurst), now))
+		p.timer.ResetIfEarlier(p.maxBurstEnd)
 		p.emitEvent(Event{Type: EventLeaseRenewed, Lease: leaseEnd.Sub(now)})
 		return
 	}
-	maxBurst := time.Duration(status.MaxBurstMs) * time.Millisecond
 	p.phase, p.token, p.entry, p.maxBurstEnd = phaseHolding, status.Token, status.Entry, now.Add(maxBurst)
 	p.grantedAt = now
 	p.timer.ResetIfEarlier(p.maxBurstEnd)

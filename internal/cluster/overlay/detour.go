@@ -35,11 +35,14 @@ type detour struct {
 	detourSplitter
 }
 
+// DisableDetours lets a test fail one link as if no intermediary existed.
+func (o *Overlay) DisableDetours() { o.areDetoursDisabled = true }
+
 // searchDetour probes a peer that is down through two other servers: one in a third site, and one in any. Successive
 // calls try all.
 func (o *Overlay) searchDetour(target *link) {
 	entry := o.members[target.id]
-	if o.clusterVersion < wire.ProtocolVersion5 || entry == nil || entry.State == StateLeft {
+	if o.areDetoursDisabled || o.clusterVersion < wire.ProtocolVersion5 || entry == nil || entry.State == StateLeft {
 		return
 	}
 	var thirdSiteLinks, otherLinks []*link

@@ -64,6 +64,7 @@ type linkTable struct {
 	lateness, tickLateness latenessEstimator
 	healthAnnouncements    clock.WindowLimit
 	detourQueue            []queuedDetourMessage
+	areDetoursDisabled     bool
 	detourTimer            *clock.Timer
 }
 

@@ -8,8 +8,8 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// UnknownAge is the Evidence.Age of a server of the previous release.
-const UnknownAge = math.MaxUint32 * time.Millisecond
+// maxAge is the highest Evidence.Age that a message can hold.
+const maxAge = math.MaxUint32 * time.Millisecond
 
 // User is a handset's latest wire.UserReport. The zero value is that of a handset that sends none.
 type User struct {
@@ -40,7 +40,7 @@ type Evidence struct {
 // NewEvidence describes a registration that was refreshed refreshAge ago, and is overdue after maxRefreshAge.
 func (u User) NewEvidence(handset wire.ID, refreshAge, maxRefreshAge time.Duration) Evidence {
 	return Evidence{
-		Handset: handset, Age: min(refreshAge+time.Duration(u.silenceMillis)*time.Millisecond, UnknownAge),
+		Handset: handset, Age: min(refreshAge+time.Duration(u.silenceMillis)*time.Millisecond, maxAge),
 		UserState: wire.PresenceState(u.state), IsStandby: u.isStandby, IsOverdue: refreshAge > maxRefreshAge,
 	}
 }

@@ -20,8 +20,7 @@ const (
 	OtherGroup State = "other_group" // It is connected, but not subscribed to this group.
 	Suspended  State = "suspended"   // Its device answers, but its page does not run.
 	Offline    State = "offline"     // No server has heard from it in time.
-	// Unknown is OtherGroup or Offline: a server of the previous release keeps a registration, and does not say its age.
-	Unknown State = "unknown"
+	Unknown    State = "unknown"     // It may be offline, but a server that could know did not answer, or the evidence conflicts.
 )
 
 var statesByWireValue = [...]State{Listening, Listening, SoundOff, OtherGroup, Suspended, Offline}
@@ -33,14 +32,14 @@ type Member struct {
 	// ContactAgeMillis is the most that can have passed since the latest contact with the member in this state.
 	// It is nil if no server remembers one.
 	ContactAgeMillis *int64 `json:"contact_age_ms,omitempty"`
-	// IsSoundUnknown qualifies Listening: a page or a server of the previous release does not say whether the sound is on.
+	// IsSoundUnknown qualifies Listening: a page of an earlier release does not say whether the sound is on.
 	IsSoundUnknown bool `json:"is_sound_unknown,omitempty"`
 }
 
 // Report is the presence of all members of a group.
 type Report struct {
 	Presence []Member `json:"presence"`
-	// IsPresencePartial means that a live server did not answer, so that a member may be listening nevertheless.
+	// IsPresencePartial means that a server did not answer, so that a member may be listening nevertheless.
 	IsPresencePartial bool `json:"is_presence_partial,omitempty"`
 }
 
@@ -77,25 +76,21 @@ func (t Table) Add(evidence []Evidence) {
 	}
 }
 
-// DescribeMember returns the presence of the named handset.
-func (t Table) DescribeMember(name string) Member {
-	known := t[wire.HandsetID(name)]
-	strongest := selectStronger(known.subscription, known.registration)
-	if strongest == nil {
-		return Member{Handset: name, State: Offline}
+// DescribeMember returns the presence of the named handset. isPartial says that the table lacks the evidence of a server
+// that could know the handset.
+func (t Table) DescribeMember(name string, isPartial bool) Member {
+	known, member := t[wire.HandsetID(name)], Member{Handset: name, State: Offline}
+	if strongest := selectStronger(known.subscription, known.registration); strongest != nil {
+		member.State, member.ContactAgeMillis = statesByWireValue[strongest.getState()], new(strongest.Age.Milliseconds())
+		member.IsSoundUnknown = member.State == Listening && strongest.UserState == wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN
+		// Either the handset has lost coverage and its registration lapses next, or its Unsubscribe was lost.
+		if lapsed := known.subscription; member.State != Offline && lapsed != nil && lapsed.IsOverdue && lapsed.Age-strongest.Age < maxRefreshSkew {
+			member.State = Unknown
+		}
 	}
-	member := Member{Handset: name, State: statesByWireValue[strongest.getState()]}
-	// A registration is refreshed less often, so it outlasts the subscription of a handset that has lost coverage.
-	if lapsed := known.subscription; lapsed != nil && lapsed.IsOverdue && lapsed.Age-strongest.Age < maxRefreshSkew {
-		member.State = Offline
-	}
-	if strongest.Age != UnknownAge {
-		member.ContactAgeMillis = new(strongest.Age.Milliseconds())
-	} else if member.State == OtherGroup {
+	if member.State == Offline && isPartial {
 		member.State = Unknown
 	}
-	member.IsSoundUnknown = member.State == Listening &&
-		(strongest.Age == UnknownAge || strongest.UserState == wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN)
 	return member
 }
 

@@ -24,7 +24,7 @@ func describeTruck(evidence []Evidence) Member {
 		evidence[index].Handset = wire.HandsetID("truck")
 	}
 	table.Add(DecodeEvidence(EncodeEvidence(evidence)))
-	return table.DescribeMember("truck")
+	return table.DescribeMember("truck", false)
 }
 
 func TestStateFollowsTheStrongestEvidence(t *testing.T) {
@@ -40,7 +40,7 @@ func TestStateFollowsTheStrongestEvidence(t *testing.T) {
 		"one of two tabs is muted":  {[]Evidence{{IsSubscription: true, UserState: soundOff}, subscribed}, Listening},
 		"the standby lags":          {[]Evidence{{UserState: suspended}, {IsSubscription: true, IsStandby: true}}, Suspended},
 		"the primary has crashed":   {[]Evidence{lapsed, {IsSubscription: true, IsStandby: true}}, Listening},
-		"coverage is lost":          {[]Evidence{lapsed, {Age: 15 * time.Second}}, Offline},
+		"coverage is lost":          {[]Evidence{lapsed, {Age: 15 * time.Second}}, Unknown},
 		"the unsubscribe was lost":  {[]Evidence{lapsed, {Age: time.Second}}, OtherGroup},
 		"a later release's state":   {[]Evidence{{IsSubscription: true, UserState: 9}}, Offline},
 		"the registration has aged": {[]Evidence{{IsOverdue: true}}, Offline},
@@ -53,7 +53,6 @@ func TestAgeIncludesTheSilenceOfTheUser(t *testing.T) {
 	user := DecodeUser(&wire.UserReport{SilenceMs: 3000})
 	member := describeTruck([]Evidence{user.NewEvidence(wire.ID{}, 2*time.Second, time.Minute)})
 	require.EqualValues(t, 5000, *member.ContactAgeMillis)
-	require.Nil(t, describeTruck([]Evidence{{Age: UnknownAge}}).ContactAgeMillis)
 }
 
 func TestRandomEvidenceInAnyOrder(t *testing.T) {
@@ -78,13 +77,9 @@ func TestRandomEvidenceInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestPresenceAdmitsWhatThePreviousReleaseDoesNotSay(t *testing.T) {
-	require.Equal(t, Unknown, describeTruck([]Evidence{{Age: UnknownAge}}).State)
-	for _, evidence := range []Evidence{{Age: UnknownAge}, {UserState: wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN}} {
-		evidence.IsSubscription = true
-		member := describeTruck([]Evidence{evidence})
-		require.Equal(t, Listening, member.State)
-		require.True(t, member.IsSoundUnknown)
-	}
+func TestListeningIsQualifiedIfThePageDoesNotReportItsSound(t *testing.T) {
+	member := describeTruck([]Evidence{{IsSubscription: true, UserState: wire.PresenceState_PRESENCE_STATE_SOUND_UNKNOWN}})
+	require.Equal(t, Listening, member.State)
+	require.True(t, member.IsSoundUnknown)
 	require.False(t, describeTruck([]Evidence{{IsSubscription: true}}).IsSoundUnknown)
 }

@@ -181,6 +181,9 @@ func (r *Range) HasRegainedLeaderWithin(period time.Duration) bool {
 	return r.election.leaderRegainedAt != 0 && r.host.env.Scheduler.Since(r.election.leaderRegainedAt) < period
 }
 
+// LeaderRegainedAt returns when the replica last found a leader after more than an election's time without one, or zero.
+func (r *Range) LeaderRegainedAt() clock.Time { return r.election.leaderRegainedAt }
+
 func (r *Range) updateElectionTimer() {
 	if r.hasLiveLeader() {
 		if r.election.leaderlessSince != 0 && !r.HasLostLeaderWithin(maxElectionDuration) {

@@ -257,8 +257,8 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 			Operation: wire.FloorCommand_OPERATION_END, Entry: state.Grantee, Reason: wire.Reason_REASON_LEASE_EXPIRED,
 		}
 	}
-	if state.Revocation == wire.Reason_REASON_PREEMPTED && a.isGrantWithheld {
-		// The grantee cannot have a lease, so the emergency does not wait for its answer. spec/turnover.pml is the model.
+	if a.isWithheldGrantOutranked(state) {
+		// The grantee cannot have a lease, so the other request does not wait for its answer. spec/turnover.pml is the model.
 		a.markHoldEnding()
 		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: state.Token}
 	}
@@ -272,12 +272,21 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return revoke
 	}
-	maxBurstEnd := a.grantedAt.Add(permission.maxBurst + maxBurstGrace)
+	// A grant that was withheld, or that committed just before the majority was lost, has started no hold until then.
+	latestStart := max(a.grantedAt, a.getEarliestHold(), a.floors.replica.LeaderRegainedAt())
+	maxBurstEnd := latestStart.Add(permission.maxBurst + maxBurstGrace)
 	if a.checkOrArmDeadline(maxBurstEnd) && !mutation.IsRemoved(mutation.MaxBurst) {
 		revoke.Reason = wire.Reason_REASON_MAX_BURST
 		return revoke
 	}
 	return nil
+}
+
+// isWithheldGrantOutranked reports whether a request of a higher priority has committed since a grant that is unsent.
+func (a *arbiter) isWithheldGrantOutranked(state *wire.FloorState) bool {
+	isOutranked := state.Revocation == wire.Reason_REASON_UNSPECIFIED &&
+		len(state.Queue) > 0 && state.Queue[0].Priority > state.Grantee.Priority
+	return a.isGrantWithheld && (isOutranked || state.Revocation == wire.Reason_REASON_PREEMPTED)
 }
 
 // markHoldEnding stops renewals of the current hold, and reports whether they were still allowed.

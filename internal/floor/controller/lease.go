@@ -177,6 +177,9 @@ func (a *arbiter) notifyHolder() {
 	if a.isGrantWithheld && a.pendingEmergencyCount > 0 && state.Grantee.Priority < floor.EmergencyPriority {
 		return // The emergency's commit will pre-empt the grant.
 	}
+	if a.isWithheldGrantOutranked(state) {
+		return // evaluate returns the grant to the queue.
+	}
 	needsNotice := a.notice.token != a.heldToken || a.notice.phase != wire.FloorPhase_FLOOR_PHASE_REVOKED
 	if state.Revocation != wire.Reason_REASON_UNSPECIFIED && needsNotice {
 		holder := a.contacts[getRequester(state.Grantee)]

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	refreshInterval = 15 * time.Second
+	// refreshInterval, with its jitter and some retries, stays within the 15 s after which presence says offline.
+	refreshInterval = 10 * time.Second
 	// soleServerRefreshInterval applies while no other server can report a crash of the registrar. With the change of
 	// registrar it stays below the 10 s in which an incident reaches its members.
 	soleServerRefreshInterval = 4 * time.Second

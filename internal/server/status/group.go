@@ -59,7 +59,7 @@ func describeRequest(entry *wire.FloorEntry) FloorRequest {
 func (s *Service) fillPresence(status *Group, done func()) {
 	s.Directory.FetchMemberPresence(status.GroupInfo, func(report presence.Report) {
 		status.Report = report
-		status.Connected = report.SelectNames(func(state presence.State) bool { return state != presence.Offline })
+		status.Connected = report.SelectNames(func(state presence.State) bool { return state != presence.Offline && state != presence.Unknown })
 		done()
 	})
 }

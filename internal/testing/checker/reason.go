@@ -133,7 +133,7 @@ func (a *analysis) isRefusalPermitted(refused *request) bool {
 		return refused.cancelTime <= refused.refusalTime || !refused.isByMemberDuring(wait.extend(0, 1))
 	case handset.ReasonOffline:
 		return refused.handset.isOfflineDuring(wait)
-	case handset.ReasonLeaseExpired, handset.ReasonMaxBurst: // The grant ended before it reached the handset.
+	case handset.ReasonLeaseExpired: // The grant ended before it reached the handset.
 		return a.mayBeDisconnected(refused, wait) || a.mayBeRestricted(refused, history.ActionRevokeHold)
 	default:
 		return false

@@ -47,7 +47,7 @@ func TestAcknowledgementsInOneGroupDoNotHideASilentReplicaOfAnother(t *testing.T
 	f.RunFor(5 * time.Second)
 	f.requireWithin(time.Second, talker.PressButton(other, sim.PressConfig{}).IsGranted)
 	f.startTalking(talker)
-	f.InjectServerFault(sim.ActionCutLinks, controller, replica)
+	f.CutLinksWithoutDetours(controller, replica)
 	f.RunFor(10 * time.Second)
 	require.Zero(t, f.requirePromises().LostFrames)
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/server/status"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
 )
 
 func (f *fixture) fetchPresence() map[string]presence.Member {
@@ -51,7 +53,7 @@ func TestPresenceFollowsEachMember(t *testing.T) {
 				}
 				if found := members[lost.Name()]; second < 15 && found.State == presence.Listening {
 					require.GreaterOrEqual(t, *found.ContactAgeMillis, second*1000-30)
-				} else {
+				} else if second >= 15 || found.State != presence.Unknown { // Its registration may lapse after its subscription.
 					require.Equal(t, presence.Offline, found.State, "after %d s", second)
 				}
 			}
@@ -59,5 +61,45 @@ func TestPresenceFollowsEachMember(t *testing.T) {
 			f.RunFor(200 * time.Millisecond)
 			require.Equal(t, presence.Listening, f.fetchPresence()[muted.Name()].State)
 		})
+	}
+}
+
+func TestMemberIsNotOfflineWhileAServerThatCouldKnowItIsDown(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 5, HoldDown: 20 * time.Second}, 12)
+	stopped := f.members[0]
+	f.InjectHandsetFault(workload.ActionKill, stopped)
+	for _, member := range f.members[1:] {
+		member.Call(func() { member.Core.Leave(f.group.Name) })
+	}
+	f.RunFor(15 * time.Second)
+	require.Equal(t, presence.Offline, f.fetchPresence()[stopped.Name()].State)
+	f.InjectServerFault(workload.ActionKill, f.Servers[1])
+	for range 10 {
+		f.RunFor(500 * time.Millisecond)
+		for name, member := range f.fetchPresence() {
+			require.NotEqual(t, presence.Offline, member.State, name)
+		}
+	}
+	// The failed server's replicas are replaced.
+	f.requireWithin(time.Minute, func() bool { return !slices.Contains(f.ListReplicas(f.group), f.Servers[1]) })
+	f.RunFor(40 * time.Second)
+	require.Equal(t, presence.Offline, f.fetchPresence()[stopped.Name()].State)
+}
+
+func TestDeadMemberOnAnotherGroupIsOfflineWithinFifteenSeconds(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 3}, 20)
+	for _, member := range f.members {
+		member.Call(func() { member.Core.Leave(f.group.Name) })
+	}
+	for range 40 {
+		f.RunFor(time.Second)
+		for name, member := range f.fetchPresence() {
+			require.Equal(t, presence.OtherGroup, member.State, name)
+		}
+	}
+	f.InjectHandsetFault(workload.ActionKill, f.members...)
+	f.RunFor(15 * time.Second)
+	for name, member := range f.fetchPresence() {
+		require.Equal(t, presence.Offline, member.State, name)
 	}
 }

@@ -16,7 +16,7 @@ func TestEveryServerChangesEveryRangeWhileTheLinkBetweenTwoSitesIsCut(t *testing
 	for _, first := range f.Servers {
 		for _, second := range f.Servers {
 			if first.Site() == f.Servers[0].Site() && second.Site() == f.Servers[1].Site() {
-				f.InjectServerFault(sim.ActionCutLinks, first, second)
+				f.CutLinksWithoutDetours(first, second)
 			}
 		}
 	}

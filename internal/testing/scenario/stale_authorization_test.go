@@ -23,7 +23,7 @@ func (f *fixture) subscribeAt(raw *rawClient, server *sim.Server) {
 // cutLinks separates server from each of peers, which still reach each other.
 func (f *fixture) cutLinks(server *sim.Server, peers ...*sim.Server) (faults []*sim.Fault) {
 	for _, peer := range peers {
-		faults = append(faults, f.InjectServerFault(sim.ActionCutLinks, server, peer))
+		faults = append(faults, f.CutLinksWithoutDetours(server, peer))
 	}
 	return faults
 }

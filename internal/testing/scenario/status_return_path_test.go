@@ -15,7 +15,7 @@ func TestPressIsGrantedWhileItsParentsCannotReachTheController(t *testing.T) {
 	controller := f.FindController(f.group)
 	require.Len(t, f.listFanoutOnlyServers(), 3)
 	for _, server := range f.ListFanoutServers(f.group) {
-		f.InjectServerFault(sim.ActionCutLinks, controller, server)
+		f.CutLinksWithoutDetours(controller, server)
 	}
 	f.RunFor(3 * time.Second)
 	require.Equal(t, controller, f.FindController(f.group))

@@ -73,6 +73,14 @@ func (c *Cluster) CutServerLinks(sources, destinations []*Server, isOneWay bool)
 	return fault
 }
 
+// CutLinksWithoutDetours is ActionCutLinks, and keeps all running servers from searching for detours until they restart.
+func (c *Cluster) CutLinksWithoutDetours(servers ...*Server) *Fault {
+	for _, server := range c.Servers {
+		server.Node.Overlay.DisableDetours()
+	}
+	return c.InjectServerFault(ActionCutLinks, servers...)
+}
+
 // verifyIncidentDelivery opens an incident of all handsets, and requires that each gets it in its profile.
 func (s *scenario) verifyIncidentDelivery() {
 	s.coverage["incident_during_cut"]++

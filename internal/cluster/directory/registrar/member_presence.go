@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -8,20 +9,37 @@ import (
 	"ringtalk/internal/cluster/presence"
 )
 
-// maxRefreshAge covers the longest interval between two refreshes of a registration, and the repetition of a lost one.
-const maxRefreshAge = 23 * time.Second
+// getMaxRefreshAge covers the longest interval between two refreshes of a registration, and the repetition of a lost one.
+func (b *binding) getMaxRefreshAge() time.Duration {
+	if b.session.ProtocolVersion() < wire.ProtocolVersion5 {
+		return 23 * time.Second
+	}
+	return 15 * time.Second
+}
 
 // FetchMemberPresence asks every server what it knows of the members of group.
 func (r *Registrar) FetchMemberPresence(group directory.GroupInfo, done func(presence.Report)) {
 	table, report := presence.Table{}, presence.Report{Presence: make([]presence.Member, len(group.Members))}
 	r.askServers(&wire.PresenceRequest{Group: group.Name, RequestsEvidence: true}, func(response *wire.PresenceResponse) {
-		report.IsPresencePartial = report.IsPresencePartial || response == nil
 		table.Add(presence.DecodeEvidence(response.GetEvidence()))
-	}, func() {
+	}, func(silent []wire.ID) {
+		report.IsPresencePartial = r.maySilentServerKnow(silent, wire.GroupID(group.Name))
 		for index, member := range group.Members {
-			report.Presence[index] = table.DescribeMember(member.Name)
+			isPartial := r.maySilentServerKnow(silent, wire.HandsetID(member.Name)) || report.IsPresencePartial
+			report.Presence[index] = table.DescribeMember(member.Name, isPartial)
 		}
+		isUnknown := func(member presence.Member) bool { return member.State == presence.Unknown }
+		report.IsPresencePartial = report.IsPresencePartial || len(silent) > 0 && slices.ContainsFunc(report.Presence, isUnknown)
 		done(report)
+	})
+}
+
+// maySilentServerKnow reports whether one of silent may serve the group or handset with id. That excludes only a server
+// that the ring has declared failed, and that has no replica of the range of id.
+func (r *Registrar) maySilentServerKnow(silent []wire.ID, id wire.ID) bool {
+	return slices.ContainsFunc(silent, func(server wire.ID) bool {
+		member, _ := r.Overlay.GetMember(server)
+		return !member.IsFailed || r.Overlay.LocateRange(r.FindRange(id)).HasReplica(server)
 	})
 }
 
@@ -34,7 +52,7 @@ func (r *Registrar) listRegisteredMembers(group string) (evidence []presence.Evi
 	}
 	for _, handsetID := range r.selectHandsets(isMember) {
 		for _, b := range r.bindings[handsetID] {
-			evidence = append(evidence, b.user.NewEvidence(handsetID, r.Env.Scheduler.Since(b.refreshedAt), maxRefreshAge))
+			evidence = append(evidence, b.user.NewEvidence(handsetID, r.Env.Scheduler.Since(b.refreshedAt), b.getMaxRefreshAge()))
 		}
 	}
 	return evidence

@@ -81,22 +81,33 @@ func (r *Registrar) fetchPresence(request *wire.PresenceRequest, done func(direc
 		for id := range slices.Chunk(response.GetHandsetIds(), wire.IDSize) {
 			connected[wire.ParseID(id)] = true
 		}
-	}, func() { done(connected) })
+	}, func([]wire.ID) { done(connected) })
 }
 
-// askServers calls visit with the response of each live server, which is nil if the server did not answer.
-func (r *Registrar) askServers(request *wire.PresenceRequest, visit func(*wire.PresenceResponse), done func()) {
+// askServers calls visit with each response, and then done with the servers that are down or did not answer.
+func (r *Registrar) askServers(request *wire.PresenceRequest, visit func(*wire.PresenceResponse), done func(silent []wire.ID)) {
 	visit(r.answerPresence(request))
-	isDown := func(server wire.ID) bool { return !r.Overlay.IsAlive(server) }
-	rpc.VisitAll(slices.DeleteFunc(r.listPresenceServers(request), isDown), func(server wire.ID, finish func()) {
+	var alive, silent []wire.ID
+	for _, server := range r.listPresenceServers(request) {
+		if r.Overlay.IsAlive(server) {
+			alive = append(alive, server)
+		} else {
+			silent = append(silent, server)
+		}
+	}
+	rpc.VisitAll(alive, func(server wire.ID, finish func()) {
 		call := rpc.Call[*wire.PresenceRequest, *wire.PresenceResponse]{
 			Server: server, Request: proto.CloneOf(request), Timeout: presenceTimeout,
 		}
-		r.presenceCalls.Start(call, func(response *wire.PresenceResponse, _ error) {
-			visit(response)
+		r.presenceCalls.Start(call, func(response *wire.PresenceResponse, err error) {
+			if err == nil {
+				visit(response)
+			} else {
+				silent = append(silent, server)
+			}
 			finish()
 		})
-	}, done)
+	}, func() { done(silent) })
 }
 
 func (r *Registrar) initializePresenceCalls() {

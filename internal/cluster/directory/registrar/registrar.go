@@ -160,6 +160,10 @@ func (r *Registrar) removeBinding(session *transport.Session) {
 // redirect ends the session's registration and names the other replicas of its record.
 func (r *Registrar) redirect(session *transport.Session, rangeID wire.RangeID, acknowledgedIDs []uint64) {
 	r.removeBinding(session)
+	r.sendRedirect(session, rangeID, acknowledgedIDs)
+}
+
+func (r *Registrar) sendRedirect(session *transport.Session, rangeID wire.RangeID, acknowledgedIDs []uint64) {
 	ring, response := r.Overlay, &wire.RegistrationResponse{AcknowledgedIntervals: acknowledgedIDs}
 	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool {
 		return server == ring.SelfID()
@@ -175,9 +179,14 @@ func (r *Registrar) redirect(session *transport.Session, rangeID wire.RangeID, a
 	session.SendProto(wire.KindRegistrationResponse, response)
 }
 
-// redirectUnservedHandsets redirects the handsets of every range that this server cannot serve.
+// redirectUnservedHandsets redirects the handsets of every range that this server cannot serve. Each stays registered
+// until it deregisters, because the redirect may be lost and this server may recover.
 func (r *Registrar) redirectUnservedHandsets() {
-	r.RedirectRanges(func(rangeID wire.RangeID) bool { return !r.canServe(rangeID) })
+	for _, handsetID := range r.selectHandsets(func(id wire.ID) bool { return !r.canServe(r.FindRange(id)) }) {
+		for _, b := range r.bindings[handsetID] {
+			r.sendRedirect(b.session, r.FindRange(handsetID), nil)
+		}
+	}
 }
 
 // RedirectRanges sends the handsets of the selected ranges to other replicas.
