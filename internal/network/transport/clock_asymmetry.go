@@ -2,7 +2,11 @@ package transport
 
 import "time"
 
-// maxSymmetricUncertainty is the half round trip up to which both directions are assumed equally slow.
+// toleratedBias is the error that a handset's link may leave in a frame's age. The talker's and the listener's together
+// stay within the margin between the playout deadline and the promised delay.
+const toleratedBias = 7 * time.Millisecond
+
+// maxSymmetricUncertainty is the half round trip from which a suspected asymmetry counts in full.
 const maxSymmetricUncertainty = 50 * time.Millisecond
 
 // maxSiteRoundTrip is the part of a round trip that may lie between sites, where both directions are equally fast.
@@ -16,7 +20,7 @@ const maxSuspectedDelay = 130 * time.Millisecond
 const maxAssumedUplinkDelay = 200 * time.Millisecond
 
 // The midpoint of ConvertPeerTime is wrong by half the difference between the two directions' delays,
-// which no exchange of messages can measure. On a slow session the wall clocks therefore serve as
+// which no exchange of messages can measure. Where that can exceed toleratedBias, the wall clocks therefore serve as
 // evidence. They can only make frames count as older, and expiry does not depend on them.
 
 // asymmetry holds the age that a dialed session adds to frames in each direction.
@@ -30,7 +34,7 @@ type asymmetry struct {
 
 // OfferWallClock returns the argument of the peer's ObserveWallClock, or zero if the session needs none.
 func (s *Session) OfferWallClock() time.Duration {
-	if s.MinRoundTripTime() <= 2*maxSymmetricUncertainty {
+	if s.MinRoundTripTime() <= 2*toleratedBias {
 		return 0
 	}
 	return s.endpoint.getWallClockOffset()
@@ -116,13 +120,15 @@ func (s *Session) combineBiases(wallClockBias time.Duration) time.Duration {
 	return max(suspectedBias, s.limitBias(wallClockBias))
 }
 
-// limitBias lets a bias grow from zero with the round trip of the node's own link. Wall clocks commonly
-// differ by tens of milliseconds, which would otherwise cost a fast link most of its time for repair.
+// limitBias keeps a bias within the error that the node's own link can cause, and takes toleratedBias off that of a fast
+// link. Wall clocks commonly differ by more.
 func (s *Session) limitBias(bias time.Duration) time.Duration {
 	if bias == 0 {
 		return 0
 	}
-	return max(min(bias, s.MinRoundTripTime()/2, s.estimateOwnRoundTrip()-2*maxSymmetricUncertainty), 0)
+	ownRoundTrip := s.estimateOwnRoundTrip()
+	slowLinkBias := min(bias, s.MinRoundTripTime()/2, ownRoundTrip-2*maxSymmetricUncertainty)
+	return max(slowLinkBias, min(bias, ownRoundTrip/2)-toleratedBias, 0)
 }
 
 // estimateOwnRoundTrip returns MinRoundTripTime without the part between sites.

@@ -23,7 +23,7 @@ func (f *fixture) beginChangesOfAllReplicas(random *rand.Rand, restartDuration t
 	f.InjectServerFault(sim.ActionRestart, replicas[2]).EndAfter(restartDuration)
 }
 
-// A draining server only redirects a registration, even if no other server can take it.
+// A draining server must take a registration that no other server can.
 func TestMemberGetsItsProfileWhileAllOfItsServersChange(t *testing.T) {
 	t.Parallel()
 	seed := findFailingSeed(100, func(seed uint64) bool {
@@ -35,5 +35,5 @@ func TestMemberGetsItsProfileWhileAllOfItsServersChange(t *testing.T) {
 		f.changeGroupAt(spare, directory.GroupChange{RemovedMembers: []string{member.Name()}})
 		return !f.WaitUntil(func() bool { return len(member.Core.Profile().Groups) == 0 }, 3*time.Second)
 	})
-	knownissue.ExpectFailure(t, "seeds-21", func(t knownissue.T) { assert.Zero(t, seed, "the seed with a late profile") })
+	assert.Zero(t, seed, "the seed with a late profile")
 }

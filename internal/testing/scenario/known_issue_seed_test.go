@@ -49,10 +49,6 @@ var failingSeeds = []struct {
 	seed      uint64
 	violation string
 }{
-	{"seeds-19", 11_330_490, `with reason "lease_expired"`},
-	{"seeds-20", 12_022_278, "idle_floor"},
-	{"seeds-21", 12_027_862, "planned_gap"},
-	{"seeds-22", 12_039_370, "planned_gap"},
 	{"handshake-2", 1_012_000_990, "planned_gap"},
 	{"handshake-2", 1_012_001_380, "loss_without_failure"},
 	{"repair-1", 1_012_001_301, "audio_loss"},

@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -84,4 +86,23 @@ func TestStatusReachesAHandsetThatReceivesOnlyFromAServerWithoutALinkToTheContro
 		f.requireWithin(10*time.Second, press.IsEnded)
 		require.Equal(t, handset.ReasonReleased, press.Reason)
 	}
+}
+
+// The handoff completes, after which only a detour between the leader and the new voter gives the range a majority.
+func TestHoldSurvivesAFailedLinkAndAnIsolatedVoterDuringAHandoff(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		f := startGroupOfThree(t, sim.Config{Seed: seed, ServerCount: 5, RangeCount: 1, SiteCount: 1, DiskLatency: 20 * time.Millisecond})
+		replicas := f.ListReplicas(f.group)
+		leader, departing, isolated := replicas[0], replicas[1], replicas[2]
+		hold := f.startTalking(f.members[0])
+		f.DrainServer(departing)
+		local := leader.Node.Host.GetRange(0)
+		require.True(t, f.RunUntil(func() bool { return local.HandoffPhase() == replica.PhaseJoint }, 10*time.Second))
+		others := f.listOtherServers(replicas...)
+		added := others[slices.IndexFunc(others, func(server *sim.Server) bool { return local.Descriptor().HasReplica(server.ID) })]
+		f.InjectServerFault(workload.ActionIsolate, isolated)
+		f.InjectServerFault(sim.ActionCutLinks, leader, added)
+		f.RunFor(10 * time.Second)
+		require.False(t, hold.IsEnded(), hold.Reason)
+	})
 }

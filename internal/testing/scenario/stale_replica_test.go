@@ -32,11 +32,11 @@ func forEachStaleReplica(t *testing.T, test func(t *testing.T, f *fixture, makeS
 				f.createGroup(false, f.AddHandsets(memberCount, handset.RelayConfig{}))
 				test(t, f, func() *sim.Server {
 					replicas := f.ListReplicas(f.group)
-					targets := replicas[1:2]
 					if action == sim.ActionCutLinks {
-						targets = replicas[:2]
+						f.CutLinksWithoutDetours(replicas[:2]...)
+					} else {
+						f.InjectServerFault(action, replicas[1])
 					}
-					f.InjectServerFault(action, targets...)
 					return replicas[1]
 				})
 			})

@@ -111,11 +111,16 @@ func (r *Registrar) handleRequest(session *transport.Session, request *wire.Regi
 // handsets would miss an incident.
 func (r *Registrar) canServe(rangeID wire.RangeID) bool {
 	ring, local := r.Overlay, r.Shards[rangeID]
-	isOutOfService := ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID())
-	if local == nil || !local.Replica.IsCurrent() || !ring.IsAlive(local.Replica.Leader()) || isOutOfService {
+	if local == nil || !local.Replica.IsCurrent() || !ring.IsAlive(local.Replica.Leader()) || ring.IsDiskStalled(ring.SelfID()) {
 		return false
 	}
-	return r.IsMajorityAlive(local.Replica.Descriptor().ListVoters())
+	voters := local.Replica.Descriptor().ListVoters()
+	isActive := func(server wire.ID) bool {
+		member, _ := ring.GetMember(server)
+		return member.State == overlay.StateActive && ring.IsAlive(server)
+	}
+	isLastResort := ring.Self().State == overlay.StateDraining && !slices.ContainsFunc(voters, isActive)
+	return r.IsMajorityAlive(voters) && (ring.Self().State == overlay.StateActive || isLastResort)
 }
 
 // verifyLeader asks for the leader of an idle range of which this server does not reach every voter. One of
