@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
 
