@@ -16,6 +16,7 @@ console do not take Talk, and **End call** during a press ends that press instea
 **Test.** `speech_routing.test.ts` runs a whole `Session` against a model of the gateways, with random presses, selections, calls, orders,
 incidents, cuts, dead zones and reloads. It checks that Talk moves only with a signal and between presses, that each frame reaches only the
 audience of its capture, and that it is stored once or kept with a notice. `SEED_COUNT` sets the number of seeds. Of its first 60 seeds,
-one found that Talk moved while the button of a refused press was down, and one an error of the model.
+one found that Talk moved while the button of a refused press was down, and one an error of the model. With all actions equally likely,
+12 seeds did not notice an order that ends a call; each seed now favours a random half of the actions, and the 40 seeds notice it.
 
 **Limit.** A voice message of under 10 frames counts as a reaction to its tone, and is dropped without a notice.

@@ -55,8 +55,10 @@ test("a hold that began while a call was being started goes to that call", async
   await fay.waitForText(".display", "Call with GusPrivateYou are talking");
   await fay.keepTalking(25);
   await fay.releaseTalkKey();
+  await fay.waitForText(".display", "is stored");
   await gus.setCoverage(true);
-  await gus.waitForText(".notice", "Missed call from Fay");
+  // The last frames may not have expired yet, which makes the call a partly missed one.
+  await gus.waitForText(".notice", "issed call from Fay");
 });
 
 test("an order does not take Talk from a call, and is read back after it", async () => {

@@ -528,15 +528,20 @@ test.each(Array.from({ length: SEED_COUNT }, (_, seed) => seed))(
     });
     const user = new User();
     await user.runTicks(20);
+    user.pressTalk("key");
+    await user.runTicks(20);
+    user.releaseControls();
+    expect(user.frames.length).toBeGreaterThan(0);
     const actions = listActions(user, choose);
+    // Each seed omits about half of the actions, which makes sequences of the others likelier.
+    const subset = actions.filter(() => random() < 0.5);
     for (let step = 0; step < STEP_COUNT; step++) {
-      choose(actions)();
+      choose(subset.length > 0 && random() < 0.8 ? subset : actions)();
       await user.runTicks(choose([1, 1, 3, 15, 15, 40, 40, 120, 300]));
     }
     user.releaseControls();
     [world.hasCoverage, world.isCutOff] = [true, false];
     await user.runTicks(3000);
-    expect(user.frames.length).toBeGreaterThan(0);
     checkOutcomes(user);
   },
 );
