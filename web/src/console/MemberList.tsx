@@ -13,7 +13,7 @@ const STATE_TEXTS: Record<string, string> = {
   other_group: "on another group",
   sound_off: "sound off",
   suspended: "page suspended",
-  unknown: "on another group or offline",
+  unknown: "not known",
   unconfirmed: "not confirmed",
   offline: "offline",
 };
