@@ -297,6 +297,9 @@ func TestCommandsFindAnIncidentUnderASubstituteName(t *testing.T) {
 	assert.Equal(t, "storm~2", s.runCommand(0, fmt.Sprint("recording get storm ", token)))
 	assert.Contains(t, s.runCommand(0, fmt.Sprint("recording heard storm ", token)), "talker")
 	assert.Contains(t, s.runCommand(2, "group show flood"), `"flood" does not exist`)
+	s.runCommand(0, "group create storm")
+	s.runCommand(0, "incident close storm")
+	assert.NotContains(t, s.runCommand(0, "group list"), "storm~2")
 }
 
 func TestExportNamesABurstInProgressAndTheCallsThatItOmits(t *testing.T) {

@@ -18,7 +18,7 @@ func (s *Service) ListUnstoredBursts(search *wire.ArchiveCall_Search) (found []*
 			if b.isUnstored() && b.info.StartedAtMs >= search.FromMs && (search.Talker == "" || search.Talker == b.info.Talker) &&
 				bytes.Compare(archive.GetPosition(b.info), search.Before) < 0 {
 				info := proto.CloneOf(b.info)
-				info.HasEnded = !b.isHeld() || info.IsComplete()
+				info.HasEnded = info.HasEnded || info.IsComplete()
 				found = append(found, info)
 			}
 		}

@@ -154,7 +154,7 @@ func (m *Manager) ResolveIncidentName(name string, done func(string)) {
 	})
 }
 
-// locateIncident reads the requested name and, unless that is taken, its substitutes.
+// locateIncident reads the requested name and, unless that is the incident, its substitutes.
 func (m *Manager) locateIncident(name string, done func(incidentLocation)) {
 	m.FetchGroupsByName([]string{name}, func(groups map[string]directory.GroupInfo, errs map[string]error) {
 		location := incidentLocation{err: errs[name]}
@@ -162,7 +162,13 @@ func (m *Manager) locateIncident(name string, done func(incidentLocation)) {
 		case exists && group.IsIncident:
 			done(incidentLocation{open: &group})
 		case exists:
-			done(incidentLocation{err: directory.NewStandingGroupError(name)})
+			// The group may have been created while the incident was open under a substitute.
+			m.locateSubstitute(name, incidentLocation{}, func(substitute incidentLocation) {
+				if substitute.open == nil {
+					substitute = incidentLocation{err: directory.NewStandingGroupError(name)}
+				}
+				done(substitute)
+			})
 		default:
 			if location.err == nil {
 				location.freeName = name

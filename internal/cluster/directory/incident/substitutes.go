@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
@@ -19,7 +21,13 @@ const standingSubstituteTimeout = 200 * time.Millisecond
 // ListSubstituteNames returns the names that an incident takes if the range of name has no majority.
 func ListSubstituteNames(name string) (names []string) {
 	for number := 2; number <= incidentNameCount; number++ {
-		if substitute := fmt.Sprintf("%s~%d", name, number); directory.ValidateName("incident", substitute) == nil {
+		substitute := fmt.Sprintf("%s~%d", name, number)
+		if len(substitute) > identity.MaxNameLength && len(name) <= identity.MaxNameLength {
+			// The digest separates the names that differ only in the part that is cut off.
+			suffix := fmt.Sprintf("-%.8x~%d", wire.GroupID(name).Bytes(), number)
+			substitute = strings.ToValidUTF8(name[:identity.MaxNameLength-len(suffix)], "") + suffix
+		}
+		if directory.ValidateName("incident", substitute) == nil {
 			names = append(names, substitute)
 		}
 	}
