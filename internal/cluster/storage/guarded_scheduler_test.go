@@ -67,10 +67,12 @@ func TestCompactionOfADamagedTableIsNotRepeated(t *testing.T) {
 func TestWriteThatWaitsForTheCompactionOfADamagedTableReturns(t *testing.T) {
 	database := openDamagedDatabase(t, &pebble.Options{L0CompactionThreshold: 2, L0StopWritesThreshold: 2})
 	require.Eventually(t, func() bool { return database.GetFailure() != nil }, time.Minute, 10*time.Millisecond)
-	// This write stands for one that began before the failure. Its flush exceeds the threshold.
-	require.NoError(t, awaitResult(t, func() error {
-		return errors.Join(database.Set([]byte("a"), nil, pebble.NoSync), database.Flush())
-	}))
+	// These writes stand for those that began before the failure. Their flushes exceed the threshold.
+	for range 3 {
+		require.NoError(t, awaitResult(t, func() error {
+			return errors.Join(database.Set([]byte("a"), nil, pebble.NoSync), database.Flush())
+		}))
+	}
 	require.ErrorContains(t, awaitResult(t, database.WaitForCompactions), "checksum")
 	require.NoError(t, awaitResult(t, database.Close))
 }
