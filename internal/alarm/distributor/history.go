@@ -16,8 +16,8 @@ import (
 	"ringtalk/internal/cluster/method"
 )
 
-// The history is the resolved alarms and the tombstones. It is too large for the backlog of every new feed, so the
-// receipt of a keepalive carries its digest, and a server whose own digest differs pulls the buckets that differ.
+// The history is the resolved alarms and the tombstones. It is too large for the backlog of every new feed, so a
+// keepalive and its receipt carry its digest, and a server whose own digest differs pulls the buckets that differ.
 
 const (
 	historyMethod method.Name[historyQuery, historyPage] = "alarm_history"
@@ -121,7 +121,7 @@ func (s *Service) StartHistoryExchange(methods *method.Table) {
 	historyMethod.Register(methods, s.table.readHistoryPage)
 }
 
-// observeDigest ignores a digest of zero, which an empty history and every receipt of changes have.
+// observeDigest ignores a digest of zero, which an empty history and every message about changes have.
 func (p *historyPuller) observeDigest(source *peer, digest uint64) {
 	if digest != 0 {
 		source.historyDigest = digest

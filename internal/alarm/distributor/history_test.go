@@ -2,6 +2,7 @@ package distributor_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,4 +112,17 @@ func TestUnresolvedAlarmsAreCounted(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Zero(t, s.Servers[0].Node.Alarms.Stats().UnresolvedCount)
+}
+
+func TestWipedHubsGetTheTombstonesFromTheirSubscribers(t *testing.T) {
+	s := grouptest.Start(t, grouptest.Config{ServerCount: 9})
+	requests := resolveRequestAlarms(t, s, s.Servers[0], 10)
+	restartAfter(s, 8*clock.Day)
+	hubs := slices.DeleteFunc(slices.Clone(s.Servers), func(server *sim.Server) bool { return !server.Node.Alarms.Stats().IsHub })
+	s.InjectServerFault(workload.ActionWipe, hubs...).End()
+	s.RunFor(30 * time.Second)
+	for _, hub := range hubs {
+		raiseRequestAlarms(hub, requests)
+		require.Zero(t, hub.Node.Alarms.Stats().OpenCount, hub.Name())
+	}
 }

@@ -230,6 +230,7 @@ func (m *mesh) handleUpdate(session *transport.Session, update *wire.AlarmUpdate
 	}
 	if known := m.peersByID[source]; known != nil {
 		known.feed.observeRun(update.RunId)
+		s.puller.observeDigest(known, update.HistoryDigest)
 	}
 	for _, record := range update.Records {
 		if alarm.Validate(record) != nil {
@@ -267,6 +268,9 @@ func (p *peer) isSubscribed() bool {
 func (p *peer) sendUpdate(update *wire.AlarmUpdate) {
 	if p.isHub {
 		update.Subscription = p.mesh.getSubscription()
+		if len(update.Records) == 0 {
+			update.HistoryDigest = p.mesh.service.table.history.digest
+		}
 	}
 	p.serverLink.sendUpdate(update)
 }

@@ -737,9 +737,11 @@ type AlarmUpdate struct {
 	// Random for each run of the sender.
 	RunId uint64 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// Zero requests no receipt.
-	UpdateId      uint64                   `protobuf:"varint,2,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
-	Subscription  AlarmUpdate_Subscription `protobuf:"varint,3,opt,name=subscription,proto3,enum=ringtalk.AlarmUpdate_Subscription" json:"subscription,omitempty"`
-	Records       []*AlarmRecord           `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	UpdateId     uint64                   `protobuf:"varint,2,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	Subscription AlarmUpdate_Subscription `protobuf:"varint,3,opt,name=subscription,proto3,enum=ringtalk.AlarmUpdate_Subscription" json:"subscription,omitempty"`
+	Records      []*AlarmRecord           `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	// As in AlarmReceipt. Only a keepalive to a hub has it.
+	HistoryDigest uint64 `protobuf:"fixed64,5,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *AlarmUpdate) GetRecords() []*AlarmRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *AlarmUpdate) GetHistoryDigest() uint64 {
+	if x != nil {
+		return x.HistoryDigest
+	}
+	return 0
 }
 
 type AlarmReceipt struct {
@@ -1318,12 +1327,13 @@ const file_alarm_proto_rawDesc = "" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStored\x12)\n" +
 	"\x04hubs\x18\x03 \x03(\v2\x15.ringtalk.AlarmServerR\x04hubs\x12\x1c\n" +
 	"\n" +
-	"is_cut_off\x18\x04 \x01(\bR\bisCutOff\"\x97\x02\n" +
+	"is_cut_off\x18\x04 \x01(\bR\bisCutOff\"\xbe\x02\n" +
 	"\vAlarmUpdate\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
 	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\x12F\n" +
 	"\fsubscription\x18\x03 \x01(\x0e2\".ringtalk.AlarmUpdate.SubscriptionR\fsubscription\x12/\n" +
-	"\arecords\x18\x04 \x03(\v2\x15.ringtalk.AlarmRecordR\arecords\"[\n" +
+	"\arecords\x18\x04 \x03(\v2\x15.ringtalk.AlarmRecordR\arecords\x12%\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\"[\n" +
 	"\fSubscription\x12\x15\n" +
 	"\x11SUBSCRIPTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SUBSCRIPTION_BATCHED\x10\x01\x12\x1a\n" +

@@ -46,10 +46,11 @@ const (
 	//   - StoreInterval.last_burst_token, and BurstInfo.lacks_live_audio.
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
 	//   - the deadline of a page's press, which a gateway of version 4 ignores.
-	//   - AlarmReceipt.history_digest, which version 4 ignores, and the method "alarm_history" that it triggers.
 	//   - ArchiveResult.unstored_bursts, Search.messages_before, and a certificate's issue date in a server's status.
 	//     Version 4 ignores them.
 	//   - KindOverlayDetour; and registrations that are refreshed within 15 s.
+	//   - KindOverlayDetour.
+	//   - the history_digest of AlarmUpdate and AlarmReceipt, which version 4 ignores, and the method "alarm_history" that it triggers.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4
