@@ -14,6 +14,15 @@ RSS was 121, 207, 267 and 296 MB after 40, 80, 120 and 150 s. The live heap afte
 | Floors, arbiters, call records and locations | about 25 | The retention | Unchanged |
 | Sessions, bursts and caches | the rest | Minutes | Unchanged |
 
+One valid run of each version, at 80 calls per second for 125 s (1.3% steal during the second), measured on one server:
+
+| | Live heap after 40, 80 and 120 s | RSS after 120 s | Highest RSS of any server |
+|---|---|---|---|
+| Before | 33, 59, 83 MB | 221 MB | 272 MB |
+| After | 35, 57, 58 MB | 197 MB | 223 MB |
+
+The profiles are sampled, and the runs are too short to show a level. An overloaded run at 100 calls per second showed no gain in RSS (302 MB after 150 s).
+
 `TestStateOfPrivateCallsLevelsOffAfterTheRetention` shows that streams follow the listeners, and that calls and floors level off once they expire.
 
 ## Open
