@@ -91,7 +91,7 @@ func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*w
 		latestExpiry = removed.ExpiresAtMs
 	}
 	scanScope := func(scope [scopeSize]byte, first, before []byte, isMatch func(*wire.BurstInfo) bool) error {
-		if err != nil || len(bursts) >= int(query.Limit) || bytes.Compare(first, before) >= 0 {
+		if len(bursts) >= int(query.Limit) || bytes.Compare(first, before) >= 0 {
 			return nil
 		}
 		lower, upper := buildKey(searchPrefix, scope[:], first), buildKey(searchPrefix, scope[:], before)
@@ -107,13 +107,15 @@ func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*w
 			return err == nil && len(bursts) < int(query.Limit)
 		})
 	}
-	messageErr := scanScope(buildMessageScope(query.Group, query.Talker), query.Before, query.MessagesBefore,
+	scanErr := scanScope(buildMessageScope(query.Group, query.Talker), query.Before, query.MessagesBefore,
 		func(info *wire.BurstInfo) bool {
 			return info.GetCapturedAtMs() >= query.FromMs && info.GetCapturedAtMs() <= query.CapturedToMs
 		})
-	scanErr := scanScope(buildScope(query.Group, query.Talker), encodeNumber(max(query.FromMs, 0)), query.Before,
-		func(*wire.BurstInfo) bool { return true })
-	return bursts, latestExpiry, cmp.Or(boundsErr, err, messageErr, scanErr)
+	if err == nil && scanErr == nil {
+		scanErr = scanScope(buildScope(query.Group, query.Talker), encodeNumber(max(query.FromMs, 0)), query.Before,
+			func(*wire.BurstInfo) bool { return true })
+	}
+	return bursts, latestExpiry, cmp.Or(boundsErr, err, scanErr)
 }
 
 // Selection selects records, expired or not.
