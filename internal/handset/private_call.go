@@ -80,14 +80,19 @@ type privateCalls struct {
 	active  []*activeCall
 	// openedAtMillis has the calls of the latest profile, by peer. It is nil before the first.
 	openedAtMillis map[string]int64
-	startedAt      clock.Time
-	requests       map[uint64]*callRequest
-	lastRequestID  uint64
+	// peers has the peer of each call that this run has learned of, by group.
+	peers         map[string]string
+	backlog       callBacklog
+	startedAt     clock.Time
+	requests      map[uint64]*callRequest
+	lastRequestID uint64
 }
 
 func (h *Handset) startPrivateCalls() {
 	p := &h.privateCalls
 	*p = privateCalls{handset: h, timer: h.env.Scheduler.NewTimer(p.checkActiveCalls), startedAt: h.env.Scheduler.Now()}
+	p.peers = map[string]string{}
+	p.backlog.start(p)
 	transport.HandleProto(h.endpoint, wire.KindCallNotice, transport.FromServers, p.handleNotice)
 	transport.HandleProto(h.endpoint, wire.KindCallReply, transport.FromServers, p.handleReply)
 }
@@ -117,11 +122,9 @@ func (h *Handset) ResumeCall(group string) {
 		active.activeUntil = max(active.activeUntil, h.env.Scheduler.Now().Add(callHangTime))
 		return
 	}
-	for peer := range p.openedAtMillis {
-		if !h.isClosed && wire.FormatCallGroup(h.name, peer) == group {
-			p.activateCall(peer, callRenewalInterval)
-			p.renewCall(group)
-		}
+	if peer, isKnown := p.peers[group]; isKnown && !h.isClosed {
+		p.activateCall(peer, callRenewalInterval)
+		p.renewCall(group)
 	}
 }
 
@@ -232,9 +235,30 @@ func (p *privateCalls) observeProfile(calls []registration.RecentCall) {
 	p.openedAtMillis = make(map[string]int64, len(calls))
 	for _, call := range calls {
 		openedAtMillis := call.OpenedAt.UnixMilli()
-		if p.openedAtMillis[call.Peer] = openedAtMillis; openedAtMillis != known[call.Peer] && (known != nil || call.Age < maxAge) {
-			p.activateCall(call.Peer, call.Age)
+		if p.openedAtMillis[call.Peer] = openedAtMillis; openedAtMillis == known[call.Peer] {
+			continue
 		}
+		if group := p.addPeer(call.Peer); known != nil || call.Age < maxAge {
+			p.activateCall(call.Peer, call.Age)
+		} else {
+			p.handset.recordings.ReportUnjoinedCall(group)
+		}
+	}
+	p.backlog.observeProfile(calls, maxAge)
+}
+
+func (p *privateCalls) addPeer(peer string) (group string) {
+	group = wire.FormatCallGroup(p.handset.name, peer)
+	p.peers[group] = peer
+	return group
+}
+
+// observeEarlierCall takes a call of the backlog. One that has ended stays inactive, so that it displaces no live one.
+func (p *privateCalls) observeEarlierCall(peer string, age time.Duration) {
+	if group := p.addPeer(peer); age < callActiveDuration {
+		p.activateCall(peer, age)
+	} else if p.findActiveCall(group) == nil {
+		p.handset.recordings.FinishCall(group)
 	}
 }
 
@@ -263,6 +287,11 @@ func (p *privateCalls) checkActiveCalls() {
 		}
 		if c.getOpenPress() != nil || c.hasBurst() {
 			active.activeUntil = max(active.activeUntil, now.Add(callHangTime))
+		}
+	}
+	for _, active := range p.active {
+		if now >= active.activeUntil {
+			h.recordings.FinishCall(active.Group)
 		}
 	}
 	if p.active = slices.DeleteFunc(p.active, func(active *activeCall) bool { return now >= active.activeUntil }); len(p.active) < count {

@@ -3736,6 +3736,7 @@ type DirectorySnapshot struct {
 	IsImport              bool                   `protobuf:"varint,31,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"` // The snapshot was corrected for an import. No range exports this flag.
 	Restore               *RestoreState          `protobuf:"bytes,32,opt,name=restore,proto3" json:"restore,omitempty"`
 	Calls                 []*CallRecord          `protobuf:"bytes,60,rep,name=calls,proto3" json:"calls,omitempty"`
+	EarlierCalls          []*EarlierCalls        `protobuf:"bytes,69,rep,name=earlier_calls,json=earlierCalls,proto3" json:"earlier_calls,omitempty"` // From protocol version 5.
 	HasHadCalls           bool                   `protobuf:"varint,61,opt,name=has_had_calls,json=hasHadCalls,proto3" json:"has_had_calls,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -3900,6 +3901,13 @@ func (x *DirectorySnapshot) GetRestore() *RestoreState {
 func (x *DirectorySnapshot) GetCalls() []*CallRecord {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *DirectorySnapshot) GetEarlierCalls() []*EarlierCalls {
+	if x != nil {
+		return x.EarlierCalls
 	}
 	return nil
 }
@@ -5594,7 +5602,7 @@ const file_directory_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_incident\x18\f \x01(\bR\n" +
 	"isIncident\x12F\n" +
-	"\x11former_retentions\x18\r \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\"\xb5\a\n" +
+	"\x11former_retentions\x18\r \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\"\xf2\a\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -5616,7 +5624,8 @@ const file_directory_proto_rawDesc = "" +
 	"\brollback\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\brollback\x12\x1b\n" +
 	"\tis_import\x18\x1f \x01(\bR\bisImport\x120\n" +
 	"\arestore\x18  \x01(\v2\x16.ringtalk.RestoreStateR\arestore\x12*\n" +
-	"\x05calls\x18< \x03(\v2\x14.ringtalk.CallRecordR\x05calls\x12\"\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.CallRecordR\x05calls\x12;\n" +
+	"\rearlier_calls\x18E \x03(\v2\x16.ringtalk.EarlierCallsR\fearlierCalls\x12\"\n" +
 	"\rhas_had_calls\x18= \x01(\bR\vhasHadCalls\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
@@ -5772,8 +5781,9 @@ var file_directory_proto_goTypes = []any{
 	(*SearchAnswer)(nil),            // 65: ringtalk.SearchAnswer
 	(*RestoreState)(nil),            // 66: ringtalk.RestoreState
 	(*CallRecord)(nil),              // 67: ringtalk.CallRecord
-	(*UserReport)(nil),              // 68: ringtalk.UserReport
-	(*PresenceEvidence)(nil),        // 69: ringtalk.PresenceEvidence
+	(*EarlierCalls)(nil),            // 68: ringtalk.EarlierCalls
+	(*UserReport)(nil),              // 69: ringtalk.UserReport
+	(*PresenceEvidence)(nil),        // 70: ringtalk.PresenceEvidence
 }
 var file_directory_proto_depIdxs = []int32{
 	3,   // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
@@ -5867,30 +5877,31 @@ var file_directory_proto_depIdxs = []int32{
 	15,  // 88: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
 	66,  // 89: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
 	67,  // 90: ringtalk.DirectorySnapshot.calls:type_name -> ringtalk.CallRecord
-	39,  // 91: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	41,  // 92: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	68,  // 93: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
-	42,  // 94: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	42,  // 95: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	39,  // 96: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	7,   // 97: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	7,   // 98: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	8,   // 99: ringtalk.HandsetProfile.selection_profile:type_name -> ringtalk.SelectionProfile
-	60,  // 100: ringtalk.HandsetProfile.calls:type_name -> ringtalk.RecentCall
-	44,  // 101: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	45,  // 102: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	44,  // 103: ringtalk.RegistrationResponse.site_server:type_name -> ringtalk.RegistrarAddress
-	69,  // 104: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
-	39,  // 105: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	39,  // 106: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	14,  // 107: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,   // 108: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	55,  // 109: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	68,  // 91: ringtalk.DirectorySnapshot.earlier_calls:type_name -> ringtalk.EarlierCalls
+	39,  // 92: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	41,  // 93: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	69,  // 94: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
+	42,  // 95: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	42,  // 96: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	39,  // 97: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	7,   // 98: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	7,   // 99: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	8,   // 100: ringtalk.HandsetProfile.selection_profile:type_name -> ringtalk.SelectionProfile
+	60,  // 101: ringtalk.HandsetProfile.calls:type_name -> ringtalk.RecentCall
+	44,  // 102: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	45,  // 103: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	44,  // 104: ringtalk.RegistrationResponse.site_server:type_name -> ringtalk.RegistrarAddress
+	70,  // 105: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	39,  // 106: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	39,  // 107: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	14,  // 108: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,   // 109: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	55,  // 110: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

@@ -15,7 +15,12 @@ const (
 	KindCallReply                                          // CallReply
 	KindCallNotice                                         // CallNotice
 	KindCallNoticeReceipt                                  // CallNotice
+	KindCallListRequest                                    // CallListRequest
+	KindCallListReply                                      // CallListReply
 )
+
+// MaxRecentCalls bounds the calls in a handset's record, in its profile, and in a CallListReply.
+const MaxRecentCalls = 32
 
 // CallPressWindow is how long after a CallRequest the floor of its call accepts new presses.
 const CallPressWindow = time.Minute

@@ -413,6 +413,164 @@ func (x *RecentCall) GetAgeMs() int64 {
 	return 0
 }
 
+// EarlierCalls has the unexpired calls that precede those of a handset's record, oldest first.
+type EarlierCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	Calls         []*RecentCall          `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierCalls) Reset() {
+	*x = EarlierCalls{}
+	mi := &file_private_call_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierCalls) ProtoMessage() {}
+
+func (x *EarlierCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_private_call_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierCalls.ProtoReflect.Descriptor instead.
+func (*EarlierCalls) Descriptor() ([]byte, []int) {
+	return file_private_call_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EarlierCalls) GetHandset() string {
+	if x != nil {
+		return x.Handset
+	}
+	return ""
+}
+
+func (x *EarlierCalls) GetCalls() []*RecentCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+// CallListRequest asks a replica of the sender's record for its EarlierCalls with after_ms < opened_at_ms < before_ms.
+type CallListRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterMs       int64                  `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	BeforeMs      int64                  `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"` // Of an entry in a profile. A replica that has not applied that entry does not reply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallListRequest) Reset() {
+	*x = CallListRequest{}
+	mi := &file_private_call_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallListRequest) ProtoMessage() {}
+
+func (x *CallListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_private_call_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallListRequest.ProtoReflect.Descriptor instead.
+func (*CallListRequest) Descriptor() ([]byte, []int) {
+	return file_private_call_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CallListRequest) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *CallListRequest) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
+type CallListReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *CallListRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Calls         []*RecentCall          `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"` // The oldest ones, with age_ms. Empty if there are none.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallListReply) Reset() {
+	*x = CallListReply{}
+	mi := &file_private_call_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallListReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallListReply) ProtoMessage() {}
+
+func (x *CallListReply) ProtoReflect() protoreflect.Message {
+	mi := &file_private_call_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallListReply.ProtoReflect.Descriptor instead.
+func (*CallListReply) Descriptor() ([]byte, []int) {
+	return file_private_call_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CallListReply) GetRequest() *CallListRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *CallListReply) GetCalls() []*RecentCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 // CallChange is an entry of the directory's log.
 type CallChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -428,7 +586,7 @@ type CallChange struct {
 
 func (x *CallChange) Reset() {
 	*x = CallChange{}
-	mi := &file_private_call_proto_msgTypes[5]
+	mi := &file_private_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +598,7 @@ func (x *CallChange) String() string {
 func (*CallChange) ProtoMessage() {}
 
 func (x *CallChange) ProtoReflect() protoreflect.Message {
-	mi := &file_private_call_proto_msgTypes[5]
+	mi := &file_private_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +611,7 @@ func (x *CallChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallChange.ProtoReflect.Descriptor instead.
 func (*CallChange) Descriptor() ([]byte, []int) {
-	return file_private_call_proto_rawDescGZIP(), []int{5}
+	return file_private_call_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CallChange) GetChange() isCallChange_Change {
@@ -513,16 +671,19 @@ func (*CallChange_Entry_) isCallChange_Change() {}
 func (*CallChange_ExpiredBeforeMs) isCallChange_Change() {}
 
 type CallChange_Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
-	Peer          string                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Handset string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	Peer    string                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	// From protocol version 5. Moves the entry that the record discards to its EarlierCalls, and gives the new one the
+	// highest opened_at_ms.
+	KeepsEarlierCalls bool `protobuf:"varint,3,opt,name=keeps_earlier_calls,json=keepsEarlierCalls,proto3" json:"keeps_earlier_calls,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CallChange_Entry) Reset() {
 	*x = CallChange_Entry{}
-	mi := &file_private_call_proto_msgTypes[6]
+	mi := &file_private_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +695,7 @@ func (x *CallChange_Entry) String() string {
 func (*CallChange_Entry) ProtoMessage() {}
 
 func (x *CallChange_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_private_call_proto_msgTypes[6]
+	mi := &file_private_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +708,7 @@ func (x *CallChange_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallChange_Entry.ProtoReflect.Descriptor instead.
 func (*CallChange_Entry) Descriptor() ([]byte, []int) {
-	return file_private_call_proto_rawDescGZIP(), []int{5, 0}
+	return file_private_call_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *CallChange_Entry) GetHandset() string {
@@ -562,6 +723,13 @@ func (x *CallChange_Entry) GetPeer() string {
 		return x.Peer
 	}
 	return ""
+}
+
+func (x *CallChange_Entry) GetKeepsEarlierCalls() bool {
+	if x != nil {
+		return x.KeepsEarlierCalls
+	}
+	return false
 }
 
 var File_private_call_proto protoreflect.FileDescriptor
@@ -605,15 +773,25 @@ const file_private_call_proto_rawDesc = "" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12 \n" +
 	"\fopened_at_ms\x18\x02 \x01(\x03R\n" +
 	"openedAtMs\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xe1\x01\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"T\n" +
+	"\fEarlierCalls\x12\x18\n" +
+	"\ahandset\x18\x01 \x01(\tR\ahandset\x12*\n" +
+	"\x05calls\x18\x02 \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"I\n" +
+	"\x0fCallListRequest\x12\x19\n" +
+	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12\x1b\n" +
+	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\"p\n" +
+	"\rCallListReply\x123\n" +
+	"\arequest\x18\x01 \x01(\v2\x19.ringtalk.CallListRequestR\arequest\x12*\n" +
+	"\x05calls\x18\x02 \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\x91\x02\n" +
 	"\n" +
 	"CallChange\x120\n" +
 	"\aopening\x18\x01 \x01(\v2\x14.ringtalk.CallRecordH\x00R\aopening\x122\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.ringtalk.CallChange.EntryH\x00R\x05entry\x12,\n" +
-	"\x11expired_before_ms\x18\x03 \x01(\x03H\x00R\x0fexpiredBeforeMs\x1a5\n" +
+	"\x11expired_before_ms\x18\x03 \x01(\x03H\x00R\x0fexpiredBeforeMs\x1ae\n" +
 	"\x05Entry\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
-	"\x04peer\x18\x02 \x01(\tR\x04peerB\b\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12.\n" +
+	"\x13keeps_earlier_calls\x18\x03 \x01(\bR\x11keepsEarlierCallsB\b\n" +
 	"\x06changeB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
@@ -629,7 +807,7 @@ func file_private_call_proto_rawDescGZIP() []byte {
 }
 
 var file_private_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_private_call_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_private_call_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_private_call_proto_goTypes = []any{
 	(CallReply_Refusal)(0),   // 0: ringtalk.CallReply.Refusal
 	(*CallRequest)(nil),      // 1: ringtalk.CallRequest
@@ -637,18 +815,24 @@ var file_private_call_proto_goTypes = []any{
 	(*CallNotice)(nil),       // 3: ringtalk.CallNotice
 	(*CallRecord)(nil),       // 4: ringtalk.CallRecord
 	(*RecentCall)(nil),       // 5: ringtalk.RecentCall
-	(*CallChange)(nil),       // 6: ringtalk.CallChange
-	(*CallChange_Entry)(nil), // 7: ringtalk.CallChange.Entry
+	(*EarlierCalls)(nil),     // 6: ringtalk.EarlierCalls
+	(*CallListRequest)(nil),  // 7: ringtalk.CallListRequest
+	(*CallListReply)(nil),    // 8: ringtalk.CallListReply
+	(*CallChange)(nil),       // 9: ringtalk.CallChange
+	(*CallChange_Entry)(nil), // 10: ringtalk.CallChange.Entry
 }
 var file_private_call_proto_depIdxs = []int32{
-	0, // 0: ringtalk.CallReply.refusal:type_name -> ringtalk.CallReply.Refusal
-	4, // 1: ringtalk.CallChange.opening:type_name -> ringtalk.CallRecord
-	7, // 2: ringtalk.CallChange.entry:type_name -> ringtalk.CallChange.Entry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0,  // 0: ringtalk.CallReply.refusal:type_name -> ringtalk.CallReply.Refusal
+	5,  // 1: ringtalk.EarlierCalls.calls:type_name -> ringtalk.RecentCall
+	7,  // 2: ringtalk.CallListReply.request:type_name -> ringtalk.CallListRequest
+	5,  // 3: ringtalk.CallListReply.calls:type_name -> ringtalk.RecentCall
+	4,  // 4: ringtalk.CallChange.opening:type_name -> ringtalk.CallRecord
+	10, // 5: ringtalk.CallChange.entry:type_name -> ringtalk.CallChange.Entry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_private_call_proto_init() }
@@ -656,7 +840,7 @@ func file_private_call_proto_init() {
 	if File_private_call_proto != nil {
 		return
 	}
-	file_private_call_proto_msgTypes[5].OneofWrappers = []any{
+	file_private_call_proto_msgTypes[8].OneofWrappers = []any{
 		(*CallChange_Opening)(nil),
 		(*CallChange_Entry_)(nil),
 		(*CallChange_ExpiredBeforeMs)(nil),
@@ -667,7 +851,7 @@ func file_private_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_private_call_proto_rawDesc), len(file_private_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

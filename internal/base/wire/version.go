@@ -46,6 +46,9 @@ const (
 	//   - StoreInterval.last_burst_token, and BurstInfo.lacks_live_audio.
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
 	//   - the deadline of a page's press, which a gateway of version 4 ignores.
+	//   - KindOverlayDetour.
+	//   - CallChange_Entry.keeps_earlier_calls, DirectorySnapshot.earlier_calls, and KindCallListRequest.
+	//   - AlarmReceipt.history_digest, which version 4 ignores, and the method "alarm_history" that it triggers.
 	//   - ArchiveResult.unstored_bursts, Search.messages_before, and a certificate's issue date in a server's status.
 	//     Version 4 ignores them.
 	//   - KindOverlayDetour; and registrations that are refreshed within 15 s.

@@ -28,13 +28,13 @@ type departure struct {
 
 // addDeparture runs before the group's state changes.
 func (g *groupState) addDeparture() {
-	c := g.client
-	if !g.isTracked() || c.isClosing || !g.hasLatestToken && c.env.Scheduler.Since(g.joinedAt) <= slowJoinDuration {
+	c, start := g.client, g.getTrackingStart()
+	if !g.isTracked() || c.isClosing || !g.hasLatestToken && c.env.Scheduler.Since(start) <= slowJoinDuration {
 		return
 	}
 	d := &departure{mayPrecedeAssignment: g.assignmentToken == math.MaxUint64 || !g.hasLatestToken}
 	if !g.hasLatestToken {
-		d.joinedAt = g.joinedAt
+		d.joinedAt = start
 	}
 	if !g.isRemoved() {
 		d.arrivalDelay = playoutTimeout

@@ -41,6 +41,26 @@ func (c *Client) ObserveIncident(name string) {
 // user of a gateway asks for them itself.
 func (c *Client) ObserveCall(name string) { c.getOrCreateGroup(name).isCall = !c.config.ReportsPlayout }
 
+// FinishCall takes a private call that has ended. If it is not joined, it looks for the bursts of this run, as Leave does
+// otherwise.
+func (c *Client) FinishCall(name string) {
+	c.ObserveCall(name)
+	if g := c.getOrCreateGroup(name); g.isCall && g.joinedAt == 0 && !c.isStandby && !c.isClosing {
+		g.startDeparture(&departure{joinedAt: c.startedAt, mayPrecedeAssignment: true})
+	}
+}
+
+// ReportUnjoinedCall takes a private call that ended before this run. Its state tells the servers that the earlier runs
+// have nothing more to report.
+func (c *Client) ReportUnjoinedCall(name string) {
+	if c.config.ReportsPlayout {
+		return
+	}
+	if g := c.getOrCreateGroup(name); !g.hasReportedState && g.joinedAt == 0 {
+		g.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+	}
+}
+
 // getTrackingStart returns from when the bursts of the present join count. The application could not join an incident
 // before the first profile, so the wait for that is part of the join.
 func (g *groupState) getTrackingStart() clock.Time {

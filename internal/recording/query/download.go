@@ -140,10 +140,12 @@ func (s *Service) measureAge(info *wire.BurstInfo) int64 {
 	return s.Overlay.MeasureAge(time.UnixMilli(info.StartedAtMs)).Milliseconds()
 }
 
-// findOlderToken returns the first of bursts that began at least minAgeMillis ago, or zero.
+// findOlderToken returns the first of bursts that began at least minAgeMillis ago, or zero. BurstInfo.AgeMs is only a lower
+// bound, which restarts with the replica, so the date counts too.
 func (s *Service) findOlderToken(bursts []*wire.BurstInfo, minAgeMillis uint32) uint64 {
 	for _, info := range bursts {
-		if info.StartedAtMs != 0 && s.measureAge(info) >= int64(minAgeMillis) {
+		datedAge := s.Overlay.MeasureLeastAge(time.UnixMilli(info.StartedAtMs)).Milliseconds()
+		if info.StartedAtMs != 0 && max(s.measureAge(info), datedAge) >= int64(minAgeMillis) {
 			return info.Token
 		}
 	}

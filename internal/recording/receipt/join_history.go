@@ -85,8 +85,19 @@ func newJoinHistory(info *wire.BurstInfo, receipts []*wire.Receipt) joinHistory 
 			return start.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED && isSameJoin(start.Join, state.Join)
 		})
 	}
-	h.isComplete = h.isComplete && !slices.ContainsFunc(h.states, h.contradictsDates)
+	h.isComplete = (h.isComplete || h.precedesFirstJoinOfCall()) && !slices.ContainsFunc(h.states, h.contradictsDates)
 	return h
+}
+
+// precedesFirstJoinOfCall reports whether the burst is of a call whose first state is from a run that had not joined it,
+// and had the unsent receipts of the earlier runs. A handset has no state of a call before it learns of that.
+func (h joinHistory) precedesFirstJoinOfCall() bool {
+	first := h.next
+	if len(h.states) > 0 {
+		first = h.states[0]
+	}
+	return wire.IsCallGroup(h.info.Group) && first.GetType() == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED &&
+		first.Join != nil && first.Join.Number == 0 && !first.Join.LacksSavedReceipts
 }
 
 // contradictsDates reports whether state is dated before the burst although its join found the burst granted. A clock
@@ -173,8 +184,11 @@ var idleFindings = map[wire.ReceiptType]finding{
 
 // explainAbsence returns why the handset played nothing of the burst, if that follows from its joins.
 func (h joinHistory) explainAbsence() (_ finding, isAbsent bool) {
-	if !h.isComplete || len(h.playing) > 0 || len(h.states) == 0 {
+	if !h.isComplete || len(h.playing) > 0 {
 		return finding{}, false
+	}
+	if len(h.states) == 0 {
+		return finding{outcome: OutcomeOffline, phrase: "was out of contact or not running"}, h.precedesFirstJoinOfCall()
 	}
 	// The last state before the burst decides. If the handset was joined then, the last one during the burst does.
 	var cause *wire.Receipt

@@ -314,8 +314,8 @@ func (m *faultModel) checkNoticesAndStatus(burst *observedBurst) {
 }
 
 func TestAnswersAgreeWithThePlayoutUnderFaults(t *testing.T) {
-	// These found a count that was not saved after a leave, and a state that an outage had delayed.
-	seeds := map[uint64]bool{67: true, 80: true}
+	// These found a burst without a notice, a count that was not saved after a leave, and a state that an outage had delayed.
+	seeds := map[uint64]bool{29: true, 67: true, 80: true}
 	for seed := range uint64(*faultModelSeedCount) {
 		seeds[seed] = true
 	}

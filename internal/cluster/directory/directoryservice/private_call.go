@@ -65,6 +65,7 @@ func (s *Service) serveCalls() {
 		listSubscribedSessions: func(_, _ wire.ID) []*transport.Session { return nil },
 	}
 	transport.HandleProto(s.Endpoint, wire.KindCallRequest, transport.FromHandsets, s.handleCallRequest)
+	transport.HandleProto(s.Endpoint, wire.KindCallListRequest, transport.FromHandsets, s.handleCallListRequest)
 	s.serveCallNotices()
 	s.Env.Scheduler.AfterFunc(callExpiryInterval, s.expireCalls)
 }
@@ -160,6 +161,7 @@ func (s *Service) storeCall(setup *callSetup, callee *wire.HandsetRecord) {
 		Change: &wire.CallChange_Opening{Opening: &wire.CallRecord{FirstMember: caller, SecondMember: callee.Name}},
 	}))
 	for _, entry := range []*wire.CallChange_Entry{{Handset: callee.Name, Peer: caller}, {Handset: caller, Peer: callee.Name}} {
+		entry.KeepsEarlierCalls = s.Overlay.ClusterVersion() >= wire.ProtocolVersion5
 		rangeID := s.FindRange(wire.HandsetID(entry.Handset))
 		changes[rangeID] = append(changes[rangeID], wrapCallChange(&wire.CallChange{Change: &wire.CallChange_Entry_{Entry: entry}}))
 	}
@@ -179,6 +181,15 @@ func (s *Service) storeCall(setup *callSetup, callee *wire.HandsetRecord) {
 			setup.finish(refusal)
 		}
 	})
+}
+
+func (s *Service) handleCallListRequest(session *transport.Session, request *wire.CallListRequest) {
+	handset := session.Peer().ID
+	if local := s.Shards[s.FindRange(handset)]; local != nil {
+		if calls, isCurrent := local.ListEarlierCalls(handset, request, s.Overlay.GetRingTime().UnixMilli()); isCurrent {
+			session.SendProto(wire.KindCallListReply, &wire.CallListReply{Request: request, Calls: calls})
+		}
+	}
 }
 
 func wrapCallChange(change *wire.CallChange) *wire.DirectoryChange {

@@ -72,6 +72,7 @@ func (t *Transaction) changeHandset(change *wire.HandsetChange) *apierror.Error 
 		t.setDisplayName(record, "")
 		record.IsDefined, record.Role, record.Tags, record.ExpiresAtMs = false, "", nil, 0
 		record.DeletionVersion, record.SelectionProfile, record.Calls = t.Version, nil, nil
+		t.setEarlierCalls(record.Name, nil)
 		t.endSelections(record)
 		t.revokeHandset(record)
 		t.RecordAudit("handset.delete", record.Name)

@@ -22,8 +22,6 @@ const (
 	callGroupVersion = 1
 	// callMaxPriority excludes an emergency, which others must hear.
 	callMaxPriority = 2
-	// MaxRecentCalls bounds the peers in a handset's record.
-	MaxRecentCalls = 32
 )
 
 // Call is a private call.
@@ -90,7 +88,11 @@ func (t *Transaction) changeCall(change *wire.CallChange) *apierror.Error {
 		}
 	case *wire.CallChange_Entry_:
 		record := t.ensureHandset(change.Entry.Handset)
-		addRecentCall(record, &wire.RecentCall{Peer: change.Entry.Peer, OpenedAtMs: t.TimeMillis})
+		added := &wire.RecentCall{Peer: change.Entry.Peer, OpenedAtMs: t.TimeMillis}
+		if change.Entry.KeepsEarlierCalls {
+			t.prepareRecentCall(record, added)
+		}
+		addRecentCall(record, added)
 		t.touchProfile(record)
 	case *wire.CallChange_ExpiredBeforeMs:
 		t.expireCalls(change.ExpiredBeforeMs)
@@ -104,7 +106,7 @@ func addRecentCall(record *wire.HandsetRecord, added *wire.RecentCall) {
 		added.OpenedAtMs = max(added.OpenedAtMs, record.Calls[index].OpenedAtMs+1)
 		record.Calls = slices.Delete(record.Calls, index, index+1)
 	}
-	record.Calls = appendBounded(record.Calls, added, MaxRecentCalls)
+	record.Calls = appendBounded(record.Calls, added, wire.MaxRecentCalls)
 }
 
 func (t *Transaction) expireCalls(beforeMillis int64) {
@@ -116,6 +118,9 @@ func (t *Transaction) expireCalls(beforeMillis int64) {
 	}
 	for _, record := range t.Handsets {
 		record.Calls = slices.DeleteFunc(record.Calls, isOpenedBefore(beforeMillis))
+	}
+	for _, earlier := range t.earlierCalls {
+		t.setEarlierCalls(earlier.Handset, slices.DeleteFunc(earlier.Calls, isOpenedBefore(beforeMillis)))
 	}
 	t.HasExpiredCalls = true
 }
@@ -139,6 +144,11 @@ func (s *State) HasCallsBefore(beforeMillis int64) bool {
 			return true
 		}
 	}
+	for earlier := range maps.Values(s.earlierCalls) {
+		if slices.ContainsFunc(earlier.Calls, isOpenedBefore(beforeMillis)) {
+			return true
+		}
+	}
 	return false
 }
 
@@ -151,6 +161,7 @@ func (s *State) keepLaterCalls(previous *State) {
 	for id, later := range previous.Handsets {
 		if restored := s.Handsets[id]; restored != nil && (len(later.Calls) > 0 || isDeletedSince(restored, later)) {
 			restored.Calls = proto.CloneOf(later).Calls
+			s.setEarlierCalls(restored.Name, slices.Clone(previous.earlierCalls[id].GetCalls()))
 		}
 	}
 }

@@ -27,6 +27,7 @@ func (s *State) EncodeSnapshot() []byte {
 		Rollback:           s.Rollback,
 		Restore:            s.RestoreState,
 		IsImport:           s.IsImport,
+		EarlierCalls:       ListByID(s.earlierCalls),
 		Calls:              sliceutil.ConvertAll(ListByID(s.Calls), func(call *Call) *wire.CallRecord { return call.record }),
 		HasHadCalls:        s.hasHadCalls,
 
@@ -75,6 +76,9 @@ func DecodeSnapshot(encoded []byte, rangeCount int) (*State, error) {
 		s.addClosedGroup(DecodeGroup(record))
 	}
 	s.hasHadCalls = snapshot.HasHadCalls
+	for _, earlier := range snapshot.EarlierCalls {
+		s.setEarlierCalls(earlier.Handset, earlier.Calls)
+	}
 	for _, record := range snapshot.Calls {
 		s.storeCall(record)
 	}

@@ -42,6 +42,8 @@ type State struct {
 	Groups   map[wire.ID]*Group
 	Handsets map[wire.ID]*wire.HandsetRecord
 	Calls    map[wire.ID]*Call
+	// earlierCalls has, by handset, the entries that precede those of its record.
+	earlierCalls map[wire.ID]*wire.EarlierCalls
 	// hasHadCalls stays set after their expiry, because the floors then keep the highest token.
 	hasHadCalls bool
 	// handsetsByCode indexes handsets by the hash of their enrollment code.
@@ -71,6 +73,7 @@ func New(rangeCount int) *State {
 		rangeCount:     rangeCount,
 		Groups:         map[wire.ID]*Group{},
 		Calls:          map[wire.ID]*Call{},
+		earlierCalls:   map[wire.ID]*wire.EarlierCalls{},
 		closedGroups:   map[wire.ID][]*Group{},
 		Handsets:       map[wire.ID]*wire.HandsetRecord{},
 		handsetsByCode: map[string]*wire.HandsetRecord{},
