@@ -1621,8 +1621,10 @@ type GroupChange struct {
 	RejoinedMembers map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined_members,json=rejoinedMembers,proto3" json:"rejoined_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The version that added each again, in a history that was lost.
 	IsDerived       bool                   `protobuf:"varint,5,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`                                                                                             // The permissions and removals follow from an incident's groups and tags.
 	ResentMembers   []string               `protobuf:"bytes,20,rep,name=resent_members,json=resentMembers,proto3" json:"resent_members,omitempty"`                                                                                 // If not empty, the change only sends their assignments again.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From protocol version 5. A derived change that names a member, and changes none of its permissions, keeps its MemberInputs.
+	KeepsNamedInputs bool `protobuf:"varint,21,opt,name=keeps_named_inputs,json=keepsNamedInputs,proto3" json:"keeps_named_inputs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
@@ -1695,6 +1697,13 @@ func (x *GroupChange) GetResentMembers() []string {
 		return x.ResentMembers
 	}
 	return nil
+}
+
+func (x *GroupChange) GetKeepsNamedInputs() bool {
+	if x != nil {
+		return x.KeepsNamedInputs
+	}
+	return false
 }
 
 type HandsetChange struct {
@@ -5377,7 +5386,7 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
-	"\vissued_at_s\x18\x04 \x01(\x03R\tissuedAtS\"\xe7\x03\n" +
+	"\vissued_at_s\x18\x04 \x01(\x03R\tissuedAtS\"\x95\x04\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
@@ -5385,7 +5394,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x10rejoined_members\x18\x04 \x03(\v2*.ringtalk.GroupChange.RejoinedMembersEntryR\x0frejoinedMembers\x12\x1d\n" +
 	"\n" +
 	"is_derived\x18\x05 \x01(\bR\tisDerived\x12%\n" +
-	"\x0eresent_members\x18\x14 \x03(\tR\rresentMembers\x1aB\n" +
+	"\x0eresent_members\x18\x14 \x03(\tR\rresentMembers\x12,\n" +
+	"\x12keeps_named_inputs\x18\x15 \x01(\bR\x10keepsNamedInputs\x1aB\n" +
 	"\x14RejoinedMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +

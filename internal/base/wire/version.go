@@ -40,15 +40,13 @@ const (
 	// ProtocolVersion5 adds:
 	//
 	//   - BurstInfo.ticket_signature, and VoiceMessageRequest.group_version. Version 4 ignores both.
-	//   - HandsetChange.profile_fields.
+	//   - HandsetChange.profile_fields, and GroupChange.keeps_named_inputs.
+	//   - CallChange_Entry.keeps_earlier_calls, DirectorySnapshot.earlier_calls, and KindCallListRequest.
 	//   - DeliveryReport.part, Receipt.revision, the outages and next states of Receipts, and the refusals, index
 	//     entries and pages of orders' answers. A ReceiptsReply follows the write.
 	//   - StoreInterval.last_burst_token, and BurstInfo.lacks_live_audio.
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
 	//   - the deadline of a page's press, which a gateway of version 4 ignores.
-	//   - KindOverlayDetour.
-	//   - CallChange_Entry.keeps_earlier_calls, DirectorySnapshot.earlier_calls, and KindCallListRequest.
-	//   - AlarmReceipt.history_digest, which version 4 ignores, and the method "alarm_history" that it triggers.
 	//   - ArchiveResult.unstored_bursts, Search.messages_before, and a certificate's issue date in a server's status.
 	//     Version 4 ignores them.
 	//   - KindOverlayDetour; and registrations that are refreshed within 15 s.

@@ -23,7 +23,9 @@ func (s *Service) ChangeGroups(actor string, changes []directory.GroupChange, do
 	for index, change := range changes {
 		b.outcomes[index].Err = change.Validate()
 		if b.outcomes[index].Err == nil {
-			b.add(index, s.FindRange(wire.GroupID(change.Name)), change.EncodeForActor(actor))
+			encoded := change.EncodeForActor(actor)
+			encoded.GetGroup().KeepsNamedInputs = change.IsDerived && s.Overlay.ClusterVersion() >= wire.ProtocolVersion5
+			b.add(index, s.FindRange(wire.GroupID(change.Name)), encoded)
 			for _, observer := range s.submitObservers {
 				observer(change)
 			}

@@ -71,7 +71,7 @@ func (g *Group) getReportedSelection(id wire.ID) *wire.MemberSelection {
 }
 
 // planInputs returns the inputs of the member record after change. It is nil if change determines the member by itself,
-// as a replacement, a correction and a selection by name do.
+// as a replacement, a correction and a selection by name with other permissions do.
 func (t *Transaction) planInputs(
 	incident *Group, change *wire.GroupChange, record *wire.MemberRecord,
 ) *wire.MemberInputs {
@@ -81,6 +81,8 @@ func (t *Transaction) planInputs(
 		return nil
 	case !change.IsDerived && (t.MinorVersion >= InputsMinorVersion || stored != nil):
 		return addCommand(incident.copyInputs(record.Name), record, t.Version)
+	case change.KeepsNamedInputs && record.Selection == nil && incident.hasPermissionsOf(record):
+		return addCommand(incident.copyInputs(record.Name), &wire.MemberRecord{KeepsReceiveOnly: true}, t.Version)
 	case stored.GetCommandVersion() == 0:
 		return nil
 	case t.Actor == LapseActor && record.Selection != nil:
@@ -93,6 +95,13 @@ func (t *Transaction) planInputs(
 		return addSelection(inputs, record, t.Version)
 	}
 	return nil
+}
+
+// hasPermissionsOf reports whether g has the member of record, with exactly what record permits within its restriction.
+func (g *Group) hasPermissionsOf(record *wire.MemberRecord) bool {
+	member, isMember := g.Members[wire.HandsetID(record.Name)]
+	selected := g.getRestriction(record.Name).LimitMember(directory.DescribeMember(record))
+	return isMember && selected.ReceiveOnly == member.ReceiveOnly && selected.MaxPriority == int(member.MaxPriority)
 }
 
 // addCommand updates inputs, which may be nil, with a change by name. The command follows every applied lapse, whatever
