@@ -50,7 +50,6 @@ const (
 	//   - ArchiveResult.unstored_bursts, Search.messages_before, and a certificate's issue date in a server's status.
 	//     Version 4 ignores them.
 	//   - KindOverlayDetour; and registrations that are refreshed within 15 s.
-	//   - KindOverlayDetour.
 	//   - the history_digest of AlarmUpdate and AlarmReceipt, which version 4 ignores, and the method "alarm_history" that it triggers.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
