@@ -183,7 +183,7 @@ func (a *Archive) flushRecords() {
 }
 
 func (a *Archive) storeRecords(records []*wire.AuditRecord, done func(error)) {
-	now, retained := a.env.WallClock(), selectRecordsSince(records, a.computeCutoff())
+	now, retained := a.env.WallClock(), selectRecordsSince(records, a.ComputeCutoff())
 	runJob(a, func() (struct{}, error) { return struct{}{}, a.table.storeRecords(&storage.Batch{}, retained, now) },
 		func(_ struct{}, err error) { done(err) })
 }
@@ -219,7 +219,7 @@ func (a *Archive) storeImports() {
 // ReadPage returns the newest entries that filter selects, among them those appended before the call.
 func (a *Archive) ReadPage(filter Filter, done func(Page, error)) {
 	a.flushRecords()
-	if cutoff := a.computeCutoff(); filter.Since.Before(cutoff) {
+	if cutoff := a.ComputeCutoff(); filter.Since.Before(cutoff) {
 		filter.Since = cutoff
 	}
 	runJob(a, func() (Page, error) { return a.table.readPage(filter) }, done)
@@ -232,7 +232,7 @@ func (a *Archive) AcceptTransfer(transfer Transfer, done func(cursor uint64, err
 		done(0, errBusy)
 		return
 	}
-	now, cutoff := a.env.WallClock(), a.computeCutoff()
+	now, cutoff := a.env.WallClock(), a.ComputeCutoff()
 	runJob(a, func() (uint64, error) {
 		records, err := transfer.decodeRecords(cutoff)
 		if err != nil {
@@ -249,7 +249,8 @@ func encodeEntries(entries []Entry) (records []*wire.AuditRecord) {
 	return records
 }
 
-func (a *Archive) computeCutoff() time.Time { return a.config.GetExpiryTime().Add(-a.config.Retention) }
+// ComputeCutoff returns the time before which entries have expired.
+func (a *Archive) ComputeCutoff() time.Time { return a.config.GetExpiryTime().Add(-a.config.Retention) }
 
 func selectRecordsSince(records []*wire.AuditRecord, cutoff time.Time) []*wire.AuditRecord {
 	cutoffMillis := cutoff.UnixMilli()
@@ -259,7 +260,7 @@ func selectRecordsSince(records []*wire.AuditRecord, cutoff time.Time) []*wire.A
 }
 
 func (a *Archive) deleteExpired() {
-	cutoff := a.computeCutoff()
+	cutoff := a.ComputeCutoff()
 	runJob(a, func() (bool, error) { return a.table.deleteExpired(cutoff) }, func(hasDeleted bool, err error) {
 		delay := expiryInterval
 		if hasDeleted && err == nil {

@@ -114,6 +114,7 @@ func Open(env machine.Environment, layers Layers, config audit.Config) (s *Servi
 	s.Directory.OnAudit(s.bypass.appendRecord)
 	s.Directory.SetAuditWriter(newCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchPage)
+	s.Directory.SetAuditCutoff(s.Archive.ComputeCutoff)
 	registerArchiveMethod(s, transferMethod, s.Archive.AcceptTransfer)
 	registerArchiveMethod(s, packedMethod, s.Archive.AcceptTransfer)
 	registerArchiveMethod(s, offerMethod, s.Archive.AcceptOffer)

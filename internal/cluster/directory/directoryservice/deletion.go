@@ -10,8 +10,12 @@ import (
 
 const deletionPageSize = 1000
 
+// SetAuditCutoff sets the function that returns the time before which audit entries have expired.
+func (s *Service) SetAuditCutoff(compute func() time.Time) { s.computeAuditCutoff = compute }
+
 // FetchDeletionTime reads when a handset of that name was last deleted. If none was deleted after since, the result is
-// not after since. The audit log supplies a deletion that the record has lost in a restore or a forced recovery.
+// not after since. The audit log supplies a deletion that the record has lost in a restore or a forced recovery. If the
+// entry of such a deletion would have expired, the result is the latest time that it could have.
 func (s *Service) FetchDeletionTime(handset string, since time.Time, done func(time.Time, error)) {
 	s.FetchHandsetsByName([]string{handset}, true, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
 		recordedAt := time.UnixMicro(int64(records[handset].GetDeletionVersion()))
@@ -23,6 +27,12 @@ func (s *Service) FetchDeletionTime(handset string, since time.Time, done func(t
 		if errs[handset] != nil || !mayBeLost || since.After(lostBefore) {
 			done(recordedAt, errs[handset])
 			return
+		}
+		if cutoff := s.computeAuditCutoff(); cutoff.After(lostBefore) {
+			done(lostBefore, nil)
+			return
+		} else if cutoff.After(since) {
+			since = cutoff
 		}
 		filter := audit.Filter{Target: handset, Since: since, Before: audit.NewTimeID(lostBefore), Limit: deletionPageSize}
 		s.findAuditedDeletion(filter, done)

@@ -4,6 +4,7 @@ package directoryservice
 
 import (
 	"cmp"
+	"time"
 
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
@@ -35,6 +36,7 @@ type Service struct {
 type serverState struct {
 	groupObservers      []func(groupID wire.ID)
 	submitObservers     []func(directory.GroupChange)
+	computeAuditCutoff  func() time.Time
 	auditReader         func(audit.Filter, func(audit.Page, error))
 	writeAudit          func(*wire.AuditRecord, func(error))
 	auditObservers      []func(*wire.AuditRecord)

@@ -90,3 +90,21 @@ func TestDeletionIsKnownAfterItsRangeIsLostAndRestoredFromAnEarlierBackup(t *tes
 	_, err := fetchDeletionTime(reused)
 	assert.ErrorIs(t, err, assert.AnError, "an incomplete audit log does not exclude a deletion")
 }
+
+func TestLostRangeExcludesNoDeletionBeforeTheAuditRetention(t *testing.T) {
+	const rangeID = 17
+	s := directorytest.StartSimulation(t, 1, 0)
+	name := directorytest.NameInRange("dana", rangeID)
+	s.EnrollHandset(name, "dispatcher")
+	calledAt := s.WallClock().Add(-2 * audit.DefaultRetention)
+	fetchDeletionTime := func() time.Time {
+		deletedAt, err := directorytest.CallNode(s, func(n *node.Node, done func(time.Time, error)) {
+			n.Directory.FetchDeletionTime(name, calledAt, done)
+		})
+		require.NoError(t, err)
+		return deletedAt
+	}
+	assert.False(t, fetchDeletionTime().After(calledAt), "an intact record excludes a deletion")
+	eraseRange(s, rangeID)
+	assert.WithinDuration(t, s.WallClock().Add(-audit.DefaultRetention), fetchDeletionTime(), time.Minute)
+}
