@@ -19,6 +19,8 @@ type currency struct {
 	// leaderCommit is the highest commit index that a leader has sent, and sweptCommit its value at
 	// the previous sweep.
 	leaderCommit, sweptCommit uint64
+	// missedIndex is the latest entry that was committed before it reached this replica.
+	missedIndex uint64
 	// A contact with the leader counts once the replica has applied what was committed at that time.
 	confirmedContactAt clock.Time
 	pendingContact     leaderContact
@@ -34,6 +36,9 @@ type leaderContact struct {
 // current: see HasLeaderContact.
 func (r *Range) IsCurrent() bool { return r.catchUpIndex != 0 && r.applied.index >= r.catchUpIndex }
 
+// IsApplyingLate reports whether the entry that is being applied may have been committed long ago.
+func (r *Range) IsApplyingLate() bool { return !r.IsCurrent() || r.applied.index <= r.missedIndex }
+
 // HasLeaderContact reports whether the replica has applied all that a leader had committed at some time
 // within the last period. Only a leader's message or a majority's confirmation proves that, so it is false
 // for an idle range.
@@ -47,7 +52,9 @@ func (r *Range) AppliedIndex() uint64 { return r.applied.index }
 
 func (r *Range) recordLeaderContact(commit uint64) {
 	scheduler := r.host.env.Scheduler
-	r.leaderCommit = max(r.leaderCommit, commit)
+	if r.leaderCommit = max(r.leaderCommit, commit); commit > r.log.getLast().index {
+		r.missedIndex = commit
+	}
 	mayHaveWaited := scheduler.ResumedAt() != 0 && scheduler.Since(scheduler.ResumedAt()) < queuedMessageTime
 	if !mayHaveWaited && r.pendingContact.receivedAt == 0 {
 		r.pendingContact = leaderContact{scheduler.Now(), r.leaderCommit}

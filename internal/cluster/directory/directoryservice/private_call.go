@@ -203,9 +203,10 @@ func (s *Service) IsClosedCall(group wire.ID) bool {
 	if local == nil || local.Calls[group] == nil {
 		return false
 	}
-	// Both are lower bounds: a restart or a snapshot renews AppliedAt, and a wall clock can go back.
+	// The stored time comes from a wall clock, which can be wrong.
 	call := local.Calls[group]
-	return max(s.Env.Scheduler.Since(call.AppliedAt), s.Overlay.MeasureLeastAge(call.GetOpeningTime())) > wire.CallPressWindow
+	return s.Env.Scheduler.Since(call.AppliedAt) > wire.CallPressWindow ||
+		!call.IsAppliedOnTime && s.Overlay.MeasureLeastAge(call.GetOpeningTime()) > wire.CallPressWindow
 }
 
 // SetCallPolicy needs a majority of range 0.

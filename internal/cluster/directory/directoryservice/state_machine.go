@@ -29,7 +29,7 @@ func (s *stateMachine) Apply(command []byte) []byte {
 	s.SetGeneration(s.Replica.Generation())
 	t := s.State.Apply(command)
 	for _, call := range t.OpenedCalls {
-		call.AppliedAt = s.service.Env.Scheduler.Now()
+		call.AppliedAt, call.IsAppliedOnTime = s.service.Env.Scheduler.Now(), !s.Replica.IsApplyingLate()
 	}
 	if t.HasExpiredCalls {
 		s.notifyCallExpiry()

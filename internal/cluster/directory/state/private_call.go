@@ -31,6 +31,8 @@ type Call struct {
 	group weak.Pointer[Group]
 	// AppliedAt is not replicated. It is when this replica applied the latest request for the call, or its snapshot.
 	AppliedAt clock.Time
+	// IsAppliedOnTime says that AppliedAt is the time of the request, and not that of a restart or a catch-up.
+	IsAppliedOnTime bool
 }
 
 // GetOpeningTime returns the stored time of the latest request for the call.
