@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	directReplyCount = 3
 	// detourSilenceLimit is how long the detour to a peer that is down may deliver nothing.
 	detourSilenceLimit = time.Second
+	// returnAllowance is how long the handshake with a server that has returned may take.
+	returnAllowance = handshakeTimeout
 	// detourDrainTime is how long after the end of a detour the peer may still use it.
 	detourDrainTime = time.Second
 )
@@ -32,6 +35,8 @@ type detour struct {
 	nextDirectProbeAt clock.Time
 	directReplyCount  int
 	searchCount       int
+	// searchStartedAt is when the peer was last declared down. firstReplyAt is the first answer to a probe since, or zero.
+	searchStartedAt, firstReplyAt clock.Time
 	detourSplitter
 }
 
@@ -106,8 +111,8 @@ func (o *Overlay) handleDetourMessage(session *transport.Session, payload []byte
 	case detourProbe:
 		o.sendThrough(sender, encodeDetourMessage(detourProbeReply, o.self.ID, message.source))
 	case detourProbeReply:
-		if source := o.links[message.source]; source != nil && source.isDown && o.tryStartDetour(source, sender, entry.Address) {
-			o.sendPing(source, o.selectSession(source), true)
+		if source := o.links[message.source]; source != nil && source.isDown {
+			o.handleProbeReply(source, sender, entry.Address)
 		}
 	case directProbe:
 		session.SendDirectly(wire.KindOverlayDetour, encodeDetourMessage(directProbeReply, o.self.ID, message.source))
@@ -118,6 +123,17 @@ func (o *Overlay) handleDetourMessage(session *transport.Session, payload []byte
 		o.handleDirectReply(sender)
 	default:
 		o.receiveDetouredDatagram(o.getOrCreateLink(message.source), sender, entry.Address, message)
+	}
+}
+
+// handleProbeReply starts a detour at once if source has only just failed. A later reply usually means that the server
+// itself has returned, so the direct path first gets returnAllowance to recover.
+func (o *Overlay) handleProbeReply(source, intermediary *link, address netip.AddrPort) {
+	state, now := &source.detour, o.env.Scheduler.Now()
+	state.firstReplyAt = cmp.Or(state.firstReplyAt, now)
+	isLinkAtFault := now.Sub(state.searchStartedAt) < returnAllowance || now.Sub(state.firstReplyAt) >= returnAllowance
+	if isLinkAtFault && o.tryStartDetour(source, intermediary, address) {
+		o.sendPing(source, o.selectSession(source), true)
 	}
 }
 
@@ -224,6 +240,6 @@ func (o *Overlay) replaceDetours(failed *link) {
 			o.endDetour(affected)
 		}
 	}
-	failed.detour.searchCount = 0
+	failed.detour.searchCount, failed.detour.searchStartedAt, failed.detour.firstReplyAt = 0, o.env.Scheduler.Now(), 0
 	o.searchDetour(failed)
 }
