@@ -26,6 +26,8 @@ const maxAssumedUplinkDelay = 200 * time.Millisecond
 // asymmetry holds the age that a dialed session adds to frames in each direction.
 type asymmetry struct {
 	sendBias, receiveBias time.Duration
+	// clockOffset converts a time of the peer to a local one according to the wall clocks, if isMeasured.
+	clockOffset time.Duration
 	// isMeasured says that the wall clocks have been compared since the latest handshake, and may be right.
 	isMeasured bool
 	// isWallClockWrong says that the latest comparison contradicted the session's clock bounds.
@@ -55,6 +57,7 @@ func (s *Session) ObserveWallClock(peerOffset time.Duration) {
 	midpointError := peerTime.Add(peerOffset - s.endpoint.getWallClockOffset()).Sub(midpoint)
 	if midpointError.Abs() <= uncertainty {
 		s.asymmetry = asymmetry{sendBias: max(midpointError, 0), receiveBias: max(-midpointError, 0), isMeasured: true}
+		s.asymmetry.clockOffset = peerOffset - s.endpoint.getWallClockOffset()
 		return
 	}
 	// A wall clock is wrong, so either direction may be the slow one.
@@ -65,7 +68,7 @@ func (s *Session) ObserveWallClock(peerOffset time.Duration) {
 // its own bounds. They lack the sample of the initiation, so its midpoint can be later than the local one.
 func (s *Session) EstimateSendBias() time.Duration {
 	midpointDifference := max(s.peerClock.peerBoundExcess-roundTripTolerance, 0) / 2
-	bias := s.combineBiases(s.asymmetry.sendBias)
+	bias := max(s.combineBiases(s.asymmetry.sendBias), s.estimateFastLinkBias(1))
 	if s.isBiasAssumed() {
 		bias = min(bias, maxAssumedUplinkDelay-s.estimateOwnRoundTrip()/2)
 	}
@@ -74,7 +77,7 @@ func (s *Session) EstimateSendBias() time.Duration {
 
 // EstimateReceiveBias returns by how much ConvertPeerTime may underestimate the age of a peer's time.
 func (s *Session) EstimateReceiveBias() time.Duration {
-	bias := s.combineBiases(s.asymmetry.receiveBias)
+	bias := max(s.combineBiases(s.asymmetry.receiveBias), s.estimateFastLinkBias(-1))
 	if s.peerClock.hasEcho {
 		return bias
 	}
@@ -120,15 +123,27 @@ func (s *Session) combineBiases(wallClockBias time.Duration) time.Duration {
 	return max(suspectedBias, s.limitBias(wallClockBias))
 }
 
-// limitBias keeps a bias within the error that the node's own link can cause, and takes toleratedBias off that of a fast
-// link. Wall clocks commonly differ by more.
+// limitBias lets a bias grow from zero with the round trip of the node's own link. estimateFastLinkBias covers the rest.
 func (s *Session) limitBias(bias time.Duration) time.Duration {
 	if bias == 0 {
 		return 0
 	}
-	ownRoundTrip := s.estimateOwnRoundTrip()
-	slowLinkBias := min(bias, s.MinRoundTripTime()/2, ownRoundTrip-2*maxSymmetricUncertainty)
-	return max(slowLinkBias, min(bias, ownRoundTrip/2)-toleratedBias, 0)
+	return max(min(bias, s.MinRoundTripTime()/2, s.estimateOwnRoundTrip()-2*maxSymmetricUncertainty), 0)
+}
+
+// estimateFastLinkBias returns the part above toleratedBias of the error that the node's own link causes. It compares
+// the wall clocks with the present bounds, since those tighten after a handshake. sign is 1 for sending and -1 for receiving.
+func (s *Session) estimateFastLinkBias(sign time.Duration) time.Duration {
+	if !s.asymmetry.isMeasured {
+		return 0
+	}
+	peerTime := s.peerClock.upper.peer
+	midpoint, _ := s.ConvertPeerTime(peerTime)
+	bias := sign * peerTime.Add(s.asymmetry.clockOffset).Sub(midpoint)
+	if bias > s.estimateOwnRoundTrip()/2 {
+		return 0 // No asymmetry of that link explains it, so a wall clock is wrong.
+	}
+	return max(bias-toleratedBias, 0)
 }
 
 // estimateOwnRoundTrip returns MinRoundTripTime without the part between sites.

@@ -182,26 +182,22 @@ func TestJoinDuringABurstOnASlowDownlinkPlaysNoLateFrame(t *testing.T) {
 	}
 }
 
-// A wrong wall clock may hide an asymmetry, so it costs the time for repair of half the round trip, less 7 ms.
+// The round trip to another site exceeds 100 ms, from which wall clocks count as evidence of asymmetry.
 func TestOrdinaryWallClockErrorLeavesTimeForRepair(t *testing.T) {
-	for clockError, outage := range map[time.Duration]time.Duration{0: 215 * time.Millisecond, 45 * time.Millisecond: 185 * time.Millisecond} {
-		t.Run(clockError.String(), func(t *testing.T) {
-			link := netem.Profile{Delay: 37 * time.Millisecond}
-			f := startGroupOnLinks(t, sim.Config{HandsetLink: link, SiteDelay: 15 * time.Millisecond}, 3)
-			listener := f.members[1]
-			listener.StepWallClock(clockError)
-			f.RunFor(2 * subscription.RefreshInterval)
-			f.startTalking(f.members[0])
-			for phase := range time.Duration(16) {
-				f.RunFor(time.Second + phase*5*time.Millisecond)
-				listener.Downlink.Blocked = true
-				f.RunFor(outage)
-				listener.Downlink.Blocked = false
-			}
-			f.RunFor(time.Second)
-			f.requireEveryFrame()
-		})
+	link := netem.Profile{Delay: 37 * time.Millisecond}
+	f := startGroupOnLinks(t, sim.Config{HandsetLink: link, SiteDelay: 15 * time.Millisecond}, 3)
+	listener := f.members[1]
+	listener.StepWallClock(45 * time.Millisecond)
+	f.RunFor(2 * subscription.RefreshInterval)
+	f.startTalking(f.members[0])
+	for phase := range time.Duration(16) {
+		f.RunFor(time.Second + phase*5*time.Millisecond)
+		listener.Downlink.Blocked = true
+		f.RunFor(215 * time.Millisecond)
+		listener.Downlink.Blocked = false
 	}
+	f.RunFor(time.Second)
+	f.requireEveryFrame()
 }
 
 func TestTalkerIsToldWhetherItIsLive(t *testing.T) {
