@@ -26,8 +26,10 @@ const maxAssumedUplinkDelay = 200 * time.Millisecond
 // asymmetry holds the age that a dialed session adds to frames in each direction.
 type asymmetry struct {
 	sendBias, receiveBias time.Duration
-	// clockOffset converts a time of the peer to a local one according to the wall clocks, if isMeasured.
+	// clockOffset converts a time of the peer to a local one according to the wall clocks. It is zero if they are wrong.
 	clockOffset time.Duration
+	// observedError and previousError are the errors of the midpoint at the latest two comparisons.
+	observedError, previousError time.Duration
 	// isMeasured says that the wall clocks have been compared since the latest handshake, and may be right.
 	isMeasured bool
 	// isWallClockWrong says that the latest comparison contradicted the session's clock bounds.
@@ -48,6 +50,7 @@ func (e *Endpoint) getWallClockOffset() time.Duration {
 
 // ObserveWallClock takes the result of the peer's OfferWallClock.
 func (s *Session) ObserveWallClock(peerOffset time.Duration) {
+	previous := s.asymmetry
 	s.asymmetry = asymmetry{}
 	if peerOffset == 0 {
 		return
@@ -55,13 +58,20 @@ func (s *Session) ObserveWallClock(peerOffset time.Duration) {
 	peerTime := s.peerClock.upper.peer
 	midpoint, uncertainty := s.ConvertPeerTime(peerTime)
 	midpointError := peerTime.Add(peerOffset - s.endpoint.getWallClockOffset()).Sub(midpoint)
-	if midpointError.Abs() <= uncertainty {
+	isPlausible := midpointError.Abs() <= uncertainty
+	switch {
+	case uncertainty <= maxSymmetricUncertainty: // Only estimateFastLinkBias applies.
+	case isPlausible:
 		s.asymmetry = asymmetry{sendBias: max(midpointError, 0), receiveBias: max(-midpointError, 0), isMeasured: true}
-		s.asymmetry.clockOffset = peerOffset - s.endpoint.getWallClockOffset()
-		return
+	default: // A wall clock is wrong, so either direction may be the slow one.
+		s.asymmetry = asymmetry{sendBias: uncertainty, receiveBias: uncertainty, isWallClockWrong: true}
 	}
-	// A wall clock is wrong, so either direction may be the slow one.
-	s.asymmetry = asymmetry{sendBias: uncertainty, receiveBias: uncertainty, isWallClockWrong: true}
+	if isPlausible {
+		s.asymmetry.clockOffset, s.asymmetry.observedError = peerOffset-s.endpoint.getWallClockOffset(), midpointError
+		if s.asymmetry.previousError = midpointError; previous.clockOffset != 0 {
+			s.asymmetry.previousError = previous.observedError
+		}
+	}
 }
 
 // EstimateSendBias returns by how much the peer may underestimate the age of a local time. The peer converts with
@@ -134,7 +144,7 @@ func (s *Session) limitBias(bias time.Duration) time.Duration {
 // estimateFastLinkBias returns the part above toleratedBias of the error that the node's own link causes. It compares
 // the wall clocks with the present bounds, since those tighten after a handshake. sign is 1 for sending and -1 for receiving.
 func (s *Session) estimateFastLinkBias(sign time.Duration) time.Duration {
-	if !s.asymmetry.isMeasured {
+	if s.asymmetry.clockOffset == 0 {
 		return 0
 	}
 	peerTime := s.peerClock.upper.peer
@@ -143,7 +153,8 @@ func (s *Session) estimateFastLinkBias(sign time.Duration) time.Duration {
 	if bias > s.estimateOwnRoundTrip()/2 {
 		return 0 // No asymmetry of that link explains it, so a wall clock is wrong.
 	}
-	return max(bias-toleratedBias, 0)
+	// While a link becomes faster, one bound tightens before the other, and the error is transient.
+	return max(min(bias, sign*s.asymmetry.observedError, sign*s.asymmetry.previousError)-toleratedBias, 0)
 }
 
 // estimateOwnRoundTrip returns MinRoundTripTime without the part between sites.

@@ -75,5 +75,6 @@ func (s *Session) replacePeerClock(replacement peerClock) {
 	if history.settledAt != 0 {
 		history.previousRoundTrip = s.MinRoundTripTime() - 2*s.EstimateClockBias()
 	}
+	s.asymmetry.clockOffset = 0
 	s.peerClock, history.settledAt, s.asymmetry.isMeasured = replacement, now.Add(clockSettlingTime), false
 }
