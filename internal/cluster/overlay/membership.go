@@ -21,6 +21,8 @@ type memberEntry struct {
 	failureReportedAt clock.Time
 	hash              uint64
 	isQueued          bool
+	// drainedAt is when this server learned that the member's drain had made it StateLeft, or zero.
+	drainedAt clock.Time
 	// notifiedWeight is the weight that the observers know.
 	notifiedWeight float64
 }
@@ -242,6 +244,9 @@ func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFaile
 	}
 	if entry.Capacity != 0 || member.Capacity != 0 {
 		o.reweighTimer.ResetIfEarlier(o.env.Scheduler.Now().Add(reweighDelay))
+	}
+	if entry.State != StateLeft && member.State == StateLeft && member.LossNumber == 0 {
+		entry.drainedAt = o.env.Scheduler.Now()
 	}
 	entry.Member, entry.failureReportedAt = member, 0
 	o.areNeighborsStale, o.isMassFailure = true, nil

@@ -1,6 +1,10 @@
 package overlay
 
-import "ringtalk/internal/base/wire"
+import (
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
 
 // A server announces its protocol version in the low byte of its boot ID, as twice the version. Servers of
 // version 1 forward and store that field, whereas they would discard a new one; their own boot IDs are odd.
@@ -24,6 +28,10 @@ func (m *Member) ProtocolVersion() wire.ProtocolVersion {
 // The cluster version rises once all servers that have not left, reachable or not, have announced a higher protocol
 // version. It never falls. A server with a lower version gets no session from then on, so it neither votes, leads nor
 // reads a range, whatever its state and its disk.
+
+// departureTimeout is how long a drained server still counts. Its drain ends only once a peer has confirmed that it has
+// stored the departure, for which it needs a session.
+const departureTimeout = 10 * time.Second
 
 type versionState struct {
 	clusterVersion   wire.ProtocolVersion
@@ -58,7 +66,8 @@ func (o *Overlay) updateClusterVersion() {
 		return
 	}
 	for _, entry := range o.ring {
-		if version := entry.ProtocolVersion(); entry.State != StateLeft && version != 0 {
+		isDeparting := entry.drainedAt != 0 && o.env.Scheduler.Since(entry.drainedAt) < departureTimeout
+		if version := entry.ProtocolVersion(); (entry.State != StateLeft || isDeparting) && version != 0 {
 			lowest = min(lowest, version)
 		}
 	}

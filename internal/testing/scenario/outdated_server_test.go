@@ -84,3 +84,18 @@ func TestOutdatedServerHasNoPartInAnUpgradedOverlay(t *testing.T) {
 		require.True(t, cluster.WaitUntil(outdated.Node.IsReady, time.Minute))
 	})
 }
+
+func TestDrainOfTheLastOutdatedServerEndsAlthoughItsConfirmationIsLost(t *testing.T) {
+	f := startConfiguredCluster(t, sim.Config{ServerCount: 4, RangeCount: 8, ProtocolVersion: wire.MinProtocolVersion})
+	for _, server := range f.Servers[:3] {
+		server.ProtocolVersion = wire.CurrentProtocolVersion
+		f.InjectServerFault(workload.ActionKill, server).End()
+		f.requireWithin(time.Minute, f.AreServersReady)
+	}
+	outdated := f.Servers[3]
+	drain := f.DrainServer(outdated)
+	require.True(t, f.RunUntil(func() bool { return outdated.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
+	f.InjectServerFault(sim.ActionIsolateInbound, outdated).EndAfter(time.Second)
+	f.requireWithin(time.Minute, drain.IsEnded)
+	f.requireWithin(15*time.Second, func() bool { return f.Servers[0].Node.Overlay.ClusterVersion() == wire.CurrentProtocolVersion })
+}
