@@ -42,6 +42,7 @@ const (
 	//   - BurstInfo.ticket_signature, and VoiceMessageRequest.group_version. Version 4 ignores both.
 	//   - HandsetChange.profile_fields, and GroupChange.keeps_named_inputs.
 	//   - CallChange_Entry.keeps_earlier_calls, DirectorySnapshot.earlier_calls, and KindCallListRequest.
+	//   - the method "is_missing_voter".
 	//   - DeliveryReport.part, Receipt.revision, the outages and next states of Receipts, and the refusals, index
 	//     entries and pages of orders' answers. A ReceiptsReply follows the write.
 	//   - StoreInterval.last_burst_token, and BurstInfo.lacks_live_audio.

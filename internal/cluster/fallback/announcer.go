@@ -3,12 +3,14 @@
 package fallback
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/method"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/network/transport"
@@ -25,12 +27,16 @@ const (
 	promptNoticePeriod   = 3 * time.Second
 )
 
+// missingVoterMethod returns the callee's isMissingVoter for a range.
+const missingVoterMethod method.Name[wire.RangeID, bool] = "is_missing_voter"
+
 // announcer is one server's source of notices and answers. It has no timer while it reaches every site.
 type announcer struct {
 	env      machine.Environment
 	endpoint *transport.Endpoint
 	ring     *overlay.Overlay
 	host     *replica.Host
+	methods  *method.Table
 	timer    *clock.Timer
 	// failedAt is when a peer was last found to be down.
 	failedAt, assessedAt clock.Time
@@ -42,13 +48,20 @@ type announcer struct {
 	isLeaderless bool
 	// groups are the fallback groups of this site during a cut.
 	groups []string
+	// isSiteRangeUnusable says that every voter of this site's range that answered the latest poll is a missing voter.
+	isSiteRangeUnusable, isPollPending bool
 	// hasQueried has the sessions that need no further notice in this round.
 	hasQueried map[*transport.Session]bool
 }
 
 // StartAnnouncer serves the handsets of endpoint.
-func StartAnnouncer(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host) {
-	a := &announcer{env: env, endpoint: endpoint, ring: ring, host: host, hasQueried: map[*transport.Session]bool{}}
+func StartAnnouncer(
+	env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host, methods *method.Table,
+) {
+	a := &announcer{
+		env: env, endpoint: endpoint, ring: ring, host: host, methods: methods, hasQueried: map[*transport.Session]bool{},
+	}
+	missingVoterMethod.Register(methods, func(rangeID wire.RangeID) (bool, error) { return a.isMissingVoter(rangeID), nil })
 	a.timer = env.Scheduler.NewTimer(a.sendNotices)
 	ring.OnMemberChange(func(server wire.ID) {
 		if !ring.IsAlive(server) && len(ring.ListPinnedRanges()) > 0 {
@@ -66,10 +79,33 @@ func (a *announcer) updateVerdict() {
 	a.isLeaderless = reachesMostSites && len(a.unreachableSites) > 0 && a.lacksMostLeaders()
 	if reachesMostSites && !a.isLeaderless {
 		a.cutOffSince = 0
-	} else if a.groups = a.ring.ListFallbackGroups(a.ring.Self().Site); a.cutOffSince == 0 {
-		a.cutOffSince = a.env.Scheduler.Now()
+		return
+	}
+	if a.groups = a.ring.ListFallbackGroups(a.ring.Self().Site); a.cutOffSince == 0 {
+		a.cutOffSince, a.isSiteRangeUnusable = a.env.Scheduler.Now(), false
 		a.timer.ResetIfEarlier(a.cutOffSince.Add(promptNoticeInterval))
 	}
+	a.pollSiteVoters()
+}
+
+// pollSiteVoters lets a server without a replica of its site's range learn that the range has no majority although its
+// voters are reachable. Handsets prefer the site's group, so one offer of it would outweigh those of the voters.
+func (a *announcer) pollSiteVoters() {
+	rangeID := wire.GetSiteRange(a.ring.Self().Site)
+	voters := a.ring.LocateRange(rangeID).ListVoters()
+	if slices.Contains(voters, a.ring.SelfID()) || a.ring.ClusterVersion() < wire.ProtocolVersion5 {
+		a.isSiteRangeUnusable = false
+		return
+	}
+	if a.isPollPending {
+		return
+	}
+	a.isPollPending = true
+	reachable := slices.DeleteFunc(slices.Clone(voters), func(voter wire.ID) bool { return !a.isReachable(voter) })
+	missingVoterMethod.CallAll(a.methods, reachable, rangeID, func(isMissing map[wire.ID]bool) {
+		a.isPollPending = false
+		a.isSiteRangeUnusable = len(isMissing) > 0 && !slices.Contains(slices.Collect(maps.Values(isMissing)), false)
+	})
 }
 
 func (a *announcer) hasLeader(local *replica.Range) bool {
@@ -90,7 +126,8 @@ func (a *announcer) findOfferedGroup() string {
 		return ""
 	}
 	for _, group := range a.groups {
-		if rangeID := wire.GetPinnedRange(group); a.reachesMajority(rangeID) && !a.isMissingVoter(rangeID) {
+		rangeID := wire.GetPinnedRange(group)
+		if a.reachesMajority(rangeID) && !a.isMissingVoter(rangeID) && (rangeID.IsPinnedToServer() || !a.isSiteRangeUnusable) {
 			return group
 		}
 	}
@@ -104,12 +141,16 @@ func (a *announcer) isMissingVoter(rangeID wire.RangeID) bool {
 	return isUnusable && slices.Contains(a.ring.LocateRange(rangeID).ListVoters(), a.ring.SelfID())
 }
 
-// reachesMajority also counts the voters of an unreachable site that this server does not watch as down.
+// isReachable is false for a server of an unreachable site, even if this server does not watch it.
+func (a *announcer) isReachable(server wire.ID) bool {
+	member, _ := a.ring.GetMember(server)
+	return a.ring.IsAlive(server) && !slices.Contains(a.unreachableSites, member.Site)
+}
+
 func (a *announcer) reachesMajority(rangeID wire.RangeID) bool {
 	voters, reachableCount := a.ring.LocateRange(rangeID).ListVoters(), 0
 	for _, voter := range voters {
-		member, _ := a.ring.GetMember(voter)
-		if a.ring.IsAlive(voter) && !slices.Contains(a.unreachableSites, member.Site) {
+		if a.isReachable(voter) {
 			reachableCount++
 		}
 	}

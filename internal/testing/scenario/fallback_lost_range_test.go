@@ -227,6 +227,19 @@ func TestSiteOfTwoServersKeepsAFallbackGroupAndDrainsAfterAnErasedDisk(t *testin
 	}
 }
 
+func TestServersWithoutAReplicaOfferTheSitesGroupOnlyWithAMajority(t *testing.T) {
+	for wipedCount := 1; wipedCount <= 2; wipedCount++ {
+		t.Run(fmt.Sprint(wipedCount, " erased voters"), func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: 15, RangeCount: 16, HasFallbackGroups: true})
+			siteGroup := f.fallback.Name
+			f.InjectServerFault(workload.ActionWipe, f.ListReplicas(f.fallback)[:wipedCount]...).End()
+			f.RunFor(30 * time.Second)
+			f.requireServiceInOfferedGroup()
+			require.Equal(t, wipedCount == 1, f.fallback.Name == siteGroup)
+		})
+	}
+}
+
 // requireServiceInOfferedGroup requires that all crews talk in one group during a cut.
 func (f *fallbackFixture) requireServiceInOfferedGroup() {
 	f.t.Helper()
