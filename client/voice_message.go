@@ -74,7 +74,7 @@ func (r Reason) PermitsVoiceMessage() bool { return handset.Reason(r).PermitsVoi
 
 // StartVoiceMessage begins to capture speech that the members of group get later, as a recording, and returns its ID.
 // The application must show that the speech is not live. It needs no connection, and raises no alarm.
-// A message for a fallback group goes to the user's own talk group if it is sent only after the cut.
+// A message for the fallback group that replaces the user's own talk group goes to that if it is sent only after the cut.
 func (h *Handset) StartVoiceMessage(group string, priority Priority) (id uint64, err error) {
 	err = h.callInline(func() (err error) {
 		id, err = h.inline.core.StartRedirectedVoiceMessage(group, h.scanner.talk.GetOwnGroup(), handset.Priority(priority))

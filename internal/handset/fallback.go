@@ -65,6 +65,8 @@ type fallbackMonitor struct {
 	askedAt map[string]clock.Time
 	// heardUntil is when state.Group is dropped.
 	heardUntil clock.Time
+	// activeAt is the latest time at which state.IsActive was set.
+	activeAt clock.Time
 }
 
 // Fallback returns the current state. The caller must not modify it, and joins its Group itself.
@@ -220,7 +222,7 @@ func (m *fallbackMonitor) updateState() {
 	var unavailable []string
 	switch {
 	case next.IsActive:
-		next.Group, m.heardUntil = offered, now.Add(fallbackHangTime)
+		next.Group, m.heardUntil, m.activeAt = offered, now.Add(fallbackHangTime), now
 		next.AvailableGroups, unavailable = m.classifyGroups()
 	case offered != "" && h.isDispatcher(): // It may reach the other sites, while its crews do not.
 		next.Group, m.heardUntil = offered, now.Add(fallbackHangTime)
@@ -233,6 +235,11 @@ func (m *fallbackMonitor) updateState() {
 		m.state, m.unavailableGroups = next, unavailable
 		h.emitEvent(Event{Type: EventFallbackChanged})
 	}
+}
+
+// isRecentlyActive reports whether group replaces the handset's own groups, or did so at a press that may still last.
+func (m *fallbackMonitor) isRecentlyActive(group string) bool {
+	return group == m.state.Group && m.activeAt != 0 && m.handset.env.Scheduler.Since(m.activeAt) < fallbackHangTime
 }
 
 // classifyGroups omits a group about which no offer can have been asked. An answer names only the available groups and

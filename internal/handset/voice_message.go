@@ -28,7 +28,7 @@ func (h *Handset) StartVoiceMessage(group string, priority Priority) (uint64, er
 }
 
 // StartRedirectedVoiceMessage is StartVoiceMessage with recordingclient.Audience.ReplacedGroup, which applies only if
-// group is a fallback group.
+// group is the handset's active fallback group. Otherwise the user has chosen group for the crews that are in it.
 func (h *Handset) StartRedirectedVoiceMessage(group, replacedGroup string, priority Priority) (uint64, error) {
 	switch err := directory.ValidateReference("group", group); {
 	case h.isClosed:
@@ -41,7 +41,7 @@ func (h *Handset) StartRedirectedVoiceMessage(group, replacedGroup string, prior
 		return 0, ErrInvalidPriority
 	}
 	audience := recordingclient.Audience{Group: group, GroupVersion: h.profile.GroupVersions[group]}
-	if wire.GroupID(group).IsFallbackGroup() && directory.ValidateName("group", replacedGroup) == nil {
+	if h.fallback.isRecentlyActive(group) && directory.ValidateName("group", replacedGroup) == nil {
 		audience.ReplacedGroup, audience.GroupVersion = replacedGroup, h.profile.GroupVersions[replacedGroup]
 	}
 	return h.recordings.StartVoiceMessage(audience, uint32(priority))

@@ -59,6 +59,24 @@ func TestFallbackMessageThatIsSentDuringTheCutStaysInTheFallbackGroup(t *testing
 	recordings.requireDelivered([]spokenMessage{spoken}, f.crews[1:]...)
 }
 
+func TestMessageForAFallbackGroupThatReplacesNoGroupStaysInIt(t *testing.T) {
+	for name, hadCut := range map[string]bool{"without a cut": false, "after a cut": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFallbackFixture(t, sim.Config{ServerCount: 3, HasFallbackGroups: true})
+			recordings, talker := f.observeGroup(f.fallback), f.crews[0]
+			if hadCut {
+				f.cutOffSite().End()
+			}
+			f.RunFor(30 * time.Second)
+			f.speakRedirectedMessage(talker)
+			recordings.waitUntilSent(time.Minute, talker)
+			stored := recordings.listEventsOfType(talker, handset.EventVoiceMessageStored)
+			require.Len(t, stored, 1)
+			require.Equal(t, f.fallback.Name, stored[0].Group)
+		})
+	}
+}
+
 func TestVoiceMessageWhoseTicketHasExpiredIsSentAgain(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"same run": false, "next run": true} {
 		t.Run(name, func(t *testing.T) {

@@ -123,8 +123,8 @@ export class Session implements ConnectionListener, MembershipListener {
     recorder.messages.attachStore(new BurstStore(getBurstOwnerId(account), signal, MESSAGE_DATABASE));
     recorder.messages.onStored = (group, token) => this.reception.catchUp.tokens.closeToken(group, token);
     recorder.messages.findAudience = (group) => {
-      const { selected, incidents } = this.membership.selection;
-      const replacedGroup = FALLBACK_PREFIX.test(group) ? selected : undefined;
+      const { incidents } = this.membership.selection;
+      const replacedGroup = FALLBACK_PREFIX.test(group) ? this.membership.replacedGroup : undefined;
       const openedAtMs = incidents?.find(
         (incident) => incident.group === (replacedGroup ?? group),
       )?.openedAtMs;

@@ -61,3 +61,15 @@ test("the page selects a broadcast group only for an emergency that has no other
   membership.applyProfile({ ...profile, groups: ["all-call", "north"], version: "2" });
   expect(membership.selection.selected).toBe("north");
 });
+
+test("a fallback group that a dispatcher outside the cut has chosen replaces no group", () => {
+  const { membership, applyGroups } = createMembership("dispatcher");
+  const group = "_fallback-north";
+  applyGroups("1", "south");
+  membership.selectGroup("south");
+  membership.applyFallback({ group, isActive: true });
+  membership.selectGroup(group);
+  expect(membership.replacedGroup).toBe("south");
+  membership.applyFallback({ group });
+  expect([membership.talkGroup, membership.replacedGroup]).toEqual([group, undefined]);
+});

@@ -72,6 +72,12 @@ export class Membership {
     return this.talk.applyFallback(this.chosenGroup) || undefined;
   }
 
+  /** The group for which speech in the fallback group is meant. None if a user outside the cut has chosen that group. */
+  get replacedGroup(): string | undefined {
+    const { isChosen, state } = this.fallback;
+    return isChosen && !state.isActive ? undefined : this.selection.selected;
+  }
+
   private get chosenGroup(): string {
     return (this.fallback.isChosen ? this.fallback.state.group : this.selection.selected) ?? "";
   }
