@@ -45,7 +45,7 @@ func (p Plan) applyChanges(ctx context.Context, client *admin.Client, codes Code
 	handsetBatches := slices.Collect(slices.Chunk(p.Handsets, admin.MaxBatchSize))
 	err := applyBatches(ctx, handsetBatches, countApplied, func(batch []directory.HandsetChange) error {
 		// Cancellation waits for the response, which has the only copy of the batch's codes.
-		results, err := client.ChangeHandsets(context.WithoutCancel(ctx), batch)
+		results, err := client.ChangeHandsetsWithWholeProfiles(context.WithoutCancel(ctx), batch)
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,11 @@ func (h *Handler) addHandsetRoutes() {
 	const handsetPath = handsetsPath + "/{name}"
 	h.route("GET "+handsetsPath, identity.RoleDispatcher, h.listHandsets)
 	h.route("GET "+handsetPath, identity.RoleDispatcher, h.getHandset)
-	h.routeChange("POST "+handsetPath, identity.RoleOperator, withScopeBody(getHandsetScope), withBody(h.changeHandset))
+	h.routeChange("POST "+handsetPath, identity.RoleOperator, withScopeBody(getHandsetScope),
+		withBody(func(r *request, change directory.HandsetChange) (any, error) {
+			change.Name = r.PathValue("name")
+			return takeResult(h.changeHandsetFields(r, []directory.HandsetChange{change}))
+		}))
 	h.routeChange("DELETE "+handsetPath, identity.RoleOperator, func(r *request) (directoryservice.Scope, error) {
 		return getHandsetScope(r, directory.HandsetChange{Mode: directory.ModeDelete}), nil
 	}, func(r *request) (any, error) {
@@ -45,7 +49,7 @@ func (h *Handler) addHandsetRoutes() {
 			return directoryservice.Scope{Handsets: changes, IsBatch: true}
 		}),
 		withBody(func(r *request, changes []directory.HandsetChange) (any, error) {
-			return h.changeHandsets(r, changes)
+			return h.changeHandsetFields(r, changes)
 		}))
 }
 

@@ -216,9 +216,10 @@ func (c *Client) ExportRange(ctx context.Context, rangeID wire.RangeID) ([]byte,
 // attempt applies.
 func (c *Client) ImportRange(ctx context.Context, rangeID wire.RangeID, snapshot []byte) error {
 	generation, err := fetchJSON[uint64](ctx, c, formatRangePath(rangeID, "generation"))
-	if err != nil {
+	if err == nil {
+		ctx = httpapi.WithBaseGeneration(ctx, generation)
+	} else if httpapi.GetStatus(err) != http.StatusNotFound { // Protocol version 4 lacks that route.
 		return err
 	}
-	ctx = httpapi.WithBaseGeneration(ctx, generation)
 	return c.Call(ctx, http.MethodPut, formatRangePath(rangeID, "snapshot"), snapshot, nil)
 }
