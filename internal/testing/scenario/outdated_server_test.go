@@ -67,6 +67,11 @@ func TestOutdatedServerHasNoPartInAnUpgradedOverlay(t *testing.T) {
 		require.True(t, cluster.WaitUntil(func() bool { return outdated.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
 		upgrade(cluster.Servers[:3]...)
 		requireExcluded(t, cluster, outdated)
+
+		upgrade(outdated)
+		outdated.Call(func() { outdated.Node.Overlay.RequestDrain(false) })
+		require.True(t, cluster.WaitUntil(outdated.Node.IsReady, time.Minute))
+		require.Equal(t, overlay.StateActive, outdated.Node.Overlay.Self().State)
 	})
 	t.Run("current disk", func(t *testing.T) {
 		cluster, outdated, upgrade := start(t)
