@@ -21,7 +21,8 @@ about access and retention. Its loss cost speech (tools-8) and blocked other gro
 
 ## The other ways to two holders
 
-These remain assumptions. The arguments have not been confirmed by anyone else.
+These remain assumptions. An independent tester (a model) confirmed the first two arguments by reading. The third holds only without a marker
+directory and without a handset that saw the last token: either could give a lower bound, and neither is used for one. A peer knows only the generations from before the cut.
 
 | Case | Why |
 |---|---|
