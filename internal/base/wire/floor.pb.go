@@ -871,6 +871,8 @@ type FloorCommand struct {
 	TicketKey   []byte `protobuf:"bytes,10,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
 	// From protocol version 4: a grant also updates FloorState.recorded_spans.
 	TracksRecordings bool `protobuf:"varint,30,opt,name=tracks_recordings,json=tracksRecordings,proto3" json:"tracks_recordings,omitempty"`
+	// From protocol version 5. Without it, a span is dropped at its expires_at_ms, and has no times of its last token.
+	ExpiredSpans *ExpiredSpans `protobuf:"bytes,31,opt,name=expired_spans,json=expiredSpans,proto3" json:"expired_spans,omitempty"`
 	// The definition without its token.
 	VoiceMessage  *BurstInfo `protobuf:"bytes,50,opt,name=voice_message,json=voiceMessage,proto3" json:"voice_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -982,6 +984,13 @@ func (x *FloorCommand) GetTracksRecordings() bool {
 		return x.TracksRecordings
 	}
 	return false
+}
+
+func (x *FloorCommand) GetExpiredSpans() *ExpiredSpans {
+	if x != nil {
+		return x.ExpiredSpans
+	}
+	return nil
 }
 
 func (x *FloorCommand) GetVoiceMessage() *BurstInfo {
@@ -1246,9 +1255,12 @@ type RecordedSpan struct {
 	FirstToken uint64                 `protobuf:"varint,1,opt,name=first_token,json=firstToken,proto3" json:"first_token,omitempty"`
 	LastToken  uint64                 `protobuf:"varint,2,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
 	// None of their recordings expires earlier.
-	ExpiresAtMs   int64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiresAtMs int64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The start of last_token, and the latest expiry at any of the grants. Both are zero before protocol version 5.
+	LastStartedAtMs int64 `protobuf:"varint,4,opt,name=last_started_at_ms,json=lastStartedAtMs,proto3" json:"last_started_at_ms,omitempty"`
+	LastExpiresAtMs int64 `protobuf:"varint,5,opt,name=last_expires_at_ms,json=lastExpiresAtMs,proto3" json:"last_expires_at_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecordedSpan) Reset() {
@@ -1302,6 +1314,65 @@ func (x *RecordedSpan) GetExpiresAtMs() int64 {
 	return 0
 }
 
+func (x *RecordedSpan) GetLastStartedAtMs() int64 {
+	if x != nil {
+		return x.LastStartedAtMs
+	}
+	return 0
+}
+
+func (x *RecordedSpan) GetLastExpiresAtMs() int64 {
+	if x != nil {
+		return x.LastExpiresAtMs
+	}
+	return 0
+}
+
+// ExpiredSpans selects the spans that a command drops. Only the controller knows the raises of the overlay's retention.
+type ExpiredSpans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastTokens    []uint64               `protobuf:"varint,1,rep,packed,name=last_tokens,json=lastTokens,proto3" json:"last_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiredSpans) Reset() {
+	*x = ExpiredSpans{}
+	mi := &file_floor_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiredSpans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiredSpans) ProtoMessage() {}
+
+func (x *ExpiredSpans) ProtoReflect() protoreflect.Message {
+	mi := &file_floor_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiredSpans.ProtoReflect.Descriptor instead.
+func (*ExpiredSpans) Descriptor() ([]byte, []int) {
+	return file_floor_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ExpiredSpans) GetLastTokens() []uint64 {
+	if x != nil {
+		return x.LastTokens
+	}
+	return nil
+}
+
 // FloorSnapshot is the floor state machine of one range.
 type FloorSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +1390,7 @@ type FloorSnapshot struct {
 
 func (x *FloorSnapshot) Reset() {
 	*x = FloorSnapshot{}
-	mi := &file_floor_proto_msgTypes[10]
+	mi := &file_floor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1402,7 @@ func (x *FloorSnapshot) String() string {
 func (*FloorSnapshot) ProtoMessage() {}
 
 func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[10]
+	mi := &file_floor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1415,7 @@ func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorSnapshot.ProtoReflect.Descriptor instead.
 func (*FloorSnapshot) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{10}
+	return file_floor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FloorSnapshot) GetFormatVersion() uint32 {
@@ -1398,7 +1469,7 @@ type FloorDescription struct {
 
 func (x *FloorDescription) Reset() {
 	*x = FloorDescription{}
-	mi := &file_floor_proto_msgTypes[11]
+	mi := &file_floor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1481,7 @@ func (x *FloorDescription) String() string {
 func (*FloorDescription) ProtoMessage() {}
 
 func (x *FloorDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[11]
+	mi := &file_floor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1494,7 @@ func (x *FloorDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorDescription.ProtoReflect.Descriptor instead.
 func (*FloorDescription) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{11}
+	return file_floor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FloorDescription) GetEpoch() uint64 {
@@ -1529,7 +1600,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
 	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x18\n" +
 	"\areplica\x18\x1f \x01(\fR\areplica\x12-\n" +
-	"\x13is_of_voice_message\x182 \x01(\bR\x10isOfVoiceMessage\"\x9e\x06\n" +
+	"\x13is_of_voice_message\x182 \x01(\bR\x10isOfVoiceMessage\"\xdb\x06\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +
@@ -1547,7 +1618,8 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"ticket_key\x18\n" +
 	" \x01(\fR\tticketKey\x12+\n" +
-	"\x11tracks_recordings\x18\x1e \x01(\bR\x10tracksRecordings\x128\n" +
+	"\x11tracks_recordings\x18\x1e \x01(\bR\x10tracksRecordings\x12;\n" +
+	"\rexpired_spans\x18\x1f \x01(\v2\x16.ringtalk.ExpiredSpansR\fexpiredSpans\x128\n" +
 	"\rvoice_message\x182 \x01(\v2\x13.ringtalk.BurstInfoR\fvoiceMessage\"\xbf\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -1585,13 +1657,18 @@ const file_floor_proto_rawDesc = "" +
 	"\x0evoice_messages\x182 \x03(\v2\x1e.ringtalk.NumberedVoiceMessageR\rvoiceMessages\"Q\n" +
 	"\x14NumberedVoiceMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
-	"\x05burst\x18\x02 \x01(\v2\x13.ringtalk.BurstInfoR\x05burst\"r\n" +
+	"\x05burst\x18\x02 \x01(\v2\x13.ringtalk.BurstInfoR\x05burst\"\xcc\x01\n" +
 	"\fRecordedSpan\x12\x1f\n" +
 	"\vfirst_token\x18\x01 \x01(\x04R\n" +
 	"firstToken\x12\x1d\n" +
 	"\n" +
 	"last_token\x18\x02 \x01(\x04R\tlastToken\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xc6\x01\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12+\n" +
+	"\x12last_started_at_ms\x18\x04 \x01(\x03R\x0flastStartedAtMs\x12+\n" +
+	"\x12last_expires_at_ms\x18\x05 \x01(\x03R\x0flastExpiresAtMs\"/\n" +
+	"\fExpiredSpans\x12\x1f\n" +
+	"\vlast_tokens\x18\x01 \x03(\x04R\n" +
+	"lastTokens\"\xc6\x01\n" +
 	"\rFloorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -1643,7 +1720,7 @@ func file_floor_proto_rawDescGZIP() []byte {
 }
 
 var file_floor_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_floor_proto_goTypes = []any{
 	(Reason)(0),                  // 0: ringtalk.Reason
 	(FloorPhase)(0),              // 1: ringtalk.FloorPhase
@@ -1658,14 +1735,15 @@ var file_floor_proto_goTypes = []any{
 	(*FloorState)(nil),           // 10: ringtalk.FloorState
 	(*NumberedVoiceMessage)(nil), // 11: ringtalk.NumberedVoiceMessage
 	(*RecordedSpan)(nil),         // 12: ringtalk.RecordedSpan
-	(*FloorSnapshot)(nil),        // 13: ringtalk.FloorSnapshot
-	(*FloorDescription)(nil),     // 14: ringtalk.FloorDescription
-	(*BurstSeal)(nil),            // 15: ringtalk.BurstSeal
-	(*BurstInfo)(nil),            // 16: ringtalk.BurstInfo
+	(*ExpiredSpans)(nil),         // 13: ringtalk.ExpiredSpans
+	(*FloorSnapshot)(nil),        // 14: ringtalk.FloorSnapshot
+	(*FloorDescription)(nil),     // 15: ringtalk.FloorDescription
+	(*BurstSeal)(nil),            // 16: ringtalk.BurstSeal
+	(*BurstInfo)(nil),            // 17: ringtalk.BurstInfo
 }
 var file_floor_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.FloorRequest.entry:type_name -> ringtalk.FloorEntry
-	15, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
+	16, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
 	6,  // 2: ringtalk.FloorRequest.voice_message:type_name -> ringtalk.VoiceMessageRequest
 	3,  // 3: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
 	4,  // 4: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
@@ -1674,26 +1752,27 @@ var file_floor_proto_depIdxs = []int32{
 	2,  // 7: ringtalk.FloorCommand.operation:type_name -> ringtalk.FloorCommand.Operation
 	3,  // 8: ringtalk.FloorCommand.entry:type_name -> ringtalk.FloorEntry
 	0,  // 9: ringtalk.FloorCommand.reason:type_name -> ringtalk.Reason
-	16, // 10: ringtalk.FloorCommand.voice_message:type_name -> ringtalk.BurstInfo
-	3,  // 11: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
-	0,  // 12: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
-	3,  // 13: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
-	0,  // 14: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
-	3,  // 15: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
-	9,  // 16: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
-	16, // 17: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
-	12, // 18: ringtalk.FloorState.recorded_spans:type_name -> ringtalk.RecordedSpan
-	11, // 19: ringtalk.FloorState.voice_messages:type_name -> ringtalk.NumberedVoiceMessage
-	16, // 20: ringtalk.NumberedVoiceMessage.burst:type_name -> ringtalk.BurstInfo
-	10, // 21: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
-	3,  // 22: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
-	3,  // 23: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
-	13, // 24: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 10: ringtalk.FloorCommand.expired_spans:type_name -> ringtalk.ExpiredSpans
+	17, // 11: ringtalk.FloorCommand.voice_message:type_name -> ringtalk.BurstInfo
+	3,  // 12: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
+	0,  // 13: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
+	3,  // 14: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
+	0,  // 15: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
+	3,  // 16: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
+	9,  // 17: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
+	17, // 18: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
+	12, // 19: ringtalk.FloorState.recorded_spans:type_name -> ringtalk.RecordedSpan
+	11, // 20: ringtalk.FloorState.voice_messages:type_name -> ringtalk.NumberedVoiceMessage
+	17, // 21: ringtalk.NumberedVoiceMessage.burst:type_name -> ringtalk.BurstInfo
+	10, // 22: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
+	3,  // 23: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
+	3,  // 24: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
+	14, // 25: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_floor_proto_init() }
@@ -1709,7 +1788,7 @@ func file_floor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_floor_proto_rawDesc), len(file_floor_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
