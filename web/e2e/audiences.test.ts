@@ -102,3 +102,51 @@ test("a call that a dispatcher does not answer becomes a missed call, which old 
   await kim.page.reload();
   await kim.waitForText(".notice", "issed call from Lee");
 });
+
+test("OK on a refused call leaves Talk in the call before it", async () => {
+  const [max, ned] = await signInTeam("Lake", "Max", "Ned", "Left");
+  await cluster.runCommand("handset", "revoke", "Left");
+  await max.page.locator(".chips").getByTitle("Call Ned").click();
+  await max.waitForText(".display h1", "Call with Ned");
+  await max.pressTalkKey(); // A call does not time out during a press.
+  await max.page.locator(".chips").getByTitle("Call Left").click();
+  await max.waitForText(".notice", "Talk returns to Call with Ned");
+  await max.clickButton("OK");
+  await max.waitForText(".notice", "Talk goes only to Ned");
+  await max.releaseTalkKey();
+  await max.pressTalkKey();
+  expect(await ned.listAudibleGroups()).toEqual(["_call-Max~Ned"]);
+});
+
+test("End call is not offered during a press in another group", async () => {
+  const [oli, pam] = await signInTeam("Marsh", "Oli", "Pam");
+  await cluster.runCommand("member", "add", "Marsh", "Sam");
+  await (await fixture.signIn("Sam")).pressTalkKey();
+  await pam.pressTalkKey("Queued");
+  await oli.page.locator(".chips").getByTitle("Call Pam").click();
+  await oli.waitForText(".display h1", "Call with Pam");
+  await oli.pressTalkKey();
+  await pam.waitForText(".notice", "This press stays in Marsh");
+  expect(await pam.page.getByRole("button", { name: "End call" }).count()).toBe(0);
+  await pam.releaseTalkKey();
+  await pam.clickButton("End call");
+});
+
+test("a Join that is answered during a later press selects its incident after that press", async () => {
+  await cluster.runCommand("group", "create", "Field", "Uma");
+  await cluster.runCommand("incident", "open", "Flood", "--group=Field", "--wait=0s");
+  const [tia, vic] = await signInTeam("Desk", "Tia", "Vic");
+  await tia.selectTab("Incidents");
+  const joinButton = await tia.page.getByRole("button", { name: "Join Flood" }).elementHandle();
+  // No answer can arrive between two events of one task.
+  await joinButton.evaluate((button: HTMLElement) => {
+    button.click();
+    dispatchEvent(new KeyboardEvent("keydown", { code: "Space" }));
+  });
+  await tia.page.getByRole("button", { name: "Select Flood" }).first().waitFor();
+  await tia.keepTalking(50);
+  await tia.waitForText(".display", "DeskYou are talking");
+  expect(await vic.listAudibleGroups()).toEqual(["Desk"]);
+  await tia.releaseTalkKey();
+  await tia.waitForText(".display h1", "Flood");
+});

@@ -48,8 +48,9 @@ function IncidentRow({ session, api, incident }: ConsoleContext & { incident: Gr
   const isMember = session.membership.groups.includes(name);
   const label = isMember ? "Select" : "Join";
   const selectIncident = async () => {
+    const selectGroup = session.beginSelection();
     if (!isMember) await api.extendIncident({ name, groups: [], tags: [], handsets: [session.account.name] });
-    session.membership.selectGroup(name);
+    selectGroup(name);
   };
   return (
     <div class="row card" aria-current={name === session.membership.selection.selected}>

@@ -25,16 +25,24 @@ export function ListenButton({ alarm, isEnabled, ...context }: AlarmProps & { is
   );
 }
 
-async function listenToGroup({ session, api }: ConsoleContext, group: string): Promise<void> {
+async function listenToGroup(
+  { session, api }: ConsoleContext,
+  group: string,
+  selectGroup = session.beginSelection(),
+): Promise<void> {
   if (!session.membership.groups.includes(group)) await api.joinGroups([group]);
-  session.membership.selectGroup(group);
+  selectGroup(group);
 }
 
 /** Returns false if group is closed or deleted, or is a fallback group that the console does not hear. */
-async function tryListeningToGroup(context: ConsoleContext, group: string): Promise<boolean> {
+async function tryListeningToGroup(
+  context: ConsoleContext,
+  group: string,
+  selectGroup: (group: string) => void,
+): Promise<boolean> {
   if (FALLBACK_PREFIX.test(group) && !context.session.membership.isFallback(group)) return false;
   try {
-    await listenToGroup(context, group);
+    await listenToGroup(context, group, selectGroup);
     return true;
   } catch (error) {
     if (error instanceof Error && error.cause instanceof CallError && error.cause.status === 404)
@@ -45,7 +53,8 @@ async function tryListeningToGroup(context: ConsoleContext, group: string): Prom
 
 async function listenToAlarm(context: ConsoleContext, alarm: Alarm): Promise<string | undefined> {
   const { session, api, showDialog } = context;
-  if (await tryListeningToGroup(context, alarm.group)) return undefined;
+  const selectGroup = session.beginSelection();
+  if (await tryListeningToGroup(context, alarm.group, selectGroup)) return undefined;
   const groupName = formatGroupName(alarm.group);
   const sender = session.names.lookUpBoth(alarm.handset);
   // A handset's record follows its groups' records with a delay.
@@ -61,7 +70,7 @@ async function listenToAlarm(context: ConsoleContext, alarm: Alarm): Promise<str
     ));
     return undefined;
   }
-  await listenToGroup(context, firstGroup);
+  await listenToGroup(context, firstGroup, selectGroup);
   return `${groupName} is closed. Selected ${firstGroup}, the group of ${sender}.`;
 }
 

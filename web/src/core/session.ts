@@ -75,6 +75,8 @@ export class Session implements ConnectionListener, MembershipListener {
   private isFrozen = false;
   /** The latest press, and the order that it reads back. */
   private transmission: { press: Press; order: HeardBurst | undefined } | undefined;
+  /** The user's latest choice of an audience, if beginSelection has not applied it yet. */
+  private pendingSelection: { group?: string } | undefined;
 
   constructor(
     readonly account: Account,
@@ -198,8 +200,21 @@ export class Session implements ConnectionListener, MembershipListener {
     this.pressControl(control, this.talkPriority);
   }
 
+  /**
+   * Returns a function that selects the group of a choice whose result the servers must supply first. It waits for the
+   * end of a press, and has no effect after a later choice of a group, a call or an emergency.
+   */
+  beginSelection(): (group: string) => void {
+    const selection: Session["pendingSelection"] = (this.pendingSelection = {});
+    return (group) => {
+      selection.group = group;
+      this.updateTalkGroup();
+    };
+  }
+
   /** Moves Talk to a private call with peer, or rejects with a text for the user. */
   async startCall(peer: string): Promise<void> {
+    this.pendingSelection = undefined;
     this.transmitter.suspendPress(this.talkPriority);
     try {
       if (await this.privateCalls.startCall(peer)) this.playTone("privateCall");
@@ -349,6 +364,7 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   private returnToSelection(): void {
+    this.pendingSelection = undefined;
     this.privateCalls.endCall();
     this.heardOrders.skipReadBack();
   }
@@ -376,7 +392,10 @@ export class Session implements ConnectionListener, MembershipListener {
       else talk.acknowledgeEmergency(readClock());
     }
     if (privateCalls.expireFailure(transmitter.isButtonDown)) this.playTone("callEnded");
-    if (!transmitter.isButtonDown && !transmitter.isPressInUse) talk.endTransmission(readClock());
+    if (!transmitter.isButtonDown && !transmitter.isPressInUse) {
+      talk.endTransmission(readClock());
+      if (this.pendingSelection?.group) membership.selectGroup(this.pendingSelection.group);
+    }
     membership.updateTalkGroup();
     membership.calls.checkTimeouts();
     if (!transmitter.waitingPress || (privateCalls.attempt && !privateCalls.attempt.failure)) return;

@@ -4,17 +4,16 @@ import { replayRecording } from "../core/replay";
 import type { Session } from "../core/session";
 import { describeCallAttempt, describeCurrentCall } from "../view/call_view";
 import { formatCount, formatTime } from "../view/text";
-import type { Notice, NoticeHandlers } from "./notice";
+import type { Notice, NoticeAction, NoticeHandlers } from "./notice";
 
 /** Returns the call that Talk goes to, and then those that wait for an answer. */
 export function listCallNotices(session: Session, { reportOutcome }: NoticeHandlers): Notice[] {
-  const { names, privateCalls } = session;
+  const { names } = session;
   const { current, unanswered } = session.membership.calls;
   const texts = describeCallAttempt(session) ?? (current && describeCurrentCall(session, current));
   const common = { kind: "call", needsAction: true } as const;
-  const end = { label: privateCalls.attempt?.failure ? "OK" : "End call", run: () => session.endCall() };
   return [
-    ...(texts ? [{ id: "call", ...common, Icon: Phone, ...texts, action: end }] : []),
+    ...(texts ? [{ id: "call", ...common, Icon: Phone, ...texts, action: selectCallAction(session) }] : []),
     ...unanswered.map(({ group, peer }) => ({
       id: `call ${group}`,
       ...common,
@@ -23,6 +22,14 @@ export function listCallNotices(session: Session, { reportOutcome }: NoticeHandl
       action: { label: "Answer", run: () => reportOutcome(session.startCall(peer)) },
     })),
   ];
+}
+
+/** Ending a call ends the press too, so it is not offered during a press in another group. */
+function selectCallAction(session: Session): NoticeAction | undefined {
+  const { privateCalls, membership, talkGroup } = session;
+  if (privateCalls.attempt?.failure) return { label: "OK", run: () => privateCalls.dismissFailure() };
+  const isTalkInCall = privateCalls.attempt !== undefined || talkGroup === membership.calls.current?.group;
+  return isTalkInCall ? { label: "End call", run: () => session.endCall() } : undefined;
 }
 
 /** Returns one notice for each caller, the latest first. */

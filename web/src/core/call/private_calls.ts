@@ -71,6 +71,11 @@ export class PrivateCalls {
     return true;
   }
 
+  /** Returns Talk to where it was before the failed attempt, which can be another call. */
+  dismissFailure(): void {
+    if (this.attempt?.failure) this.attempt = undefined;
+  }
+
   /** Returns Talk to the user's group, also from a call that is being started. */
   endCall(): void {
     this.attempt = undefined;

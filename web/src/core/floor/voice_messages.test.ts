@@ -184,6 +184,21 @@ test("a message for a fallback group goes to the user's own group after the cut,
 });
 
 test.each([
+  ["north", "waiting"],
+  ["_fallback-a", "refused"],
+])(
+  "a withdrawal in %s leaves an emergency message from a fallback group %s",
+  async (withdrawnGroup, state) => {
+    const { messages } = transmitter.recorder;
+    messages.findAudience = () => ({ replacedGroup: "north" });
+    await speakMessage("_fallback-a", Priority.emergency);
+    messages.sendMessages({ sendCall: () => new Promise<never>(() => undefined) });
+    messages.withholdEmergencies((group) => group === withdrawnGroup);
+    expect(messages.all).toMatchObject([{ group: "north", state }]);
+  },
+);
+
+test.each([
   [60_000, "waiting"],
   [1000, "refused"],
 ])(

@@ -142,10 +142,10 @@ export class VoiceMessages {
     if (upload) this.uploads.discardBurst(upload);
   }
 
-  /** Keeps the emergency messages of the groups for which isWithdrawn is true from calling for help later. */
+  /** Keeps the emergency messages that were spoken in a group for which isWithdrawn is true from calling for help. */
   withholdEmergencies(isWithdrawn: (group: string) => boolean): void {
     for (const message of this.all) {
-      const { state, priority, token, group } = message;
+      const { state, priority, token, capturedGroup: group } = message;
       if (state === "waiting" && priority === Priority.emergency && token === undefined && isWithdrawn(group))
         this.refuseMessage(message, "withdrawn");
     }
