@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/internal/base/apierror"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/recording/query"
 	"ringtalk/internal/recording/receipt"
@@ -24,6 +25,9 @@ import (
 
 // fetchConcurrency is how many requests an export has in progress.
 const fetchConcurrency = 16
+
+// An export waits for the reports about a recent burst. Beyond maxReportDelay the burst's date is in the future.
+const maxReportDelay = 30 * time.Second
 
 // These values of item.Failure describe a limit of the servers' data, and fail no export.
 const (
@@ -152,9 +156,25 @@ func (i *item) fetchAudio(source Source, create createFunc, minFrameCount int) e
 
 func computeChecksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// fetchAudience returns the zero value after an error, which it keeps in Failure.
-func (i *item) fetchAudience(source Source) audience {
+// fetchDueDeliveries returns the answers about i once the reports of the handsets with coverage are due.
+func (i *item) fetchDueDeliveries(ctx context.Context, source Source) ([]receipt.Delivery, error) {
 	deliveries, err := source.FetchDeliveries(i.Group, i.Token)
+	var delay time.Duration
+	for _, delivery := range deliveries {
+		delay = max(delay, time.Duration(delivery.ReportsDueInMs)*time.Millisecond)
+	}
+	if err != nil || delay == 0 || delay > maxReportDelay {
+		return deliveries, err
+	}
+	if !clock.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
+	return source.FetchDeliveries(i.Group, i.Token)
+}
+
+// fetchAudience returns the zero value after an error, which it keeps in Failure.
+func (i *item) fetchAudience(ctx context.Context, source Source) audience {
+	deliveries, err := i.fetchDueDeliveries(ctx, source)
 	if err != nil {
 		if i.Failure = "who heard it is not exported: " + err.Error(); i.isExpiryError(err) {
 			i.Failure = expiredAudienceNotice
@@ -208,7 +228,7 @@ func (s Selection) WriteZIP(ctx context.Context, source Source, output io.Writer
 		items = append(items, &item{Entry: entry, Failure: inProgressFailure})
 	}
 	if err == nil {
-		loadAudience := func(item *item) (audience, error) { return item.fetchAudience(source), nil }
+		loadAudience := func(item *item) (audience, error) { return item.fetchAudience(ctx, source), nil }
 		err = writeTables(ctx, items, s.listExportsWithExpiry(source, nil), loadAudience, create)
 	}
 	if err != nil {

@@ -89,7 +89,9 @@ func (a audience) keepEarlierAnswers(earlier audience) audience {
 		}
 		current := &a.Deliveries[index]
 		other := saved
-		if saved.Outcome != receipt.OutcomeUnknown &&
+		// The saved answer followed from the handset's last report, and the servers that have its reports no longer infer it.
+		isWithdrawn := !saved.Since.IsZero() && !hasHeard(saved) && !current.Since.IsZero() && !current.MayLackReports
+		if saved.Outcome != receipt.OutcomeUnknown && !isWithdrawn &&
 			(current.Outcome == receipt.OutcomeUnknown || current.MayLackReports && !hasHeard(*current)) {
 			saved.MayChange = true
 			*current, other = saved, *current

@@ -152,7 +152,7 @@ func (s Selection) WriteDirectory(
 	assignNames(d.listItems())
 	err = visitConcurrently(ctx, len(selected), func(index int) error {
 		reportProgress(min(index, len(s.Entries)))
-		return d.updateItem(source, selected[index], entries[index])
+		return d.updateItem(ctx, source, selected[index], entries[index])
 	})
 	if err != nil {
 		return Summary{}, errors.Join(err, d.manifest.Sync())
@@ -317,7 +317,7 @@ func (a audience) isHeardByAll() bool {
 
 // updateItem makes saved agree with entry, which the servers have just listed. It always asks who heard the burst,
 // since any member may replay it.
-func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry query.Entry) error {
+func (d *outputDirectory) updateItem(ctx context.Context, source Source, saved *savedItem, entry query.Entry) error {
 	previous := manifestLine{item: saved.item}
 	if saved.lineSize > 0 {
 		var err error
@@ -345,7 +345,7 @@ func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry quer
 	}
 	line := manifestLine{}
 	if saved.Failure == "" {
-		line.audience = saved.fetchAudience(source)
+		line.audience = saved.fetchAudience(ctx, source)
 	}
 	hasGrown := countPresentFrames(saved.Entry) > savedFrameCount
 	isExpired := saved.Failure == expiredAudioNotice || saved.Failure == expiredAudienceNotice

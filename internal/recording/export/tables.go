@@ -33,6 +33,7 @@ var (
 	heardColumns = []string{
 		"file", "group", "token", "handset", "display_name", "outcome", "played_frame_count", "frame_count",
 		"is_replayed", "explanation", "since", "checked_at", "acknowledged_at", "read_back_at", "read_back_token",
+		"may_change",
 	}
 )
 
@@ -101,6 +102,7 @@ func (a audience) formatRows(item *item) (rows [][]string) {
 			strconv.Itoa(delivery.FrameCount), strconv.FormatBool(delivery.IsReplayed),
 			delivery.Explanation, formatTime(delivery.Since), formatTime(a.CheckedAt),
 			formatTime(delivery.AcknowledgedAt), formatTime(delivery.ReadBackAt), readBackToken,
+			strconv.FormatBool(delivery.MayChange || delivery.Outcome == receipt.OutcomeUnknown),
 		})
 	}
 	return rows

@@ -51,6 +51,8 @@ type Delivery struct {
 	// MayChange means that the answer awaits a report of the handset or the answer of a server. Only a later replay, or an
 	// answer to an order, changes any other.
 	MayChange bool `json:"may_change,omitempty"`
+	// ReportsDueInMs is set with MayChange while a handset with coverage may still be reporting, to the remaining time.
+	ReportsDueInMs int64 `json:"reports_due_in_ms,omitempty"`
 	// IsMembershipUnknown means that the directory did not name the burst's members, so a list may lack some.
 	IsMembershipUnknown bool `json:"is_membership_unknown,omitempty"`
 	// HasNoMemberList is set for a fallback group, whose list has only the handsets that have reported on the burst.
@@ -98,8 +100,8 @@ type evidence struct {
 	// outageEndMillis, unless zero, is the end of an outage during the burst in which the report of a join may have been
 	// lost. Only a later state of a handset shows that it has repeated all of its reports.
 	outageEndMillis int64
-	// isRecent says that a handset with coverage may not have reported yet.
-	isRecent bool
+	// reportsDueInMillis is positive while a handset with coverage may not have reported yet.
+	reportsDueInMillis int64
 	// findRevocation, unless nil, reads the revocation list.
 	findRevocation func(handset wire.ID) *wire.Revocation
 }
@@ -205,29 +207,24 @@ func (s *Service) newEvidence(info *wire.BurstInfo) *evidence {
 // addReceipts reads the receipts of handset, or of all handsets if it is nil.
 func (s *Service) addReceipts(e *evidence, handset []byte, includesStates bool, done func(error)) {
 	info := e.info
-	e.isRecent = s.getWallMillis()-info.GetEndMillis() < reportDuration.Milliseconds()
+	e.reportsDueInMillis = max(info.GetEndMillis()+reportDuration.Milliseconds()-s.getWallMillis(), 0)
 	receipts := &wire.ArchiveCall_Receipts{
 		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token, FromMs: info.StartedAtMs,
 	}
 	if includesStates {
 		receipts.ToMs, receipts.IncludesNextStates = getLastStateMillis(info), true
 	}
-	var outageEnds []int64
+	var outagesByStore [][]*wire.DateInterval
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: receipts}}
 	s.Store.AskStores(replication.NewDispatcherQuery(info.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
 		e.ambiguousDates = append(e.ambiguousDates, result.AmbiguousDates...)
-		isDuringBurst := func(outage *wire.DateInterval) bool { return outage.FirstMs <= info.GetEndMillis() }
-		if slices.ContainsFunc(result.Outages, isDuringBurst) {
-			outageEnds = append(outageEnds, result.Outages[len(result.Outages)-1].LastMs)
-		}
+		outagesByStore = append(outagesByStore, result.Outages)
 		for _, receipt := range result.Receipts {
 			sender := archive.GetHandset(receipt)
 			e.receipts[sender] = append(e.receipts[sender], receipt)
 		}
 	}), func(silent []wire.ID) {
-		if s.Store.MayHaveLostReports(len(outageEnds)) {
-			e.outageEndMillis = slices.Min(outageEnds)
-		}
+		e.outageEndMillis = s.Store.FindReportLossEnd(outagesByStore, info.GetEndMillis())
 		var err error
 		if e.hasSilentStore = s.Store.MayHaveRunSince(silent, info.StartedAtMs); s.Store.MayHideRecords(silent) {
 			e.unreachable, err = s.Store.NameServers(silent)
@@ -236,6 +233,8 @@ func (s *Service) addReceipts(e *evidence, handset []byte, includesStates bool, 
 		s.addReadBackTalkers(e, func() { done(err) })
 	})
 }
+
+func (e *evidence) isRecent() bool { return e.reportsDueInMillis > 0 }
 
 func (e *evidence) hasNoMemberList() bool {
 	_, isFallback := wire.ParseFallbackGroup(e.info.Group)

@@ -48,7 +48,7 @@ func TestDeliveryIsTrueOrUnknown(t *testing.T) {
 		"joined again before":              {own: receipts{left, joined(-1000)}, expected: OutcomeUnknown},
 		"joined again during":              {own: receipts{left, joined(500)}, expected: OutcomeUnknown},
 		"left before, by another clock":    {own: receipts{left, joined(-5100)}, expected: OutcomeUnknown},
-		"left before, a join is in flight": {evidence{isRecent: true}, receipts{left}, OutcomeUnknown},
+		"left before, a join is in flight": {evidence{reportsDueInMillis: 1}, receipts{left}, OutcomeUnknown},
 		"left before, a store is silent":   {evidence{unreachable: []string{"east"}}, receipts{left}, OutcomeUnknown},
 		"left before, revoked soon after":  {revokedAfter(3000), receipts{left}, OutcomeUnknown},
 		"left before, revoked much later":  {revokedAfter(60_000), receipts{left}, OutcomeOtherGroup},

@@ -71,9 +71,12 @@ func (e *evidence) markChanges(delivery Delivery, awaitsReport bool) Delivery {
 	isUnknown := delivery.Outcome == OutcomeUnknown
 	delivery.MayLackReports = e.mayLackReports || e.mayLackReadBacks ||
 		isUnknown && (len(e.unreachable) > 0 || e.unreadRecords[delivery.Handset])
-	isSettled := delivery.IsHeard() && e.info.IsComplete() && !e.isRecent || delivery.Outcome == OutcomeTalker
+	isSettled := delivery.IsHeard() && e.info.IsComplete() && !e.isRecent() || delivery.Outcome == OutcomeTalker
 	delivery.MayChange = isUnknown || awaitsReport || delivery.MayLackReports || e.isMembershipUnknown ||
-		!isSettled && (e.isRecent || len(e.unreachable) > 0 || !e.info.IsComplete())
+		!isSettled && (e.isRecent() || len(e.unreachable) > 0 || !e.info.IsComplete())
+	if delivery.MayChange {
+		delivery.ReportsDueInMs = e.reportsDueInMillis
+	}
 	return delivery
 }
 
@@ -159,7 +162,7 @@ func (e *evidence) explainGap(handset string, joins joinHistory) string {
 		return "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
 	case e.precedesDoubleLoss:
 		return "its report may have been lost together with two servers"
-	case e.isRecent:
+	case e.isRecent():
 		return fmt.Sprintf("it has not reported yet, which takes up to %.0f s with coverage", reportDuration.Seconds())
 	case e.wasRevokedBeforeItsReport(handset):
 		return "it was revoked before its report was due"

@@ -170,10 +170,9 @@ func (s *Service) readStatus(info *wire.BurstInfo, done func(*wire.OrderStatusRe
 			waiter(status)
 		}
 	}
-	// The states of a large group far exceed its receipts, and say only why a member has not heard the burst.
 	e := s.newEvidence(info)
 	s.addMembers(e, func() {
-		s.addReceipts(e, nil, false, func(err error) {
+		s.addOrderReceipts(e, func(err error) {
 			if err != nil {
 				finish(&wire.OrderStatusReply{Refusal: unavailable})
 				return
@@ -181,6 +180,23 @@ func (s *Service) readStatus(info *wire.BurstInfo, done func(*wire.OrderStatusRe
 			summary := &orderSummary{evidence: e}
 			s.visitInSlices(e.listHandsets(), summary.addHandset, func() { finish(summary.describe()) })
 		})
+	})
+}
+
+// addOrderReceipts reads the states only if they can make a count exact. Those of a large group far exceed its other
+// receipts, and say only why a member has not heard the burst.
+func (s *Service) addOrderReceipts(e *evidence, done func(error)) {
+	s.addReceipts(e, nil, false, func(err error) {
+		hasLowerBound := false
+		for _, receipts := range e.receipts {
+			hasLowerBound = hasLowerBound || slices.ContainsFunc(receipts, (*wire.Receipt).GetIsLowerBound)
+		}
+		if err != nil || !hasLowerBound || e.isRecent() || len(e.members) > sliceSize {
+			done(err)
+			return
+		}
+		clear(e.receipts)
+		s.addReceipts(e, nil, true, done)
 	})
 }
 
@@ -195,7 +211,7 @@ type orderSummary struct {
 
 func (o *orderSummary) addHandset(handset string) {
 	delivery, receipts := Delivery{Handset: handset, Outcome: OutcomeUnknown}, o.receipts[wire.HandsetID(handset)]
-	if len(receipts) > 0 || handset == o.info.Talker {
+	if slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool { return receipt.Token != 0 }) || handset == o.info.Talker {
 		delivery = o.judge(handset)
 	}
 	// A member that has played all that the servers have may still lack the end of the order.

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/recording/archive"
 )
 
@@ -28,6 +30,19 @@ type outageHistory struct {
 	isLoaded bool
 	// heartbeatAt is the time of that heartbeat. It is zero at the start of a run, and after a heartbeat has failed.
 	heartbeatAt clock.Time
+	// timer starts the next heartbeat. It is stopped while one is being written.
+	timer *clock.Timer
+}
+
+func (s *Store) initializeOutages() {
+	s.outages.timer = s.env.Scheduler.NewTimer(s.writeHeartbeat)
+	// Otherwise the outage of a planned restart would begin up to heartbeatInterval early, during that of the previous server.
+	s.Overlay.OnMemberChange(func(server wire.ID) {
+		if server == s.Overlay.SelfID() && s.Overlay.Self().State == overlay.StateStopping && s.outages.timer.IsArmed() {
+			s.outages.timer.ResetAfter(0)
+		}
+	})
+	s.loadOutages()
 }
 
 func (s *Store) hasOpenOutage() bool {
@@ -71,7 +86,7 @@ func (s *Store) writeHeartbeat() {
 		if s.outages.heartbeatAt = 0; err == nil && !s.stats.IsDiskFull {
 			s.outages.periods, s.outages.heartbeatAt = periods, startedAt
 		}
-		s.env.Scheduler.AfterFunc(heartbeatInterval, s.writeHeartbeat)
+		s.outages.timer.ResetAfter(heartbeatInterval)
 	}
 	if s.stats.IsDiskFull {
 		finish(archive.ErrFull)
@@ -95,8 +110,23 @@ func (s *Store) listOutages(query *wire.ArchiveCall_Receipts) (intervals []*wire
 	return intervals
 }
 
-// MayHaveLostReports reports whether a report can have been lost while outageCount servers had an outage. A handset
-// sends it to two.
-func (s *Store) MayHaveLostReports(outageCount int) bool {
-	return outageCount >= s.countRequiredCopies()
+// FindReportLossEnd returns the Unix time at which a store first returned from the outages in which a report can have been
+// lost, or zero. A handset sends a report to two servers, so only simultaneous outages count, and only those that began
+// by the Unix time lastMillis. Each element of outagesByStore is ordered by time.
+func (s *Store) FindReportLossEnd(outagesByStore [][]*wire.DateInterval, lastMillis int64) (endMillis int64) {
+	for _, ended := range slices.Concat(outagesByStore...) {
+		isSimultaneous := func(other *wire.DateInterval) bool {
+			return other.FirstMs <= min(ended.LastMs, lastMillis) && ended.LastMs <= other.LastMs
+		}
+		var returnTimes []int64
+		for _, outages := range outagesByStore {
+			if slices.ContainsFunc(outages, isSimultaneous) {
+				returnTimes = append(returnTimes, outages[len(outages)-1].LastMs)
+			}
+		}
+		if len(returnTimes) >= max(s.countRequiredCopies(), 1) && (endMillis == 0 || slices.Min(returnTimes) < endMillis) {
+			endMillis = slices.Min(returnTimes)
+		}
+	}
+	return endMillis
 }

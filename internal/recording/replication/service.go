@@ -91,7 +91,7 @@ func NewStore(env machine.Environment, layers Layers, volume archive.Volume) *St
 	s.initializeRepair()
 	s.initializeLostServers()
 	s.initializeAwaitedCopies()
-	s.loadOutages()
+	s.initializeOutages()
 	env.Scheduler.AfterFunc(firstScrubDelay, s.runScrub)
 	s.catchUp.timer = env.Scheduler.NewTimer(s.pollCatchUp)
 	return s

@@ -395,3 +395,49 @@ func TestFallbackGroupHasNoMemberListAndNoOutage(t *testing.T) {
 		assert.False(t, delivery.IsMembershipUnknown || delivery.MayChange)
 	}
 }
+
+func TestClosedHandsetWasOfflineForABurstDuringARollingRestart(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	closed := f.members[1]
+	f.InjectHandsetFault(workload.ActionDrain, closed)
+	f.RunFor(20 * time.Second)
+	press := f.startTalking(f.members[0])
+	for _, server := range f.Servers {
+		restart := f.InjectServerFault(sim.ActionRestart, server)
+		f.RunFor(3 * time.Second)
+		restart.End()
+		f.RunFor(2 * time.Second)
+	}
+	press.ReleaseButton()
+	f.RunFor(20 * time.Second)
+	f.requireOutcome(closed, press, receipt.OutcomeOffline)
+}
+
+func TestOrderStatusAgreesWithHeardForAMemberThatStartedDuringTheOrder(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	closure := f.InjectHandsetFault(workload.ActionDrain, listener)
+	f.RunFor(20 * time.Second)
+	order := f.members[0].PressButton(f.group, sim.PressConfig{Priority: handset.PriorityHigh, IsOrder: true, Duration: 4 * time.Second})
+	f.RunFor(1500 * time.Millisecond)
+	closure.End()
+	f.RunFor(25 * time.Second)
+	delivery := f.fetchDelivery(order.Token, listener.Name())
+	require.Positive(t, delivery.PlayedFrameCount)
+	require.NotEqual(t, receipt.OutcomeUnknown, delivery.Outcome)
+	member := f.fetchOrderStatus(order).Members[0]
+	assert.Equal(t, listener.Name(), member.Handset)
+	assert.EqualValues(t, delivery.Outcome, member.Outcome)
+}
+
+func TestAnswerAboutARecentBurstSaysWhenItsReportsAreDue(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press, listener := f.storeBurst(f.members[0]), f.members[1].Name()
+	delay := time.Duration(f.fetchDelivery(press.Token, listener).ReportsDueInMs) * time.Millisecond
+	require.Positive(t, delay)
+	f.RunFor(delay)
+	delivery := f.fetchDelivery(press.Token, listener)
+	assert.Equal(t, receipt.OutcomeLive, delivery.Outcome)
+	assert.False(t, delivery.MayChange)
+	assert.Zero(t, delivery.ReportsDueInMs)
+}

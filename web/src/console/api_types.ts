@@ -102,6 +102,7 @@ export interface Delivery {
   outcome: string;
   since?: string;
   may_change?: boolean;
+  reports_due_in_ms?: number;
   is_membership_unknown?: boolean;
   has_no_member_list?: boolean;
   may_lack_reports?: boolean;
