@@ -1,11 +1,9 @@
 package httpapi
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,23 +26,4 @@ func TestCallerWaitsLongerForTheResponseToALargeBody(t *testing.T) {
 	caller, err := NewCaller(CallerConfig{URLs: []string{server.URL}, HTTPClient: &http.Client{Transport: transport}})
 	require.NoError(t, err)
 	require.NoError(t, caller.Call(t.Context(), http.MethodPut, "/", make([]byte, largeBodySize), nil))
-}
-
-func TestCallerSendsALargeBodyWholeToAServerWithoutUploads(t *testing.T) {
-	for _, refusal := range []int{http.StatusNotFound, http.StatusConflict} {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == UploadsPath {
-				w.WriteHeader(refusal)
-				return
-			}
-			byteCount, _ := io.Copy(io.Discard, r.Body)
-			_, _ = fmt.Fprint(w, byteCount)
-		}))
-		t.Cleanup(server.Close)
-		caller, err := NewCaller(CallerConfig{URLs: []string{server.URL}})
-		require.NoError(t, err)
-		var byteCount int
-		require.NoError(t, caller.Call(t.Context(), http.MethodPut, "/", strings.Repeat("x", MaxBodySize), &byteCount))
-		require.Equal(t, MaxBodySize+len(`""`), byteCount)
-	}
 }

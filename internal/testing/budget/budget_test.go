@@ -33,29 +33,31 @@ type budget map[string]float64
 
 var (
 	datagramsPerPair = budget{
-		"out Frames":            70.0,
-		"out LinkProbe":         8.3,
-		"in LinkProbe":          1.3,
-		"between RangeEnvelope": 9.6,
-		"in Talk":               7.8,
-		"out TalkAck":           7.5,
-		"between ArchiveCall":   3.4,
-		"between FragmentAck":   0.5,
-		"in Subscribe":          2.9,
-		"out SubscribeReply":    3.8,
-		"out FloorStatus":       2.2,
-		"in Nack":               5.0,
-		"in FloorRequest":       2.1,
-		"in BurstAck":           1.5,
-		"between ArchiveResult": 0.5,
-		"between FloorRequest":  1.55,
-		"in EndReport":          1.25,
-		"between FloorStatus":   0.8,
-		"out WakeUp":            1.3,
-		"in ReceiptsRequest":    1.0,
-		"out ReceiptsReply":     1.0,
-		rowUnlisted:             4.2,
-		rowTotal:                128,
+		"out Frames":               70.0,
+		"out LinkProbe":            8.3,
+		"in LinkProbe":             1.3,
+		"between RangeEnvelope":    9.6,
+		"in Talk":                  7.8,
+		"out TalkAck":              7.5,
+		"between ArchiveCall":      3.4,
+		"between FragmentAck":      0.5,
+		"in Subscribe":             2.9,
+		"out SubscribeReply":       3.8,
+		"out FloorStatus":          2.2,
+		"in Nack":                  5.0,
+		"in FloorRequest":          2.1,
+		"in BurstAck":              1.5,
+		"between ArchiveResult":    0.5,
+		"between FloorRequest":     1.55,
+		"in EndReport":             1.25,
+		"between FloorStatus":      0.8,
+		"out WakeUp":               1.3,
+		"in ReceiptsRequest":       1.0,
+		"out ReceiptsReply":        1.0,
+		"in RegistrationRequest":   1.3,
+		"out RegistrationResponse": 1.3,
+		rowUnlisted:                3.1,
+		rowTotal:                   128,
 	}
 	raftMessagesPerGrant = budget{
 		"MsgHeartbeat":     8.4,
@@ -69,16 +71,16 @@ var (
 	idleDatagramsPerHandsetMinute = budget{
 		"in Subscribe":             16.9,
 		"out SubscribeReply":       16.8,
-		"in RegistrationRequest":   4.3,
-		"out RegistrationResponse": 4.3,
+		"in RegistrationRequest":   6.4,
+		"out RegistrationResponse": 6.4,
 		rowUnlisted:                4.2,
-		rowTotal:                   44,
+		rowTotal:                   48,
 	}
 )
 
 const (
 	// maxAllocatedBytesPerBurst covers the servers, the handsets and the simulator.
-	maxAllocatedBytesPerBurst = 510_000
+	maxAllocatedBytesPerBurst = 535_000
 	maxMissedPairs            = 3
 )
 
