@@ -18,6 +18,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [capacity-weights](capacity-weights.md) | Listeners leave a slow server by published weights | [replica-choice](replica-choice.md) and [lateness-and-loss](lateness-and-loss.md), in part |
 | [fallback-groups](fallback-groups.md) | A range can be pinned to a site, whose handsets use its group while it is cut off | |
 | [drain-requests](drain-requests.md) | A drain request has its own version, and revoked servers are removed again | |
+| [fallback-without-its-range](fallback-without-its-range.md) | A pinned range decides only the floor, so its loss costs no speech | |
+| [detours](detours.md) | A third server carries the datagrams of a failed link | |
 
 ## Floor, alarms and overload
 
@@ -51,6 +53,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [relay-nat](relay-nat.md) | The server tells relay and child each other's address, and each opens its own NAT | |
 | [stale-replicas](stale-replicas.md) | A replica that is behind stops vouching for memberships | [removal-stamps](removal-stamps.md), in part |
 | [removal-stamps](removal-stamps.md) | A frame states how recent a membership check must be; servers no longer infer it | |
+| [fast-link-asymmetry](fast-link-asymmetry.md) | Wall clocks that may be right correct the age of frames on fast links too; a stricter bound cost audio | |
 
 ## Recording
 
@@ -60,6 +63,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [recording-catch-up](recording-catch-up.md) | A listener downloads a missed burst whole; prefetching is an option | [recording-location](recording-location.md), in part |
 | [recording-location](recording-location.md) | A ticket from the grant defines a burst, and a replicated index locates it | |
 | [heard-receipts](heard-receipts.md) | Receipts state the tokens of each join | |
+| [heard-covering-reports](heard-covering-reports.md) | An answer about who heard rests on a report that covers the burst | |
+| [export-completeness](export-completeness.md) | What an export's status 0 means | |
 
 ## Directory and security
 
@@ -82,6 +87,9 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [presence](presence.md) | Who is listening is merged from subscriptions and registrations for each query | |
 | [dispatch](dispatch.md) | Profiles, broadcast groups and orders | |
 | [private-calls](private-calls.md) | A call is a group of two, whose state expires | |
+| [call-memory](call-memory.md) | What an idle private call keeps in memory | |
+| [talk-group](talk-group.md) | Speech goes to the group that its user has been told | |
+| [page-talk-group](page-talk-group.md) | The page follows the same rule, and passes the same vectors | |
 | [voice-messages](voice-messages.md) | A message takes the next number of its group without a grant, and is then uploaded like a burst | |
 
 ## Transport and CPU cost
@@ -111,6 +119,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [floor-proxy](floor-proxy.md) | One queue of bursts serves every endpoint that knows no floor | |
 | [headless-radio](headless-radio.md) | The headless handset: half duplex by replay, one proxy per group, device failures | |
 | [mumble-gateway](mumble-gateway.md) | Mumble accounts are handsets, and their voice stays inside TLS | |
+| [gateway-audience](gateway-audience.md) | Delayed Mumble speech goes to the channel that the app showed, or is refused | |
 | [sip-signaling](sip-signaling.md) | SIP transports, transactions and dialogs are our own, on sipgo's parser | |
 | [search](search.md) | Ranked search on the servers and the page; the console's API types are generated | |
 

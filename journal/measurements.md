@@ -546,3 +546,20 @@ The audit's runs of pages had little quiet time, so the session's first and meas
 
 **The waits are shorter, and the misses doubled.** In each run the difference is one burst at the crash, of which about 20 listeners lost the same two or three frames. That looks like gateway-2,
 and the earlier commit has such bursts too, in smaller groups. Chance may explain it, but [two earlier pairs](browser-gateway.md) point the same way. We did not bisect it.
+
+## The cost of the fixes after 7d72c679
+
+`storm_small` ran alternately at both commits, on a machine that ran nothing else. Cells list the seeds 7101, 7102 and 7103.
+Both runs of seed 7101 are invalid and have many violations; their other figures are omitted.
+
+| | 7d72c679 | f55b4a4a |
+|---|---|---|
+| vCPU wait, s | 531, 0.55, 0.45 | 571, 0.49, 1.21 |
+| Violations | -, 0, 0 | -, 0, 0 |
+| Missed, % | -, 0.0045, 0.0000 | -, 0.0022, 0.0045 |
+| Server CPU per listener-frame, ns | -, 10,330, 10,254 | -, 10,706, 10,840 |
+| Packets per listener-frame | -, 0.620, 0.610 | -, 0.630, 0.616 |
+| Packets per idle handset and minute | -, 92, 94 | -, 103, 104 |
+
+**The fixes cost 4 to 6% more CPU time, and 11% more idle traffic.** In the simulator's budget workload, registrations rose from 3.9 to 6.1 per handset and minute
+([the reason](bugs/bug-dispatch-7-stale-registration.md)), datagrams per listener and burst from 122.6 to 125.6, and allocation per burst from 493 to 519 kB. The budgets were raised by that much.
