@@ -46,5 +46,5 @@ func addVoiceMessage(state *wire.FloorState, command *wire.FloorCommand) {
 	})
 	state.VoiceMessages = kept[max(len(kept)-maxVoiceMessageCount+1, 0):]
 	state.VoiceMessages = append(state.VoiceMessages, &wire.NumberedVoiceMessage{Id: id, Burst: burst})
-	TrackRecording(state, burst)
+	TrackRecording(state, burst, command.ExpiredSpans)
 }

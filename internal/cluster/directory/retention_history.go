@@ -89,3 +89,13 @@ func (h RetentionHistory) FindLongest(groupVersion uint64, startedAtMillis int64
 	}
 	return 0
 }
+
+// ExtendExpiry returns the expiry of a burst that was granted with expiresAtMillis, after the retentions of h and then
+// current. current does not apply to a burst that had expired when it began.
+func (h RetentionHistory) ExtendExpiry(current time.Duration, startedAtMillis, expiresAtMillis int64) int64 {
+	expiresAtMillis = max(expiresAtMillis, startedAtMillis+h.FindLongest(0, startedAtMillis).Milliseconds())
+	if expiresAtMillis <= h.GetEndMillis() {
+		return expiresAtMillis
+	}
+	return max(expiresAtMillis, startedAtMillis+current.Milliseconds())
+}

@@ -36,7 +36,7 @@ func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
 	}
 	s, groupID := f.service, wire.ParseID(command.Group)
 	command.GrantedAtMs = s.ring.GetRingTime().UnixMilli()
-	command.TracksRecordings = true
+	command.TracksRecordings, command.ExpiredSpans = true, f.listExpiredSpans(groupID, command.GrantedAtMs)
 	if group := s.directory.GetGroup(groupID); group != nil {
 		command.RetentionS = int64(s.ring.ExtendForClockError(s.directory.ResolveRetention(group.Retention)) / time.Second)
 	}
@@ -67,7 +67,7 @@ func (f *rangeFloors) defineBurst(state *wire.FloorState, command *wire.FloorCom
 	group := f.service.directory.GetGroup(wire.ParseID(state.Group))
 	state.Burst = describeGrant(state, group, command.GrantedAtMs, time.Duration(command.RetentionS)*time.Second)
 	if command.TracksRecordings {
-		floor.TrackRecording(state, state.Burst)
+		floor.TrackRecording(state, state.Burst, command.ExpiredSpans)
 	}
 	addTicketKey(state, command.TicketKey)
 }

@@ -99,6 +99,7 @@ func (f *rangeFloors) buildMessageCommand(groupID wire.ID, request transmission,
 	return &wire.FloorCommand{
 		Operation: wire.FloorCommand_OPERATION_ADD_VOICE_MESSAGE, Group: request.Group,
 		Entry: &wire.FloorEntry{Instance: entry.Instance}, TicketKey: f.selectTicketKey(groupID),
+		ExpiredSpans: f.listExpiredSpans(groupID, nowMillis),
 		VoiceMessage: &wire.BurstInfo{
 			Group: group.Name, GroupVersion: group.Version, Talker: entry.Handset,
 			Priority: min(max(entry.Priority, 1), allowed.maxPriority), FrameLimit: request.VoiceMessage.FrameCount,

@@ -229,7 +229,7 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 // isAbsenceALoss reports whether the local replica expects a recording of token, and a failure may have destroyed
 // both copies. Without such a failure, the hold had no speech, or its talker has not uploaded it.
 func (s *Service) isAbsenceALoss(id wire.ID, token uint64) bool {
-	return floor.ExpectsRecording(s.Controller.GetFloor(id), token, s.getWallMillis()) &&
+	return s.Controller.ExpectsRecording(id, token, s.getWallMillis()) &&
 		(floor.PrecedesGeneration(token, s.Locations.LocateRange(id).Generation) ||
 			!s.Store.FindDoubleLossTime().IsZero())
 }

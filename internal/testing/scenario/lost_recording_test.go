@@ -201,3 +201,30 @@ func TestSearchDoesNotWarnIfEveryRecordKeptACopy(t *testing.T) {
 	require.Zero(t, f.searchLossTime(), "after an erasure that followed the repair of a removal")
 	require.True(t, f.isInTwoSites(press))
 }
+
+func TestLostRecordingReadsAsLostUntilTheEndOfItsRaisedRetention(t *testing.T) {
+	const retention = 2 * time.Minute
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	setRetention := func(value time.Duration) {
+		f.changeGroup(directory.GroupChange{Mode: directory.ModeUpdate, Retention: new(directory.NewRetention(value))})
+	}
+	setRetention(retention)
+	expired := f.storeBurst(f.members[0])
+	f.RunFor(retention / 2)
+	lost := f.storeBurst(f.members[0])
+	f.storeBurst(f.members[0]) // The floor's state describes the latest burst.
+	f.RunFor(retention/2 + time.Second)
+	setRetention(4 * retention)
+	f.eraseEveryStore()
+	f.requireAbsence(lost.Token, true)
+	f.requireAbsence(expired.Token, false)
+
+	f.RunFor(retention)
+	f.requireAbsence(lost.Token, true)
+	f.storeBurst(f.members[0]) // A grant drops the expired spans.
+	f.requireAbsence(lost.Token, true)
+	f.requireAbsence(expired.Token, false)
+
+	f.RunFor(3 * retention)
+	f.requireAbsence(lost.Token, false)
+}

@@ -54,3 +54,14 @@ func (s *Service) ComputeExpiry(
 	incarnation := directory.IncarnationRetention{Retention: s.ResolveRetention(group.Retention), History: history}
 	return incarnation.ComputeExpiry(groupVersion, startedAtMillis)
 }
+
+// ExtendExpiry is RetentionHistory.ExtendExpiry for a burst of an open group in the local replica. For any other burst
+// it returns expiresAtMillis.
+func (s *Service) ExtendExpiry(groupID wire.ID, startedAtMillis, expiresAtMillis int64) int64 {
+	group := s.GetGroup(groupID)
+	if group == nil || !group.HadVersion(uint64(startedAtMillis)*1000) {
+		return expiresAtMillis
+	}
+	history := group.FormerRetentions.IncludeDefault(group.Retention, s.GetDefaultRetention())
+	return history.ExtendExpiry(s.ResolveRetention(group.Retention), startedAtMillis, expiresAtMillis)
+}
