@@ -52,6 +52,12 @@ func (o *Overlay) mergeDrainRequest(entry *memberEntry, request DrainRequest) bo
 	if !request.isAfter(entry.DrainRequest) {
 		return false
 	}
+	if entry == o.self && !o.hasEarlierRun && request.IsDraining != entry.DrainRequest.IsDraining {
+		// A new disk has every request of its own, so this one is for an earlier server whose wall clock was ahead.
+		entry.DrainRequest.Version = request.Version
+		o.RequestDrain(entry.DrainRequest.IsDraining)
+		return true
+	}
 	entry.DrainRequest = request
 	o.updateDigest(entry)
 	o.queueNotification(entry.ID)
