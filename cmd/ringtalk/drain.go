@@ -66,6 +66,9 @@ func drainServer(s *adminSession, name string) error {
 				"%s holds %d replicas, leads %d ranges and has %d subscriptions; %.1f MB of recordings and %d alarms remain to copy\n",
 				name, serverStatus.ReplicaCount, serverStatus.LeaderCount, serverStatus.SubscriptionCount,
 				float64(serverStatus.PendingRecordingBytes)/1e6, serverStatus.PendingAlarmCount)
+			for _, line := range listServerWaits(serverStatus) {
+				fmt.Fprintln(s.command.ErrOrStderr(), line)
+			}
 		})
 	})
 }

@@ -51,6 +51,7 @@ func printClusterStatus(w io.Writer, clusterStatus status.Cluster) {
 	printLosses(w, clusterStatus.Losses)
 	printSection(w, "Groups without a majority", clusterStatus.GroupsWithoutMajority, strings.Clone)
 	printSection(w, "Failed stores", listStoreFaults(clusterStatus.Servers), strings.Clone)
+	printSection(w, "Why servers wait", listServerWaits(clusterStatus.Servers...), strings.Clone)
 	printSection(w, "Recordings without a confirmed second copy",
 		listPendingRecordings(clusterStatus.Servers), strings.Clone)
 	printSection(w, "Ranges without a majority", clusterStatus.WithoutMajority, formatRange)
@@ -85,6 +86,15 @@ func listStoreFaults(servers []status.Server) (faults []string) {
 		}
 	}
 	return faults
+}
+
+func listServerWaits(servers ...status.Server) (lines []string) {
+	for _, server := range servers {
+		for _, wait := range server.Waits {
+			lines = append(lines, server.Name+": "+wait)
+		}
+	}
+	return lines
 }
 
 func listPendingRecordings(servers []status.Server) (lines []string) {

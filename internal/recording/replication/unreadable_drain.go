@@ -14,9 +14,11 @@ const drainPollInterval = time.Second
 // unreadableDrain is the drain of records that cannot be read. Each possible partner must confirm that
 // it has replaced the copies which were here.
 type unreadableDrain struct {
-	requests  replacementRequests
-	isPolling bool
-	pollCount int
+	requests replacementRequests
+	// unconfirmed has the partners that the latest poll awaited.
+	unconfirmed []wire.ID
+	isPolling   bool
+	pollCount   int
 }
 
 // pollUnreadableDrain reports whether each of partners has confirmed, and otherwise asks the others.
@@ -29,7 +31,7 @@ func (s *Store) pollUnreadableDrain(partners []wire.ID) (isDrained bool) {
 		member, isKnown := ring.GetMember(peer)
 		return drain.requests.isConfirmed(peer) || !isKnown || member.State == overlay.StateLeft
 	})
-	if len(awaited) == 0 || drain.isPolling {
+	if drain.unconfirmed = awaited; len(awaited) == 0 || drain.isPolling {
 		return len(awaited) == 0
 	}
 	// A poll whose number is a power of two is logged, from the eighth on.

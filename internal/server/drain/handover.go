@@ -102,8 +102,8 @@ func (s *Service) pollHandover() {
 		return
 	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
-	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained()
-	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
+	s.isDataDrained = !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained()
+	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && s.isDataDrained
 	isStopOverdue := state == overlay.StateStopping && s.env.Scheduler.Since(s.handoverStartedAt) > maxFrameHandoverDelay
 	s.areFramesHandedOver = (isEmpty || isStopOverdue) && s.Recordings.Bursts.HandOverFrames()
 	if !isEmpty {

@@ -47,6 +47,8 @@ type Service struct {
 	handoverTimer       *clock.Timer
 	handoverStartedAt   clock.Time
 	areFramesHandedOver bool
+	// isDataDrained says that the latest poll found no replica or recording that a drain must hand over.
+	isDataDrained bool
 	// emptySince is since when the server has held nothing that its state requires it to hand over.
 	emptySince clock.Time
 	// busyAt is when the server last held anything but audit records. A drain waits for those up to finalArrival,
@@ -86,6 +88,7 @@ func New(env machine.Environment, layers Layers) *Service {
 	serverStatusMethod.RegisterAsync(s.Methods, s.Status.FetchServer)
 	s.Status.AddReporter(func(self *status.Server) {
 		self.IsDrained, self.DrainVersion = s.HasDeparted() && s.IsHandedOver(), s.getDrainVersion()
+		self.AddWait(s.describeWait())
 	})
 	return s
 }

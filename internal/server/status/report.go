@@ -92,6 +92,7 @@ func (s *Service) DescribeSelf() Server {
 	status.IsDiskStalled, status.StoreFaults = replicaStats.IsDiskStalled, s.ListStoreFaults()
 	status.PendingRecordingBytes = s.Recordings.Stats().PendingRepairBytes
 	status.PendingAlarmCount = s.Alarms.CountUncopied()
+	status.AddWait(s.Recordings.Store.DescribeWait())
 	status.ProtocolVersion = s.Endpoint.ProtocolVersion()
 	status.ReplicaCount, status.LeaderCount = replicaStats.ReplicaCount, replicaStats.LeaderCount
 	status.SessionCount, status.SubscriptionCount = transportStats.SessionCount, forwarderStats.SubscriberCount

@@ -81,6 +81,8 @@ type Server struct {
 	PendingRecordingBytes int64 `json:"pending_recording_bytes"`
 	// PendingAlarmCount counts the alarms that a draining server must still have stored by an active one.
 	PendingAlarmCount int `json:"pending_alarm_count,omitempty"`
+	// Waits says, for people, what the recording store and a drain are waiting for.
+	Waits []string `json:"waits,omitempty"`
 	// HandoffRanges lists the ranges that this server leads and is moving now.
 	HandoffRanges        []wire.RangeID `json:"handoff_ranges,omitempty"`
 	SessionCount         int            `json:"session_count"`
@@ -164,4 +166,11 @@ type TreeNode struct {
 // IsInService reports whether the server has answered, and has not left.
 func (s Server) IsInService() bool {
 	return s.IsReachable && s.State != overlay.StateLeft.String()
+}
+
+// AddWait appends description to Waits, unless it is empty.
+func (s *Server) AddWait(description string) {
+	if description != "" {
+		s.Waits = append(s.Waits, description)
+	}
 }

@@ -338,6 +338,7 @@ export interface ServerStatus {
   drain_version?: number;
   pending_recording_bytes: number;
   pending_alarm_count?: number;
+  waits?: string[];
   handoff_ranges?: number[];
   session_count: number;
   subscription_count: number;
