@@ -55,6 +55,8 @@ type fixture struct {
 	heard, played, log *syncBuffer
 	process            *exec.Cmd
 	microphone         io.WriteCloser
+	// playedOffset counts the bytes of played that have been checked.
+	playedOffset int
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -156,13 +158,14 @@ func (f *fixture) speakIntoRadio(frames [][]int16) {
 	})
 }
 
-// speakAsCrew leaves the floor held.
-func (f *fixture) speakAsCrew(group string) {
-	clustertest.AcquireFloor(f, f.crew, group, f.events)
+// speakAsCrew leaves the floor held, and returns its token.
+func (f *fixture) speakAsCrew(group string) (token uint64) {
+	token = clustertest.AcquireFloor(f, f.crew, group, f.events).Token
 	codec := audio.NewCodec(opus.BandwidthWideband)
 	playInRealTime(f.speech, func(frame []int16) {
 		_ = f.crew.SendFrame(group, codec.EncodeFrame(frame)) // A refused frame is missing in the comparison.
 	})
+	return token
 }
 
 // fetchSpeech returns the complete recordings of the radio's bursts in group.
@@ -188,12 +191,28 @@ func (f *fixture) waitForRecordedSpeech(group string, sentenceCount int) {
 	f.waitForVoicedFrames(sentenceCount, 0, func() [][]int16 { return f.fetchSpeech(group) })
 }
 
-func (f *fixture) waitForPlayedSpeech(sentenceCount int, tones ...floorproxy.Tone) {
+// waitForLiveSpeech requires that the radio has played every frame of the sentence with token, and discards that output.
+// Its duration proves little: after a stall of the host, the radio removes up to 15 ms from each frame to catch up.
+func (f *fixture) waitForLiveSpeech(group string, token uint64) {
+	f.Helper()
+	gatewaytest.WaitUntil(f.T, "the radio has reported every frame as played live", func() bool {
+		delivery, err := f.cluster.Servers()[0].Admin.FetchDelivery(f.Context(), group, token, "truck")
+		return err == nil && delivery.Outcome == "live" && delivery.PlayedFrameCount == len(f.speech)
+	})
+	hang := strings.Repeat("\x00", 2*hangFrames*frameSampleCount)
+	gatewaytest.WaitUntil(f.T, "the transmission has ended", func() bool { return strings.HasSuffix(f.played.String(), hang) })
+	played := f.played.String()
+	require.GreaterOrEqual(f, f.countVoicedFrames(splitFrames([]byte(played))), f.countVoicedFrames(f.speech)/4)
+	f.playedOffset = len(played)
+}
+
+// waitForReplayedSpeech reads the output that follows the latest waitForLiveSpeech.
+func (f *fixture) waitForReplayedSpeech(tones ...floorproxy.Tone) {
 	f.Helper()
 	toneSamples := slices.Concat(tones...).SynthesizeSamples(sampleRate)
 	toneFrameCount := f.countVoicedFrames(slices.Collect(slices.Chunk(toneSamples, frameSampleCount)))
-	f.waitForVoicedFrames(sentenceCount, toneFrameCount, func() [][]int16 {
-		return splitFrames([]byte(f.played.String()))
+	f.waitForVoicedFrames(1, toneFrameCount, func() [][]int16 {
+		return splitFrames([]byte(f.played.String()[f.playedOffset:]))
 	})
 }
 

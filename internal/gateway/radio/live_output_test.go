@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/opus"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/audio"
+	"ringtalk/internal/testing/gatewaytest"
 )
 
 // playSchedule queues a frame of a 200 Hz tone with an offset after each of intervals. It returns the audio from the
@@ -41,6 +44,30 @@ func TestLiveAudioFollowsTheDelayWithoutAGapOrAnotherPitch(t *testing.T) {
 		if interval == client.FrameDuration {
 			require.Len(t, samples, 100*frameSampleCount)
 		}
+	}
+}
+
+func TestLiveSpeechIsShortenedOnlyByTheDelayOfAStall(t *testing.T) {
+	speech := gatewaytest.SynthesizeSpeech(t)
+	packets := gatewaytest.EncodeFrames(speech)
+	const stallIndex = 10
+	for _, stallFrameCount := range []int{0, 15} {
+		r := &radio{codec: audio.NewCodec(opus.BandwidthWideband), playbackFrames: make(chan playbackFrame, playbackCapacity)}
+		var played [][]int16
+		var receivedCount, markCount int
+		for tick := 0; tick < len(packets) || r.output.hasAudio(); tick++ {
+			isStalled := tick >= stallIndex && tick < stallIndex+stallFrameCount
+			for ; !isStalled && receivedCount < min(tick+1, len(packets)); receivedCount++ {
+				r.handleLiveFrame(client.Frame{Group: "north", Token: 1, Payload: packets[receivedCount]})
+			}
+			frame := r.output.generateFrame(jitterFrames)
+			played, markCount = append(played, frame.samples), markCount+len(frame.marks)
+		}
+		expected := gatewaytest.CountVoicedFrames(speech, gatewaytest.VoicedLevelDBFS)
+		actual := gatewaytest.CountVoicedFrames(played, gatewaytest.VoicedLevelDBFS)
+		t.Logf("%d of %d voiced frames after a stall of %d frames", actual, expected, stallFrameCount)
+		require.Equal(t, len(packets), markCount)
+		require.GreaterOrEqual(t, actual, expected-gatewaytest.MaxMissingFrames-stallFrameCount)
 	}
 }
 

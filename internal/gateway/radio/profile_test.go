@@ -20,9 +20,9 @@ func TestFollowsItsProfileAndHearsABroadcast(t *testing.T) {
 	}))
 	f.waitForText(f.log, `"joined","group":"all-call"`)
 	f.waitForEvent(client.EventJoined)
-	f.speakAsCrew("all-call")
+	token := f.speakAsCrew("all-call")
 	f.crew.Release("all-call")
-	f.waitForPlayedSpeech(1)
+	f.waitForLiveSpeech("all-call", token)
 
 	profile := &directory.Profile{HomeGroup: "south", IsSelectionLocked: true}
 	_, err = admin.ChangeHandset(t.Context(), directory.HandsetChange{Name: "truck", Profile: profile})

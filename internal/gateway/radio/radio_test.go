@@ -25,11 +25,12 @@ const (
 func TestPipeScansReplaysAndEndsWithItsInput(t *testing.T) {
 	f := startFixture(t)
 	f.startRadio(voiceConfig)
-	f.speakAsCrew("south")
+	token := f.speakAsCrew("south")
 	f.crew.Release("south")
 	f.waitForEvent(client.EventBurstStored)
+	f.waitForLiveSpeech("south", token)
 	f.writeLine("commands", "replay")
-	f.waitForPlayedSpeech(2, toneReplay)
+	f.waitForReplayedSpeech(toneReplay)
 	f.speakIntoRadio(f.speech)
 	f.microphone.Close()
 	require.NoError(t, f.process.Wait())
@@ -162,7 +163,7 @@ func TestHalfDuplexReplaysBurstAfterStuckCarrier(t *testing.T) {
 	}
 	f.waitForText(f.log, "a key is stuck")
 	f.waitForText(f.log, `"replay_ended"`)
-	f.waitForPlayedSpeech(1, floorproxy.ToneRevoked, toneReplay)
+	f.waitForReplayedSpeech(floorproxy.ToneRevoked, toneReplay)
 	f.waitForText(keying, "OZ")
 	assert.Equal(t, 1, strings.Count(f.log.String(), `"granted"`))
 }
