@@ -100,6 +100,7 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	h.registration = registration.New(env, endpoint, h.pool, h.exchanges, &h.quality, h.handleProfile)
 	h.registration.BuildUserReport = func() *wire.UserReport { return h.buildUserReport("") }
 	h.startRecordingClient()
+	h.registration.OnOutage = h.recordings.ObserveOutage
 	h.startConnectionMonitor()
 	h.startFallbackMonitor()
 	h.startPrivateCalls()

@@ -4386,7 +4386,9 @@ type RegistrationResponse struct {
 	Profile               *HandsetProfile        `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`                                                                   // Absent if the handset's is current.
 	AcknowledgedIntervals []uint64               `protobuf:"fixed64,4,rep,packed,name=acknowledged_intervals,json=acknowledgedIntervals,proto3" json:"acknowledged_intervals,omitempty"` // QualityInterval.id
 	// A server of the handset's site, if the handset may have no other there to tell it of a cut. From protocol version 4.
-	SiteServer    *RegistrarAddress `protobuf:"bytes,20,opt,name=site_server,json=siteServer,proto3" json:"site_server,omitempty"`
+	SiteServer *RegistrarAddress `protobuf:"bytes,20,opt,name=site_server,json=siteServer,proto3" json:"site_server,omitempty"`
+	// Unless 0, the time since two servers were last down together. From protocol version 5.
+	OutageAgeMs   uint32 `protobuf:"varint,21,opt,name=outage_age_ms,json=outageAgeMs,proto3" json:"outage_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4454,6 +4456,13 @@ func (x *RegistrationResponse) GetSiteServer() *RegistrarAddress {
 		return x.SiteServer
 	}
 	return nil
+}
+
+func (x *RegistrationResponse) GetOutageAgeMs() uint32 {
+	if x != nil {
+		return x.OutageAgeMs
+	}
+	return 0
 }
 
 type PresenceRequest struct {
@@ -5671,7 +5680,7 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12G\n" +
 	"\x11selection_profile\x18\x06 \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\x12*\n" +
-	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\x9f\x02\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\xc3\x02\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
@@ -5680,7 +5689,8 @@ const file_directory_proto_rawDesc = "" +
 	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\x125\n" +
 	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\x12;\n" +
 	"\vsite_server\x18\x14 \x01(\v2\x1a.ringtalk.RegistrarAddressR\n" +
-	"siteServer\"\xde\x01\n" +
+	"siteServer\x12\"\n" +
+	"\routage_age_ms\x18\x15 \x01(\rR\voutageAgeMs\"\xde\x01\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +

@@ -50,6 +50,7 @@ const (
 	//   - the deadline of a page's press, which a gateway of version 4 ignores.
 	//   - ArchiveResult.unstored_bursts, Search.messages_before, and a certificate's issue date in a server's status.
 	//     Version 4 ignores them.
+	//   - RegistrationResponse.outage_age_ms.
 	//   - KindOverlayDetour; and registrations that are refreshed within 15 s.
 	//   - the history_digest of AlarmUpdate and AlarmReceipt, which version 4 ignores, and the method "alarm_history" that it triggers.
 	//   - FloorCommand.expired_spans, and the times of a RecordedSpan's last token.

@@ -146,6 +146,8 @@ type Client struct {
 	// profileAt is when the latest profile arrived, or startedAt.
 	profileAt  clock.Time
 	stateTimer *clock.Timer
+	// statesRepeatedAt is when the states of all unjoined groups were last queued, or startedAt.
+	statesRepeatedAt clock.Time
 }
 
 type burstID struct {
@@ -177,7 +179,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 		groups: map[wire.ID]*groupState{}, requests: map[uint64]*request{}, partialDownloads: map[burstID]int{},
 		groupsByRound: map[uint64]*groupState{}, serverInstances: map[wire.ID]uint64{},
 	}
-	c.profileAt = c.startedAt
+	c.profileAt, c.statesRepeatedAt = c.startedAt, c.startedAt
 	c.stateTimer, c.saveTimer = env.Scheduler.NewTimer(c.repeatStates), env.Scheduler.NewTimer(c.saveUploads)
 	c.receiptSaveTimer = env.Scheduler.NewTimer(c.saveReceipts)
 	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)

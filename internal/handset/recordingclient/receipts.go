@@ -66,6 +66,13 @@ func (c *Client) observeHandshake(session *transport.Session) {
 	c.serverInstances[server] = instanceID
 }
 
+// ObserveOutage repeats the states if they precede the end of an outage of servers, which was age ago.
+func (c *Client) ObserveOutage(age time.Duration) {
+	if c.env.Scheduler.Since(c.statesRepeatedAt) > age && !c.isClosing {
+		c.stateTimer.ResetIfEarlier(c.getTime().Add(stateRenewalDelay))
+	}
+}
+
 // SetHasOtherInstances suspends the states that say that the handset is not listening. The servers keep them per name.
 func (c *Client) SetHasOtherInstances(hasOtherInstances bool) {
 	wasSuspended := c.hasOtherInstances
@@ -75,6 +82,7 @@ func (c *Client) SetHasOtherInstances(hasOtherInstances bool) {
 }
 
 func (c *Client) repeatStates() {
+	c.statesRepeatedAt = c.getTime()
 	for _, name := range c.profileGroups {
 		if state := c.getOrCreateGroup(name); state.joinedAt == 0 {
 			state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)

@@ -43,6 +43,8 @@ type Reporter interface {
 type Registration struct {
 	// BuildUserReport must be set before the scheduler advances.
 	BuildUserReport func() *wire.UserReport
+	// OnOutage, which must be set then too, gets the time since two servers were last down together.
+	OnOutage func(age time.Duration)
 
 	env       machine.Environment
 	pool      *sessionpool.Pool
@@ -185,6 +187,9 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 		} else {
 			r.handleRedirect(response.Registrars)
 		}
+	}
+	if response.OutageAgeMs != 0 {
+		r.OnOutage(time.Duration(response.OutageAgeMs) * time.Millisecond)
 	}
 	if response.Profile != nil {
 		r.handleProfile(session, response.Profile)

@@ -37,6 +37,7 @@ type Registrar struct {
 	handleQuality QualityHandler
 	presenceCalls *rpc.Table[*wire.PresenceRequest, *wire.PresenceResponse]
 	listListeners func(group wire.ID) []presence.Evidence
+	outage        outageMonitor
 }
 
 // QualityHandler gets the report of each registration request and deregistration, which is nil if the handset sends
@@ -73,6 +74,7 @@ func New(client *shard.Client) *Registrar {
 		})
 	r.Endpoint.OnClosed(r.removeBinding)
 	startRegistrarMonitor(r)
+	r.startOutageMonitor()
 	r.initializePresenceCalls()
 	return r
 }
@@ -103,6 +105,7 @@ func (r *Registrar) handleRequest(session *transport.Session, request *wire.Regi
 	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
 		session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
 			IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs, SiteServer: b.siteServer,
+			OutageAgeMs: r.getOutageAgeMillis(session),
 		})
 	}
 }

@@ -1,0 +1,61 @@
+package registrar
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// Two servers that start within simultaneousStartWindow may have been down together.
+	simultaneousStartWindow = 15 * time.Second
+	// After maxOutageAge, every handset has repeated its states anyway.
+	maxOutageAge = time.Hour
+)
+
+// outageMonitor finds the end of a period in which two servers were down. A handset that has joined no group has no
+// session to most stores, so only its registrar can tell it that they need its states again.
+type outageMonitor struct {
+	bootIDs map[wire.ID]uint64
+	// restartedServer is the latest that was seen to restart, at restartedAt.
+	restartedServer wire.ID
+	restartedAt     clock.Time
+	// endedAt is zero until the first such outage.
+	endedAt clock.Time
+}
+
+func (r *Registrar) startOutageMonitor() {
+	r.outage.bootIDs = map[wire.ID]uint64{}
+	for _, member := range r.Overlay.ListCurrentMembers() {
+		r.outage.bootIDs[member.ID] = member.BootID
+	}
+	r.Overlay.OnMemberChange(r.observeRestart)
+}
+
+func (r *Registrar) observeRestart(server wire.ID) {
+	m, now := &r.outage, r.Env.Scheduler.Now()
+	member, _ := r.Overlay.GetMember(server)
+	previous, isKnown := m.bootIDs[server]
+	if m.bootIDs[server] = member.BootID; !isKnown || previous == member.BootID {
+		return
+	}
+	isDown := func(other overlay.Member) bool { return other.ID != server && !r.Overlay.IsAlive(other.ID) }
+	followsRestart := m.restartedAt != 0 && m.restartedServer != server && now.Sub(m.restartedAt) < simultaneousStartWindow
+	if followsRestart || slices.ContainsFunc(r.Overlay.ListCurrentMembers(), isDown) {
+		m.endedAt = now
+	}
+	m.restartedServer, m.restartedAt = server, now
+}
+
+// getOutageAgeMillis returns the outage_age_ms of a response on session.
+func (r *Registrar) getOutageAgeMillis(session *transport.Session) uint32 {
+	age := r.Env.Scheduler.Since(r.outage.endedAt)
+	if r.outage.endedAt == 0 || age > maxOutageAge || session.ProtocolVersion() < wire.ProtocolVersion5 {
+		return 0
+	}
+	return uint32(max(age.Milliseconds(), 1))
+}
