@@ -366,8 +366,11 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	maxBurst := time.Duration(status.MaxBurstMs) * time.Millisecond
 	if p.phase == phaseHolding {
 		// The limit may have been lowered since the grant. The frames that were captured until now stay in the burst.
-		p.maxBurstEnd = min(p.maxBurstEnd, max(p.grantedAt.Add(maxBurst), now))
-		p.timer.ResetIfEarlier(p.maxBurstEnd)
+		// After stopRemoteUser, maxBurstEnd is instead the deadline of the user's last frames.
+		if !p.isEndReported {
+			p.maxBurstEnd = min(p.maxBurstEnd, max(p.grantedAt.Add(maxBurst), now))
+			p.timer.ResetIfEarlier(p.maxBurstEnd)
+		}
 		p.emitEvent(Event{Type: EventLeaseRenewed, Lease: leaseEnd.Sub(now)})
 		return
 	}
