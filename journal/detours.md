@@ -2,7 +2,8 @@
 
 ## Open
 
-- A detour has one intermediary, and that one dials nobody. Two failed links in a row are not bridged.
+- A detour has one intermediary. Two failed links in a row are not bridged.
+- An intermediary dials nobody for a probe, so it needs a session with both ends. Among 90 simulated servers without ranges, 3 of 4 pairs had no such server and got no detour.
 - `status` does not list detours. The log and `ringtalk_detours_total` do.
 - A detour carries all traffic of its two ends, so the third site's links must have room for it. That load was not measured.
 - The fault generator of `test/audit` has no handsets with partial reach yet.

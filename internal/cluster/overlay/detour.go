@@ -97,10 +97,14 @@ func (o *Overlay) handleDetourMessage(session *transport.Session, payload []byte
 	}
 	sender := o.links[session.Peer().ID]
 	if message.target != o.self.ID {
-		// An intermediary dials nobody, or else every server would come to probe a failed one.
-		if message.source == session.Peer().ID {
-			o.sendThrough(o.links[message.target], payload)
+		if message.source != session.Peer().ID {
+			return
 		}
+		// A datagram keeps its leg dialed and in use. A probe must not, or else every server would come to probe a failed one.
+		if message.data != nil {
+			o.routeMessage(message.target)
+		}
+		o.sendThrough(o.links[message.target], payload)
 		return
 	}
 	entry := o.members[message.source]
@@ -200,7 +204,8 @@ func (o *Overlay) maintainDetour(target *link) {
 	case o.findDirectSession(state.intermediary) == nil || target.isDown && now.Sub(state.receivedAt) > detourSilenceLimit:
 		o.endDetour(target)
 	case now >= state.nextDirectProbeAt:
-		state.directReplyCount, state.intermediary.lastUsedAt = 0, now
+		o.routeMessage(state.intermediary.id) // It keeps the leg dialed and in use.
+		state.directReplyCount = 0
 		o.sendDirectProbe(target)
 	}
 }

@@ -76,6 +76,32 @@ func TestDetourSurvivesARestartAndTheLossOfItsIntermediary(t *testing.T) {
 	requireDelivery(ring, first, second, received)
 }
 
+// In a large ring, the only use of the links to the intermediary can be the detour.
+func TestDetourOutlastsTheIdleTimeoutOfItsLegs(t *testing.T) {
+	ring := startRing(t, newTestNetwork(), 30, 16)
+	ring.network.RunFor(2 * linkIdleTimeout)
+	first := ring.servers[0]
+	for _, second := range ring.servers[1:7] {
+		for _, ends := range [][2]*testServer{{first, second}, {second, first}} {
+			ends[0].host.Call(func() {
+				ends[0].Watch(ends[1].SelfID())
+				for _, peer := range ends[0].ListPeers() {
+					ends[0].Suspect(peer)
+				}
+			})
+		}
+		ring.network.RunFor(3 * time.Second)
+		ring.network.Block(first.host, second.host)
+		ring.network.Block(second.host, first.host)
+		ring.network.RunFor(10 * time.Second)
+		declarationCount := first.Stats().DownDeclarations + second.Stats().DownDeclarations
+		ring.network.RunFor(3 * linkIdleTimeout)
+		require.True(t, first.IsAlive(second.SelfID()))
+		require.Equal(t, declarationCount, first.Stats().DownDeclarations+second.Stats().DownDeclarations)
+		ring.network.Heal()
+	}
+}
+
 func TestSplitDatagramsAreJoinedInAnyOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var sender, receiver detourSplitter
