@@ -32,7 +32,7 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 	change := directory.GroupChange{Mode: mode}
 	var maxBurst time.Duration
 	var isBroadcast bool
-	command := newAdminCommand(template, withOpenSubstitute(func(s *adminSession, args []string) error {
+	command := newAdminCommand(template, withChangedSubstitute(func(s *adminSession, args []string) error {
 		maxBurst = maxBurst.Truncate(time.Millisecond)
 		if err := checkNonzeroFlags(s.command, "max-burst", "queue-limit"); err != nil {
 			return err

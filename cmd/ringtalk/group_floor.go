@@ -39,7 +39,7 @@ func acknowledgeGroup(s *adminSession, args []string) error {
 }
 
 func showGroup(s *adminSession, args []string) error {
-	status, err := s.client.ShowGroup(s.ctx, args[0])
+	status, err := fetchGroupStatus(s, args[0], s.client.ShowGroup)
 	return s.printResponse(err, status, func(w io.Writer) {
 		fmt.Fprintf(w, "Group:\t%s\nReplicas:\t%s\n", status.Name, formatRange(status.Range))
 		if status.IsBroadcast {
@@ -91,18 +91,18 @@ func printFloor(w io.Writer, groupStatus status.Group) {
 }
 
 func revokeHolder(s *adminSession, args []string) error {
-	status, err := s.client.ShowGroupFloor(s.ctx, args[0])
+	status, err := fetchGroupStatus(s, args[0], s.client.ShowGroupFloor)
 	switch {
 	case err != nil:
 		return err
 	case !status.HasMajority:
-		return fmt.Errorf("group %q has no majority; a hold in it ends when its lease expires", args[0])
+		return fmt.Errorf("group %q has no majority; a hold in it ends when its lease expires", status.Name)
 	case status.Holder == nil:
-		return fmt.Errorf("no handset holds the floor of group %q", args[0])
+		return fmt.Errorf("no handset holds the floor of group %q", status.Name)
 	}
-	result, err := s.client.RevokeHolder(s.ctx, args[0], status.Token)
+	result, err := s.client.RevokeHolder(s.ctx, status.Name, status.Token)
 	if err == nil && result.Holder == "" {
-		err = fmt.Errorf("the hold of %q in group %q had already ended", status.Holder.Handset, args[0])
+		err = fmt.Errorf("the hold of %q in group %q had already ended", status.Holder.Handset, status.Name)
 	}
 	return s.confirmChange(err, "holder", result.Holder, "lost the floor")
 }

@@ -18,7 +18,7 @@ func init() {
 		newMemberAddCommand(),
 		newAdminCommand(cobra.Command{
 			Use: "remove GROUP HANDSET...", Short: "Remove members", Args: cobra.MinimumNArgs(2),
-		}, withOpenSubstitute(removeMembers)),
+		}, withChangedSubstitute(removeMembers)),
 		newAdminCommand(cobra.Command{Use: "list GROUP", Short: "List the members", Args: cobra.ExactArgs(1)},
 			withOpenSubstitute(listMembers)),
 	)
@@ -31,7 +31,7 @@ func newMemberAddCommand() *cobra.Command {
 		Use: "add GROUP HANDSET...", Short: "Add members, or change the permissions that the flags name",
 		Args: cobra.MinimumNArgs(2),
 	}
-	command := newAdminCommand(template, withOpenSubstitute(func(s *adminSession, args []string) error {
+	command := newAdminCommand(template, withChangedSubstitute(func(s *adminSession, args []string) error {
 		if err := checkNonzeroFlags(s.command, "max-priority"); err != nil {
 			return err
 		}

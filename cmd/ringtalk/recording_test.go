@@ -243,8 +243,9 @@ func TestEveryRetentionChangeReachesASubstitute(t *testing.T) {
 	assert.Contains(t, s.runCommand(0, "recording export case --group storm"), "1 recording")
 }
 
-func TestSearchOfAStandingGroupIsPartialWhileTheStoresOfASubstituteAreDown(t *testing.T) {
-	s := newOperatorShell(t, clustertest.Start(t, localcluster.Config{ServerCount: 6}))
+// findNameWithDisjointSubstitute returns an unused name whose range shares no voter with that of its first substitute.
+func (s *operatorShell) findNameWithDisjointSubstitute() (name string, listVoters func(group string) []string) {
+	t := s.t
 	operator, err := s.cluster.NewAdminClient()
 	require.NoError(t, err)
 	votersByRange := map[wire.RangeID][]string{}
@@ -257,8 +258,7 @@ func TestSearchOfAStandingGroupIsPartialWhileTheStoresOfASubstituteAreDown(t *te
 	}
 	status, err := operator.GetStatus(t.Context())
 	require.NoError(t, err)
-	listVoters := func(group string) []string { return votersByRange[wire.GroupID(group).Range(status.RangeCount)] }
-	var name string
+	listVoters = func(group string) []string { return votersByRange[wire.GroupID(group).Range(status.RangeCount)] }
 	for number := 0; name == ""; number++ {
 		require.Less(t, number, 10_000, "no two ranges have disjoint voters")
 		candidate := fmt.Sprint("storm", number)
@@ -267,6 +267,12 @@ func TestSearchOfAStandingGroupIsPartialWhileTheStoresOfASubstituteAreDown(t *te
 			name = candidate
 		}
 	}
+	return name, listVoters
+}
+
+func TestSearchOfAStandingGroupIsPartialWhileTheStoresOfASubstituteAreDown(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Start(t, localcluster.Config{ServerCount: 6}))
+	name, listVoters := s.findNameWithDisjointSubstitute()
 	s.runCommand(0, "group create "+name+" alice")
 	s.runCommand(0, "incident open --wait 0s "+name+"~2 --group "+name)
 	s.storeBursts(name + "~2")
@@ -294,12 +300,50 @@ func TestCommandsFindAnIncidentUnderASubstituteName(t *testing.T) {
 	} {
 		assert.Contains(t, s.runCommand(0, commandLine), "storm~2", commandLine)
 	}
-	assert.Equal(t, "storm~2", s.runCommand(0, fmt.Sprint("recording get storm ", token)))
+	assert.Equal(t, `using the incident "storm~2" in place of "storm"`+"\nstorm~2", s.runCommand(0, fmt.Sprint("recording get storm ", token)))
 	assert.Contains(t, s.runCommand(0, fmt.Sprint("recording heard storm ", token)), "talker")
 	assert.Contains(t, s.runCommand(2, "group show flood"), `"flood" does not exist`)
 	s.runCommand(0, "group create storm")
+	for _, command := range []string{"get", "heard"} {
+		assert.Contains(t, s.runCommand(2, fmt.Sprint("recording ", command, " storm ", token)), `pass one of ["storm~2"]`)
+	}
 	s.runCommand(0, "incident close storm")
 	assert.NotContains(t, s.runCommand(0, "group list"), "storm~2")
+}
+
+func TestUnrecordedBurstOfAClosedIncidentIsNotThatOfItsSubstitute(t *testing.T) {
+	s := startOperatorShell(t)
+	s.runCommand(0, "group create north alice")
+	s.runCommand(0, "incident open --wait 0s storm --group north --retention off")
+	events := make(chan client.Event, 1000)
+	handset := s.connectHandset("alice", func(event client.Event) { events <- event })
+	require.NoError(t, handset.Join("storm"))
+	_, err := handset.Press("storm", client.PriorityNormal)
+	require.NoError(t, err)
+	s.waitUntil("a grant", func() bool { return len(events) > 0 && (<-events).Type == client.EventGranted })
+	require.NoError(t, handset.SendFrame("storm", []byte("audio")))
+	handset.Release("storm")
+	s.waitUntil("the burst", func() bool { return s.newCommand("recording heard storm 1").Run() == nil })
+	handset.Close()
+	s.runCommand(0, "incident close storm")
+	s.runCommand(0, "incident open --wait 0s storm~2 --group north")
+	s.storeBursts("storm~2")
+	assert.Contains(t, s.runCommand(2, "recording get storm 1"), `pass one of ["storm~2"]`)
+}
+
+func TestCommandsFindASubstituteWhileTheRangeOfItsNameHasNoMajority(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Start(t, localcluster.Config{ServerCount: 6}))
+	name, listVoters := s.findNameWithDisjointSubstitute()
+	substitute := name + "~2"
+	s.runCommand(0, "group create north alice bob")
+	s.runCommand(0, "incident open --wait 0s "+substitute+" --group north")
+	for _, voter := range listVoters(name)[:2] {
+		s.cluster.GetServer(voter).Kill()
+	}
+	assert.Contains(t, s.runCommand(2, "group revoke-holder "+name), fmt.Sprintf("no handset holds the floor of group %q", substitute))
+	assert.Regexp(t, `Group:\s+`+substitute, s.runCommand(0, "group show "+name))
+	assert.Contains(t, s.runCommand(2, "member remove "+name+" bob"), fmt.Sprintf("pass %q", substitute))
+	assert.Contains(t, s.runCommand(0, "member list "+name), "bob")
 }
 
 func TestExportNamesABurstInProgressAndTheCallsThatItOmits(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,54 +10,117 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/incident"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/status"
 )
 
-// withOpenSubstitute adapts a command whose first argument names a group. If none has that name, it repeats the command
-// for the incident that is open under a substitute of it.
+// findOpenSubstitute returns the incident that is open under a substitute of name, or an empty string.
+func findOpenSubstitute(s *adminSession, name string) string {
+	list, _ := s.client.ListIncidents(s.ctx) // Without an answer, the result of the command for name remains.
+	for _, substitute := range incident.ListSubstituteNames(name) {
+		if slices.ContainsFunc(list.Incidents, func(open directory.GroupInfo) bool { return open.Name == substitute }) {
+			return substitute
+		}
+	}
+	return ""
+}
+
+// withOpenSubstitute adapts a command whose first argument names a group. If none has that name, or its range does not
+// answer, it repeats the command for the incident that is open under a substitute of it.
 func withOpenSubstitute(run func(*adminSession, []string) error) func(*adminSession, []string) error {
+	return retryWithSubstitute(run, true)
+}
+
+// withChangedSubstitute is withOpenSubstitute for a change. A range that does not answer may have a group of that name,
+// which success would claim to have changed, so the error then names the substitute.
+func withChangedSubstitute(run func(*adminSession, []string) error) func(*adminSession, []string) error {
+	return retryWithSubstitute(run, false)
+}
+
+func retryWithSubstitute(run func(*adminSession, []string) error, retriesIfUnavailable bool) func(*adminSession, []string) error {
 	return func(s *adminSession, args []string) error {
 		err := run(s, args)
-		if httpapi.GetStatus(err) != http.StatusNotFound {
+		isUnavailable := httpapi.GetStatus(err) == http.StatusServiceUnavailable
+		if !isUnavailable && httpapi.GetStatus(err) != http.StatusNotFound {
 			return err
 		}
-		open, incidentErr := s.client.GetIncident(s.ctx, args[0])
-		if incidentErr != nil || open.Name == args[0] {
+		switch substitute := findOpenSubstitute(s, args[0]); {
+		case substitute == "":
 			return err
+		case isUnavailable && !retriesIfUnavailable:
+			return fmt.Errorf("%w; to change the incident that was opened under this name, pass %q", err, substitute)
+		default:
+			return runWithSubstitute(s, run, args, substitute)
 		}
-		return run(s, append([]string{open.Name}, args[1:]...))
 	}
 }
 
-// withRecordedSubstitute is withOpenSubstitute for the arguments GROUP TOKEN, and includes the closed incidents.
+func runWithSubstitute(s *adminSession, run func(*adminSession, []string) error, args []string, substitute string) error {
+	fmt.Fprintf(s.command.ErrOrStderr(), "using the incident %q in place of %q\n", substitute, args[0])
+	return run(s, append([]string{substitute}, args[1:]...))
+}
+
+// fetchGroupStatus calls fetch for name. Without a majority or an emergency there, it prefers an open substitute.
+func fetchGroupStatus(s *adminSession, name string, fetch func(context.Context, string) (status.Group, error)) (status.Group, error) {
+	own, err := fetch(s.ctx, name)
+	if err != nil || own.HasMajority || len(own.Emergencies) > 0 {
+		return own, err
+	}
+	substitute := findOpenSubstitute(s, name)
+	if substitute == "" {
+		return own, nil
+	}
+	fmt.Fprintf(s.command.ErrOrStderr(), "using the incident %q, because the range of %q has no majority\n", substitute, name)
+	return fetch(s.ctx, substitute)
+}
+
+// withRecordedSubstitute is withOpenSubstitute for the arguments GROUP TOKEN, and includes the closed incidents. Each
+// name has tokens of its own, so the burst of a substitute is never the answer if the name itself is known to be meant.
 func withRecordedSubstitute(run func(*adminSession, []string) error) func(*adminSession, []string) error {
 	return func(s *adminSession, args []string) error {
 		err := run(s, args)
-		if httpapi.GetStatus(err) != http.StatusNotFound {
+		if status := httpapi.GetStatus(err); status != http.StatusNotFound && status != http.StatusServiceUnavailable {
 			return err
 		}
 		token, _ := parseToken(args[1]) // run has accepted it.
-		names := incident.ListSubstituteNames(args[0])
-		var requests errgroup.Group
-		for index, name := range names {
-			requests.Go(func() error {
-				if _, err := s.client.FetchRecording(s.ctx, name, token); err != nil {
-					names[index] = ""
-				}
-				return nil
-			})
-		}
-		_ = requests.Wait()
-		switch names = slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(names) {
-		case 0:
+		names := listRecordedSubstitutes(s, args[0], token)
+		if len(names) == 0 {
 			return err
-		case 1:
-			return run(s, append(names, args[1:]...))
-		default:
-			return fmt.Errorf("token %d is in the incidents %s; name one of them", token, strings.Join(names, ", "))
 		}
+		if len(names) > 1 || mayHaveOwnBurst(s, args[0], token) {
+			return fmt.Errorf("%w; for the burst of an incident that was opened under this name, pass one of %q", err, names)
+		}
+		return runWithSubstitute(s, run, args, names[0])
 	}
+}
+
+// mayHaveOwnBurst reports whether the servers know, within nameCheckTimeout, a group of that name or its burst with token.
+func mayHaveOwnBurst(s *adminSession, name string, token uint64) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, nameCheckTimeout)
+	defer cancel()
+	if _, err := s.client.FetchDeliveries(ctx, name, token); err == nil {
+		return true
+	}
+	_, err := s.client.GetGroup(ctx, name)
+	return err == nil
+}
+
+// listRecordedSubstitutes returns the substitutes of name that have a recording with token.
+func listRecordedSubstitutes(s *adminSession, name string, token uint64) []string {
+	names := incident.ListSubstituteNames(name)
+	var requests errgroup.Group
+	for index, substitute := range names {
+		requests.Go(func() error {
+			if _, err := s.client.FetchRecording(s.ctx, substitute, token); err != nil {
+				names[index] = ""
+			}
+			return nil
+		})
+	}
+	_ = requests.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // listAuditWithSubstitutes is ListAudit that includes the substitutes of filter.Target.
