@@ -33,6 +33,9 @@ test("a crew and the dispatcher of a site that is alone talk in its fallback gro
   await dana.releaseTalkKey();
   await truck.raiseAlarm();
   await truck.waitForText(".notice", "Raised in Fallback north-1");
+  await truck.selectTab("History");
+  expect(await truck.page.locator(".history-group select").inputValue()).toBe(GROUP);
+  await truck.selectTab("Groups");
 
   for (const server of otherServers) cluster.signalServer(server, "SIGCONT");
   await truck.waitForText(".display h1", "Line");

@@ -59,6 +59,7 @@ test("speech that a talker could not send is stored after it reconnects", async 
   await talker.page.evaluate(() => window.setCoverage(false));
   await talker.waitForText(".display", "Not going out live");
   await talker.waitForText(".display", "Recording a voice messageConnection lost while talking");
+  const release = await talker.watchRelease();
   await talker.releaseTalkKey();
   await talker.page.evaluate(() => window.setCoverage(true));
   await talker.waitForText(".display", "Your burst may not all have gone out live. It is stored");
@@ -75,8 +76,11 @@ test("speech that a talker could not send is stored after it reconnects", async 
   );
   const [messageFrameCount = 0, burstFrameCount = 0] = recordings.map((entry) => entry.frame_count);
   // The page drops the frames that are captured after the release.
+  const { wallTime } = await release.jsonValue();
+  const { captureTimes } = await talker.readProbe();
+  expect(wallTime).toBeGreaterThan(0);
   expect(burstFrameCount + messageFrameCount).toBeGreaterThanOrEqual(
-    (await talker.readProbe()).encodedFrameCount - 2,
+    captureTimes.filter((time) => time <= wallTime).length - 2,
   );
   const countReplayedFrames = async () =>
     (await listener.readProbe()).replayLevels.filter(Boolean).length / 2;

@@ -54,12 +54,7 @@ test.each([
 ])("%s during a stall of the main thread: the recording ends at the release", async (group, pressesAgain) => {
   const talker = await startBurst(group);
   const { keyboard } = talker.page;
-  const release = await talker.page.evaluateHandle(() => {
-    const result = { wallTime: 0 };
-    const recordTime = ({ timeStamp }: Event) => (result.wallTime = performance.timeOrigin + timeStamp);
-    addEventListener("keyup", recordTime, { once: true });
-    return result;
-  });
+  const release = await talker.watchRelease();
   await stallDuringInput(talker, () =>
     Promise.all([keyboard.up("Space"), pressesAgain && keyboard.down("Space")]),
   );

@@ -1,4 +1,4 @@
-import type { CDPSession, Page } from "playwright-core";
+import type { CDPSession, JSHandle, Page } from "playwright-core";
 import { expect } from "vitest";
 import type { Probe } from "./probe";
 
@@ -67,6 +67,16 @@ export class User {
 
   async releaseTalkKey(): Promise<void> {
     await this.page.keyboard.up("Space");
+  }
+
+  /** The result gets the time of the next release of a key, however late the page handles that. */
+  watchRelease(): Promise<JSHandle<{ wallTime: number }>> {
+    return this.page.evaluateHandle(() => {
+      const result = { wallTime: 0 };
+      const recordTime = ({ timeStamp }: Event) => (result.wallTime = performance.timeOrigin + timeStamp);
+      addEventListener("keyup", recordTime, { once: true });
+      return result;
+    });
   }
 
   async pressButton(name: string): Promise<void> {

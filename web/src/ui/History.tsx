@@ -27,12 +27,12 @@ const MISS_REASON_TEXTS: Record<string, string> = {
 export const PARTIAL_HISTORY_TEXT = "Some servers did not answer, so recordings may be missing here.";
 const LOST_HISTORY_TEXT = "Some recordings may have been lost together with their servers.";
 
-/** The bursts that this handset missed, and the recordings of one group, at first the selected one. */
+/** The bursts that this handset missed, and the recordings of one group, at first the selected one or its fallback. */
 export function History({ session }: { session: Session }) {
   const { catchUp } = session.reception;
-  const { groups, formerGroups, selection, calls } = session.membership;
+  const { groups, formerGroups, talkGroup, calls } = session.membership;
   const [chosenGroup, setChosenGroup] = useState<string>();
-  const listedGroup = chosenGroup ?? selection.selected ?? formerGroups[0];
+  const listedGroup = chosenGroup ?? talkGroup ?? formerGroups[0];
   const revision = useRecordingRevision(session, listedGroup ?? "");
   const getText = ({ group, talker, startedAt }: RecordingInfo) => [
     group,

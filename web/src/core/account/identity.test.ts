@@ -17,12 +17,15 @@ async function isAccepted(gatewayUrl: string, lifetimeDays: number, hasAlarm: bo
   return (await signing.catch((error: unknown) => error)) instanceof MissingKeyError;
 }
 
-test("a late expiry needs a second server, the page's own server or an alarm", async () => {
+test("a late expiry needs the page's own server or an alarm", async () => {
   vi.stubGlobal("location", { origin: "https://own" });
   expect(await isAccepted("https://a", 0.5, false)).toBe(true);
   for (let count = 0; count < 2; count++) expect(await isAccepted("https://a", 3, false)).toBe(false);
-  expect(await isAccepted("https://b", 3, false)).toBe(true);
+  expect(await isAccepted("https://b", 3, false)).toBe(false);
   expect(await isAccepted("https://a", 30, false)).toBe(false);
   expect(await isAccepted("https://a", 30, true)).toBe(true);
+  expect(await isAccepted("https://b", 30, false)).toBe(false);
   expect(await isAccepted("https://own", 300, false)).toBe(true);
+  expect(await isAccepted("https://b", 300, false)).toBe(true);
+  expect(await isAccepted("https://b", 302, false)).toBe(false);
 });

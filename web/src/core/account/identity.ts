@@ -42,8 +42,8 @@ const store = createStore("ringtalk-keys-v1", "keys");
 
 /** The servers' wall clock minus that of this device, by the latest request for a delegation. */
 let serverClockOffset = 0;
-/** By URL, the lifetime of the delegation that each gateway requested last, on the clock of this device. */
-const requestedLifetimes = new Map<string, number>();
+/** The lifetime of the delegation that the page's own server requested last, on the clock of this device. */
+let ownServerLifetime = 0;
 
 export function parseCertificate(certificate: string) {
   const bytes = decodeBase64(certificate);
@@ -82,13 +82,13 @@ export function deleteIdentity(account: Account): Promise<void> {
 
 /**
  * Returns whether a delegation that expires at expiresAt is one for the present. The device's date can be wrong, so
- * the page also believes its own server, which supplies its code, and any two servers that agree.
+ * the page also believes its own server, which supplies its code. Other servers' agreement proves nothing, because one
+ * gateway can list itself under several URLs.
  */
 function isExpiryPlausible(expiresAt: number, gatewayUrl: string): boolean {
   const lifetime = expiresAt - Date.now();
-  requestedLifetimes.set(gatewayUrl, lifetime);
-  const references = [...requestedLifetimes].filter(([url]) => url !== gatewayUrl || url === location.origin);
-  return lifetime <= Math.max(0, ...references.map(([, other]) => other)) + MAX_DELEGATION_MS;
+  if (gatewayUrl === location.origin) ownServerLifetime = lifetime;
+  return lifetime <= Math.max(0, ownServerLifetime) + MAX_DELEGATION_MS;
 }
 
 /** Signs a gateway's request, in base64, if it is a delegation that expires soon. hasAlarm permits any expiry. */

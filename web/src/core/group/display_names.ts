@@ -1,4 +1,5 @@
 import { readClock } from "../base/clock";
+import type { Connection } from "../connection/connection";
 import type { ConnectionPool } from "../connection/connection_pool";
 import type { RecordingInfo } from "../protocol/protocol";
 
@@ -9,16 +10,27 @@ const MAX_NAMES_PER_REQUEST = 50;
 
 /** Looks up the display names of the handsets that the page shows. */
 export class DisplayNames {
-  private readonly entries = new Map<string, { displayName?: string; staleAt: number }>();
+  /** isUncertain says that the latest answer may have omitted the handset because of a cut. */
+  private readonly entries = new Map<
+    string,
+    { displayName?: string; staleAt: number; isUncertain: boolean }
+  >();
   private readonly requestedNames = new Set<string>();
   private nextRequestAt = 0;
 
-  constructor(private readonly pool: ConnectionPool) {}
+  constructor(
+    private readonly pool: Pick<ConnectionPool, "sendCall"> & { primary?: Pick<Connection, "fallback"> },
+  ) {}
+
+  private get isCutOff(): boolean {
+    return this.pool.primary?.fallback.isActive ?? false;
+  }
 
   /** Returns the display name of handset, or else its name. An unknown one is requested for a later render. */
   lookUp(handset: string): string {
     const entry = this.entries.get(handset);
-    if (handset !== "" && (!entry || readClock() > entry.staleAt)) this.requestedNames.add(handset);
+    const isStale = !entry || readClock() > entry.staleAt || (entry.isUncertain && !this.isCutOff);
+    if (handset !== "" && isStale) this.requestedNames.add(handset);
     return entry?.displayName ?? handset;
   }
 
@@ -37,14 +49,17 @@ export class DisplayNames {
     const names = [...this.requestedNames].slice(0, MAX_NAMES_PER_REQUEST);
     const path = `/v1/display-names?${new URLSearchParams(names.map((name) => ["name", name])).toString()}`;
     this.nextRequestAt = readClock() + RETRY_INTERVAL_MS;
+    const wasCutOff = this.isCutOff;
     const reply = await this.pool
       .sendCall<Record<string, string>>({ type: "call", method: "GET", path })
       .catch(() => undefined);
     if (!reply) return;
     const displayNames = new Map(Object.entries(reply));
     for (const name of names) {
+      const isUncertain = !displayNames.has(name) && (wasCutOff || this.isCutOff);
       this.entries.set(name, {
-        displayName: displayNames.get(name),
+        displayName: isUncertain ? this.entries.get(name)?.displayName : displayNames.get(name),
+        isUncertain,
         staleAt: readClock() + REFRESH_INTERVAL_MS,
       });
       this.requestedNames.delete(name);
