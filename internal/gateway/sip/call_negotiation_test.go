@@ -41,6 +41,19 @@ func TestMediaFollowsChangedSourcePorts(t *testing.T) {
 	network.requireTwoWayAudio(t, console)
 }
 
+func TestNewStreamFromAnotherPortFollowsCallHold(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	offer := console.buildOffer()
+	network.requireTwoWayAudio(t, console)
+	for _, direction := range []string{"inactive", "sendrecv"} {
+		require.Equal(t, sip.StatusOK, console.sendRequest(sip.INVITE, "a="+direction+"\r\n"+offer).StatusCode)
+	}
+	console.audio, console.ssrc = openTestSocket(t), console.ssrc+1
+	console.sendFrames(createFrames("without the floor", 1))
+	console.waitForAudio()
+}
+
 func TestOnlyEvidenceOfThisCallLatchesAStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket := mediaSocket{awaitsAnswer: true}

@@ -58,7 +58,7 @@ type mediaSocket struct {
 	latched     netip.AddrPort
 	latchedSSRC uint32
 	receivedAt  time.Time
-	// latchEvidence is the strongest evidence of the latched stream.
+	// latchEvidence is the strongest evidence of the latched stream since the latest SDP.
 	latchEvidence evidence
 	// awaitsAnswer is true until the caller is told the port. The streams that arrive before belong to earlier calls.
 	awaitsAnswer bool
@@ -135,12 +135,13 @@ func bindMediaSockets(config *Config) (audio, control *mediaSocket, err error) {
 	return nil, nil, fmt.Errorf("no free pair in media_ports %d to %d: %w", ports.First, ports.Last, err)
 }
 
-// setRemoteAddress sets the caller's addresses. An invalid offered address disables the stream.
+// setRemoteAddress sets the caller's addresses. An invalid offered address disables the stream. Each SDP may start a new
+// stream, whose source a NAT can change although the addresses stay the same.
 func (m *mediaSocket) setRemoteAddress(offered netip.AddrPort, signalling netip.Addr) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if offered != m.offered || signalling != m.signalling {
-		m.offered, m.signalling, m.latched, m.latchEvidence = offered, signalling, netip.AddrPort{}, evidenceNone
+	if m.latchEvidence = evidenceNone; offered != m.offered || signalling != m.signalling {
+		m.offered, m.signalling, m.latched = offered, signalling, netip.AddrPort{}
 	}
 }
 
