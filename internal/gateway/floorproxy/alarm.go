@@ -98,12 +98,18 @@ func (p *Proxy) announceAlarm() {
 // maxUnexplainedRefusals is how many presses of an emergency's speech are repeated for the profile to arrive.
 const maxUnexplainedRefusals = 5
 
+// MovesEmergencyAfter reports whether a refusal with reason says that an emergency's speech needs another group.
+func (p *Proxy) MovesEmergencyAfter(reason client.Reason) bool {
+	hasEnded := reason == client.ReasonNoSuchGroup || reason == client.ReasonNotMember
+	return reason == client.ReasonReceiveOnly || hasEnded && p.FollowsProfile
+}
+
 func (p *Proxy) mayMoveSpeech(refused *queuedBurst) bool {
 	isEmergency := refused.getPriority() == client.PriorityEmergency || p.alarm.latest.ID != "" && IsAlarmActive(p.alarm.latest)
 	return p.MoveEmergencySpeech != nil && isEmergency && refused.isBuffered
 }
 
-// awaitsProfile counts a refusal with client.ReasonReceiveOnly, and reports whether a newer profile may yet name a group for the speech.
+// awaitsProfile counts a refusal of MovesEmergencyAfter, and reports whether a newer profile may yet name a group for the speech.
 func (p *Proxy) awaitsProfile(refused *queuedBurst) bool {
 	if !p.mayMoveSpeech(refused) {
 		return false

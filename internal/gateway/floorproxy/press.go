@@ -235,7 +235,7 @@ func (p *Proxy) handleRefusal(refused *queuedBurst, reason client.Reason) {
 	default:
 		isTemporary = false
 	}
-	if reason == client.ReasonReceiveOnly && p.awaitsProfile(refused) {
+	if p.MovesEmergencyAfter(reason) && p.awaitsProfile(refused) {
 		isTemporary, refused.retryAt = true, p.now+RetryDelay
 	}
 	open := p.request
@@ -249,7 +249,7 @@ func (p *Proxy) handleRefusal(refused *queuedBurst, reason client.Reason) {
 	if p.input.burst == refused {
 		p.setInput(nil)
 	}
-	if reason == client.ReasonReceiveOnly {
+	if p.MovesEmergencyAfter(reason) {
 		p.moveEmergencySpeech(refused)
 	}
 	if len(refused.Frames) > 0 {

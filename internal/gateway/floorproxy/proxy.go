@@ -88,6 +88,9 @@ type Proxy struct {
 	// MoveEmergencySpeech, unless it is nil, takes the buffered speech of an emergency in a receive-only Group, and
 	// queues it in one of talkGroups, which is not empty. That happens if the profile was unknown or outdated.
 	MoveEmergencySpeech func(refused Burst, talkGroups []string)
+	// FollowsProfile means that a profile has chosen Group, and no caller. MoveEmergencySpeech then also applies if the
+	// group or the membership has ended.
+	FollowsProfile bool
 	// ReopenGroup, unless it is nil, follows a refusal with client.ReasonNoSuchGroup. It reports whether a later press
 	// may succeed, and must not block.
 	ReopenGroup func() (mayReopen bool)

@@ -55,7 +55,7 @@ func (s *Set) Close() {
 func (s *Set) GetProxy(group string) *floorproxy.Proxy {
 	if s.proxies[group] == nil {
 		s.proxies[group] = &floorproxy.Proxy{
-			Handset: s.handset, Group: group, BuffersUntilGrant: true,
+			Handset: s.handset, Group: group, BuffersUntilGrant: true, FollowsProfile: !wire.IsCallGroup(group),
 			OnBacklogReturned:   func(rest floorproxy.Burst) { s.speechFile.AddBacklog(group, rest) },
 			OnReadBack:          func(orderToken, token uint64) { s.OnReadBack(group, orderToken, token) },
 			MoveEmergencySpeech: s.moveEmergencySpeech,

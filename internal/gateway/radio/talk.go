@@ -166,7 +166,7 @@ func (r *radio) updateTalk() {
 		}
 	}
 	switch {
-	case priority == client.PriorityEmergency && t.proxy != nil && r.isEmergencyCutOff():
+	case priority == client.PriorityEmergency && t.proxy != nil && r.mustMoveEmergency():
 		r.requestEmergency(r.findLatestAlarm().ID)
 	case priority == client.PriorityEmergency && (t.proxy == nil || t.needsRequest): // Only a press raises an alarm.
 		r.requestFloor(priority, r.findLatestAlarm().ID)
@@ -179,9 +179,14 @@ func (r *radio) updateTalk() {
 	}
 }
 
-// isEmergencyCutOff reports whether the transmission is in a group that the fallback group replaces.
-func (r *radio) isEmergencyCutOff() bool {
-	return !wire.IsCallGroup(r.talkGroup) && r.selection.Fallback.Replaces(r.talkGroup)
+// mustMoveEmergency reports whether the transmission is in a group that the fallback group replaces, or that a newer
+// profile no longer permits.
+func (r *radio) mustMoveEmergency() bool {
+	if wire.IsCallGroup(r.talkGroup) || wire.GroupID(r.talkGroup).IsFallbackGroup() {
+		return false
+	}
+	talkGroups := r.handset.Profile().ListTalkGroups()
+	return r.selection.Fallback.Replaces(r.talkGroup) || len(talkGroups) > 0 && !slices.Contains(talkGroups, r.talkGroup)
 }
 
 // isInputBlocked reports whether a carrier or a voice could be the echo of the radio's own output.

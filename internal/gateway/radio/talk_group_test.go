@@ -60,6 +60,28 @@ func TestFileThatPrecedesTheProfileGoesToTheHomeGroup(t *testing.T) {
 	f.waitForMessage(console, "south", 0)
 }
 
+func TestEmergencyLeavesTheClosedIncidentOfASavedProfile(t *testing.T) {
+	f := startFixture(t)
+	console, u, admin := f.startDispatcher(), &radioUser{f}, f.cluster.Servers()[0].Admin
+	_, err := admin.OpenIncident(t.Context(), directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}, 0)
+	require.NoError(t, err)
+	u.start()
+	f.waitForTalkGroup(u, isGroup("storm"))
+	u.stop()
+	require.NoError(t, admin.CloseIncident(t.Context(), "storm"))
+	f.setServersPaused(0, true)
+	u.start()
+	f.sendCommands(actionEmergency)
+	f.sendAudio(synthesizeMessage(0, messageFrameCount))
+	require.Equal(t, "storm", u.getTalkGroup())
+	f.setServersPaused(0, false)
+	runDuring(func() { f.waitForTalkGroup(u, isGroup("north")) }, func() { f.sendAudio(nil) })
+	f.sendAudio(synthesizeMessage(1, messageFrameCount))
+	f.sendCommands("release")
+	f.waitForMessage(console, "north", 0)
+	f.waitForMessage(console, "north", 1)
+}
+
 func TestAnswerToAReplayedCallGoesToTheCaller(t *testing.T) {
 	f := startFixture(t)
 	console := f.startDispatcher()
