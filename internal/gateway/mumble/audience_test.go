@@ -42,6 +42,23 @@ func TestPrivateSpeechThatADeadZoneDelaysStaysInItsCall(t *testing.T) {
 	assert.Empty(t, gatewaytest.FetchPackets(t.Context(), f.crew, "north", "ann"))
 }
 
+func TestOutagesWithinABacklogSettleNoMove(t *testing.T) {
+	now := time.Now()
+	u := uplink{moves: []move{{previous: "call", deliveredAt: new(now)}}}
+	receiveSeries := func(hasVoice bool) {
+		now = now.Add(2 * backlogTimeout)
+		if u.settleMoves(now, now.Add(-2*backlogTimeout)); hasVoice {
+			u.receivedAt = now
+		}
+	}
+	for _, hasVoice := range []bool{false, true, true, false, true, false, false} {
+		receiveSeries(hasVoice)
+		require.Len(t, u.moves, 1)
+	}
+	receiveSeries(true)
+	require.Empty(t, u.moves, "the client has been idle for two pings")
+}
+
 func TestTransmissionFollowsOnlyTheMovesOfItsUser(t *testing.T) {
 	f := startCallFixture(t)
 	_, err := f.admin.ChangeHandset(t.Context(), directory.HandsetChange{Name: "ann", Profile: &directory.Profile{Dispatcher: "crew"}})
@@ -94,7 +111,8 @@ func TestQueuedAnswerReopensItsCallAfterARestart(t *testing.T) {
 	f.waitForRecording(call, frames)
 }
 
-// Each run has a move at moveAt, which the client gets at deliveredAt, and a dead zone that delays the uplink.
+// Each run has a move, which the client gets at deliveredAt, and a dead zone that delays the uplink. In one run of four
+// that also delays the move's acknowledgement.
 func TestHeldSpeechNeverGetsAChannelThatTheClientDidNotShow(t *testing.T) {
 	random, origin, knownCount := rand.New(rand.NewPCG(1, 2)), time.Now(), 0
 	drawTime := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
@@ -117,9 +135,16 @@ func TestHeldSpeechNeverGetsAChannelThatTheClientDidNotShow(t *testing.T) {
 				break
 			}
 		}
-		moved, expected := move{"earlier", new(time.Time)}, "earlier"
-		if deliveredAt.Before(held.arrivedAt) {
-			*moved.deliveredAt = deliveredAt
+		sentAt, acknowledgedAt := deliveredAt.Add(-time.Duration(random.IntN(2))*drawTime(15*time.Second)), deliveredAt
+		if random.IntN(4) == 0 && deliveredAt.Before(resumedAt) {
+			acknowledgedAt = resumedAt
+		}
+		moved, expected := move{"earlier", sentAt, new(time.Time), 1}, "earlier"
+		if acknowledgedAt.Before(held.arrivedAt) {
+			*moved.deliveredAt = acknowledgedAt
+		}
+		if !acknowledgedAt.After(held.startedAt) {
+			held.deliveredOffset = moved.endOffset
 		}
 		if deliveredAt.Before(capturedAt) {
 			expected = "later"

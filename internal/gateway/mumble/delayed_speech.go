@@ -14,7 +14,7 @@ import (
 // until it arrives in real time, which dates its start.
 
 const (
-	// backlogTimeout of silence from a client ends the delivery of its backlog.
+	// backlogTimeout of silence from a client separates two series of its messages.
 	backlogTimeout = time.Second
 	// maxArrivalJitter is by how much speech in real time may arrive faster than it was captured.
 	maxArrivalJitter = 100 * time.Millisecond
@@ -28,8 +28,11 @@ const (
 // move is a change of channel that the user has not requested, and that may have overtaken some of the client's speech.
 type move struct {
 	previous string
-	// deliveredAt points to the zero time until the client has the move.
+	// The client gets the move between sentAt and deliveredAt, which points to the zero time until it has acknowledged the
+	// messages before endOffset. An outage of the uplink delays only that acknowledgement.
+	sentAt      time.Time
 	deliveredAt *time.Time
+	endOffset   int64
 }
 
 // heldSpeech is the start of a transmission whose group is not known yet.
@@ -37,6 +40,8 @@ type heldSpeech struct {
 	packets              [][]byte
 	duration             time.Duration
 	startedAt, arrivedAt time.Time
+	// deliveredOffset is the connection's at startedAt. The first packet acknowledges every move that preceded its capture.
+	deliveredOffset int64
 	// lead is by how much duration exceeded the time since startedAt at pacedSince. arrivalCount arrivals have followed.
 	lead         time.Duration
 	pacedSince   time.Time
@@ -62,13 +67,16 @@ func (h *heldSpeech) isInRealTime() bool {
 func (h *heldSpeech) findGroup(moves []move, current string) (group string, isKnown bool) {
 	latestStart := h.arrivedAt.Add(-h.duration)
 	isDated := h.isInRealTime() || h.lead == 0 && h.arrivalCount > 0
-	index := slices.IndexFunc(moves, func(moved move) bool {
-		return moved.deliveredAt.IsZero() || latestStart.Add(maxArrivalJitter).Before(*moved.deliveredAt)
-	})
-	if index < 0 {
-		return current, isDated
+	isAfterStart := func(limit time.Time) bool { return latestStart.Add(maxArrivalJitter).Before(limit) }
+	for index, moved := range moves {
+		if moved.endOffset > h.deliveredOffset || isAfterStart(moved.sentAt) {
+			return moved.previous, isDated || index == 0
+		}
+		if isAfterStart(h.startedAt) && (moved.deliveredAt.IsZero() || isAfterStart(*moved.deliveredAt)) {
+			return "", false
+		}
 	}
-	return moves[index].previous, isDated || index == 0
+	return current, isDated
 }
 
 // trackMove follows the messages that have moved the client from previous.
@@ -80,17 +88,20 @@ func (s *session) trackMove(previous string) {
 	if len(u.moves) >= maxMoves {
 		u.moves = slices.Delete(u.moves, 1, 2)
 	}
-	u.moves = append(u.moves, move{previous, deliveredAt})
+	u.moves = append(u.moves, move{previous, time.Now(), deliveredAt, s.connection.getSentOffset()})
 	s.awaitDelivery(func() { *deliveredAt = time.Now() })
 }
 
-// settleMoves forgets the moves if the client's backlog has ended after their delivery. now is the time of its next
-// message.
-func (s *session) settleMoves(now time.Time) {
-	u, receivedAt := &s.uplink, s.delivery.receivedAt
-	if now.Sub(receivedAt) >= backlogTimeout && u.held == nil {
-		u.removeMovesBefore(receivedAt)
+// settleMoves forgets the moves that two series of messages without voice have followed. Silence alone can be a further
+// outage within a backlog, whose first segment may have only a ping. now is the time of the client's next message.
+func (u *uplink) settleMoves(now, previousMessageAt time.Time) {
+	if now.Sub(previousMessageAt) < backlogTimeout {
+		return
 	}
+	if u.receivedAt.Before(u.seriesStarts[0]) && u.held == nil {
+		u.removeMovesBefore(u.seriesStarts[0])
+	}
+	u.seriesStarts = [2]time.Time{u.seriesStarts[1], now}
 }
 
 func (u *uplink) removeMovesBefore(limit time.Time) {

@@ -161,7 +161,7 @@ func (s *session) endDelivery() {
 
 // noteContact precedes the handling of each message of the client.
 func (s *session) noteContact(now time.Time) {
-	s.settleMoves(now)
+	s.uplink.settleMoves(now, s.delivery.receivedAt)
 	if s.delivery.receivedAt = now; s.delivery.isSilent {
 		s.delivery.isSilent = false
 		s.reportUserState()

@@ -68,6 +68,7 @@ func TestInvalidInputEndsOnlyItsConnection(t *testing.T) {
 	app := f.connectApp()
 	app.sendText(strings.Repeat("x", protocol.MaxPayloadSize+1))
 	app.waitForText("a message exceeds 8192 bytes")
+	app.writeBytes([]byte{0, 1, 0, 0, 0, 2, 0x80, 0xff}) // Its sequence number is truncated.
 	app.writeBytes([]byte{0, 1, 0, 0, 0, 4, 0x80, 0, 9, 0xf8, 0xff, 0xff, 0, 0, 0, 0})
 	app.waitForText("The gateway takes only Opus")
 	app.requestChannel(gatewayName)

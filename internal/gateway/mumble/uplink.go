@@ -45,6 +45,8 @@ type uplink struct {
 	unterminatedGroup string
 	moves             []move
 	held              *heldSpeech
+	// seriesStarts has the starts of the client's last two series of messages, the earlier first.
+	seriesStarts [2]time.Time
 }
 
 func (u *uplink) isDiscarding() bool {
@@ -86,7 +88,7 @@ func (s *session) startTransmission(now time.Time, isWhisper bool) {
 	case isWhisper:
 		s.refuseTransmission("Nobody hears you. The gateway takes only Opus, and no whisper or loopback test.")
 	case len(u.moves) > 0:
-		u.held = &heldSpeech{startedAt: now}
+		u.held = &heldSpeech{startedAt: now, deliveredOffset: s.connection.getDeliveredOffset()}
 	default:
 		u.needsRequest = true
 	}
@@ -244,8 +246,8 @@ func (n floorNotifier) NotifyGranted(client.Priority, time.Duration) {
 // NotifyRefused continues an emergency in the group to which a late profile has moved it.
 func (n floorNotifier) NotifyRefused(reason client.Reason) {
 	s := n.account.session
-	if s != nil && s.uplink.proxy == n.proxy && reason == client.ReasonReceiveOnly && s.findEmergencyAlarm(n.proxy.Group) != "" &&
-		s.handset.SelectEmergencyGroup() != n.proxy.Group {
+	if s != nil && s.uplink.proxy == n.proxy && n.proxy.MovesEmergencyAfter(reason) &&
+		s.findEmergencyAlarm(n.proxy.Group) != "" && s.handset.SelectEmergencyGroup() != n.proxy.Group {
 		s.uplink.needsRequest = true // EventSelectionChanged moves the client.
 		return
 	}
