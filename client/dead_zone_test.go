@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,11 +48,15 @@ func TestHandsetThatStartsWithoutNameServiceDeliversItsAlarmLater(t *testing.T) 
 	require.Eventually(t, isStored, eventTimeout, 10*time.Millisecond)
 }
 
-func TestHandsetTunnelsToAServerWhoseNameItCannotResolve(t *testing.T) {
+func TestHandsetTunnelsToAServerUntilItsNameResolves(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
-	original := *client.LookupHost
+	original, address := *client.LookupHost, netip.MustParseAddrPort(cluster.ListAddressStrings()[0])
+	server := fmt.Sprint("server.invalid:", address.Port())
+	var hasNameService atomic.Bool
 	*client.LookupHost = func(ctx context.Context, host string) ([]netip.Addr, error) {
-		if host == "server.invalid" {
+		if host == "server.invalid" && hasNameService.Load() {
+			return []netip.Addr{address.Addr()}, nil
+		} else if host == "server.invalid" {
 			return nil, &net.DNSError{IsNotFound: true}
 		}
 		return original(ctx, host)
@@ -59,8 +65,8 @@ func TestHandsetTunnelsToAServerWhoseNameItCannotResolve(t *testing.T) {
 	credentials, err := cluster.IssueHandset("alice", identity.RoleCrew)
 	require.NoError(t, err)
 	handset, err := client.Connect(client.Config{
-		Credentials: credentials, Servers: []string{"server.invalid:7400"}, AlarmStore: &client.MemoryAlarmStore{},
-		ServerURLs: map[string]string{"server.invalid:7400": cluster.ListURLs()[0]},
+		Credentials: credentials, Servers: []string{server}, AlarmStore: &client.MemoryAlarmStore{},
+		ServerURLs: map[string]string{server: cluster.ListURLs()[0]},
 	})
 	require.NoError(t, err)
 	defer handset.Close()
@@ -68,6 +74,10 @@ func TestHandsetTunnelsToAServerWhoseNameItCannotResolve(t *testing.T) {
 	require.NoError(t, err)
 	isStored := func() bool { return handset.OwnAlarms()[0].State == client.AlarmStored }
 	require.Eventually(t, isStored, eventTimeout, 10*time.Millisecond)
+	require.True(t, handset.UsesTunnel())
+
+	hasNameService.Store(true)
+	require.Eventually(t, func() bool { return !handset.UsesTunnel() }, 2*eventTimeout, 10*time.Millisecond)
 }
 
 func TestHandsetLearnsTheURLsOfItsServersWhileUDPWorks(t *testing.T) {

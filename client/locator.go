@@ -9,7 +9,9 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"sync/atomic"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/network/reachability"
@@ -56,10 +58,15 @@ type serverLocator struct {
 	servers    []string
 	serverURLs map[string]string
 	report     func(netip.AddrPort, location)
+	lookUp     func(context.Context, string) ([]netip.Addr, error)
+	// isResolving has the entries of servers for which resolvePlaceholder runs.
+	isResolving []atomic.Bool
 }
 
 func newServerLocator(ctx context.Context, config Config, report func(netip.AddrPort, location)) *serverLocator {
-	return &serverLocator{ctx, slices.Clone(config.Servers), maps.Clone(config.ServerURLs), report}
+	return &serverLocator{
+		ctx, slices.Clone(config.Servers), maps.Clone(config.ServerURLs), report, lookupHost, make([]atomic.Bool, len(config.Servers)),
+	}
 }
 
 // locateAddress reports the entries of Config.Servers that resolve to address, and its NAT64 addresses.
@@ -67,6 +74,9 @@ func (l *serverLocator) locateAddress(address netip.AddrPort) {
 	for index, server := range l.servers {
 		if address == getPlaceholder(index) {
 			go l.report(address, location{url: cmp.Or(l.serverURLs[server], httpapi.GetDefaultURL(server))})
+			if !l.isResolving[index].Swap(true) {
+				go l.resolvePlaceholder(index)
+			}
 			return
 		}
 	}
@@ -83,6 +93,20 @@ func (l *serverLocator) locateAddress(address netip.AddrPort) {
 	}
 	if address.Addr().Is4() && !address.Addr().IsLoopback() {
 		go l.locateNAT64Addresses(address)
+	}
+}
+
+// resolvePlaceholder repeats the lookup of the server at index until it succeeds, so that its session can leave the tunnel.
+// Nothing else does while the tunnel answers.
+func (l *serverLocator) resolvePlaceholder(index int) {
+	defer l.isResolving[index].Store(false)
+	host, portName, _ := net.SplitHostPort(l.servers[index])
+	port, _ := net.LookupPort("udp", portName)
+	for clock.Sleep(l.ctx, minResolveInterval) {
+		if addresses, err := l.lookUp(l.ctx, host); err == nil {
+			l.report(getPlaceholder(index), location{alternatives: resolver.JoinPort(addresses, uint16(port))})
+			return
+		}
 	}
 }
 

@@ -3,5 +3,5 @@
 - **Found by** an independent tester (a model). The proxy got no request.
 - **Cause.** A tunnel belongs to a UDP address, and the name had none.
 - **Fix.** With a proxy or an entry in `ServerURLs`, a name that does not resolve gets a reserved address, to which no datagram is sent.
-- **Test.** `TestHandsetTunnelsToAServerWhoseNameItCannotResolve`.
+- **Test.** `TestHandsetTunnelsToAServerUntilItsNameResolves`.
 - **Cost.** None.
