@@ -69,6 +69,31 @@ func TestOnlyTheFirstLaterBurstInTheOrdersGroupIsItsReadBack(t *testing.T) {
 	require.Equal(t, "storm", f.selection.GetTalkGroup())
 }
 
+func TestOnlyOneHoldWithAHigherTokenReadsAnOrderBack(t *testing.T) {
+	for answerCount, tokens := range [][]uint64{{4}, {7, 8}} {
+		f, answers := startReadBackFixture(t)
+		f.hearOrder("north", 5)
+		for _, token := range tokens {
+			f.openPress(PriorityNormal)(token, 9)
+		}
+		require.Len(t, *answers, answerCount, "tokens %v", tokens)
+	}
+}
+
+func TestEmergencyPressKeepsTalkInItsGroupUntilTheAcknowledgement(t *testing.T) {
+	f, _ := startReadBackFixture(t)
+	f.hearOrder("south", 5)
+	f.ownAlarms = []Alarm{{Group: "south", State: AlarmStored}}
+	endHold := f.openPress(PriorityEmergency)
+	require.Equal(t, "south", f.selection.GetTalkGroup())
+	endHold(6, 9)
+	f.setIncidents("storm")
+	require.Equal(t, "south", f.selection.GetTalkGroup())
+	f.ownAlarms[0].State = AlarmAcknowledged
+	f.handleEvent(Event{Type: EventAlarmChanged, Alarm: &f.ownAlarms[0]})
+	require.Equal(t, "storm", f.selection.GetTalkGroup())
+}
+
 func TestOrderDoesNotMoveTalk(t *testing.T) {
 	for name, prepare := range map[string]func(*scanFixture){
 		"in a broadcast group":    func(f *scanFixture) { f.hearOrder("all-call", 1) },

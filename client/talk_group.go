@@ -152,14 +152,21 @@ func (s *scanner) noteOutput(burst talkgroup.Burst) {
 }
 
 // beginPress makes a press in the talk group a transmission. An emergency press in any group ends a call and the wait for
-// a read-back.
+// a read-back, and one in the talk group keeps Talk there while its alarm is open.
 func (s *scanner) beginPress(group string, request RequestID, priority Priority) {
 	t := &s.talk
 	if !t.tracksUser || t.isReported {
 		return
 	}
 	if priority == PriorityEmergency && !t.hasEmergency && group != t.GetCallGroup() {
-		t.Select(s.selection.Selected)
+		switch {
+		case group != t.GetGroup() || !slices.ContainsFunc(s.subscriber.OwnAlarms(), isAlarmOpen):
+			t.Select(s.selection.Selected)
+		case wire.GroupID(group).IsFallbackGroup():
+			t.StartEmergency(s.selection.Selected)
+		default:
+			t.StartEmergency(group)
+		}
 	}
 	if group == t.GetGroup() {
 		t.press = talkPress{group, request, t.BeginTransmission(priority == PriorityEmergency).Token, true}
