@@ -5,3 +5,4 @@
 - **Fix.** That time lies between the move and its acknowledgement. Delayed speech from that interval is refused with a text, unless its first packet precedes the acknowledgement.
 - **Test.** `TestHeldSpeechNeverGetsAChannelThatTheClientDidNotShow`, which now delays moves and acknowledgements.
 - **Cost.** The same refusal follows a dead zone of both directions if the gateway's retransmission comes first, because the two cannot be told apart.
+- **Failed attempt.** A missing acknowledgement alone first chose the earlier channel. On a busy host it can lag behind an app that talks at once, so the 100 ms of tolerance stay.

@@ -69,10 +69,11 @@ func (h *heldSpeech) findGroup(moves []move, current string) (group string, isKn
 	isDated := h.isInRealTime() || h.lead == 0 && h.arrivalCount > 0
 	isAfterStart := func(limit time.Time) bool { return latestStart.Add(maxArrivalJitter).Before(limit) }
 	for index, moved := range moves {
-		if moved.endOffset > h.deliveredOffset || isAfterStart(moved.sentAt) {
+		switch {
+		case !moved.deliveredAt.IsZero() && !isAfterStart(*moved.deliveredAt):
+		case moved.endOffset > h.deliveredOffset || isAfterStart(moved.sentAt):
 			return moved.previous, isDated || index == 0
-		}
-		if isAfterStart(h.startedAt) && (moved.deliveredAt.IsZero() || isAfterStart(*moved.deliveredAt)) {
+		case isAfterStart(h.startedAt):
 			return "", false
 		}
 	}
