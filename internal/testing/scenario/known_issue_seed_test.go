@@ -42,7 +42,7 @@ func TestScenariosPassWithEverySeed(t *testing.T) {
 	}
 }
 
-// failingSeeds are random scenarios whose causes are too rare for a search; journal/release-audit.md has their traces.
+// failingSeeds are random scenarios whose causes are too rare for a search; the journal describes them.
 // A change of the product can make one pass without removing its cause.
 var failingSeeds = []struct {
 	bugID     string
@@ -50,8 +50,8 @@ var failingSeeds = []struct {
 	violation string
 }{
 	{"handshake-2", 1_012_000_990, "planned_gap"},
-	{"handshake-2", 1_012_001_380, "loss_without_failure"},
-	{"repair-1", 1_012_001_301, "audio_loss"},
+	{"seeds-23", 1_012_000_075, "planned_gap"},
+	{"seeds-23", 1_012_002_049, "audio_loss"},
 }
 
 func TestRandomScenariosWithRareCausesPass(t *testing.T) {
