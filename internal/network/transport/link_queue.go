@@ -85,6 +85,15 @@ func (q *linkQueue) estimateDelay(now clock.Time) time.Duration {
 // SetLinkLimit replaces the limit, which is initially the zero value.
 func (e *Endpoint) SetLinkLimit(limit LinkLimit) { e.linkQueue.limit = limit }
 
+// ComputeRoundSize returns how many of messageCount messages to send in each of at most roundCount rounds. That is
+// at least minSize, except on a link with a known limit, where such rounds would displace audio.
+func (e *Endpoint) ComputeRoundSize(messageCount, roundCount, minSize int) int {
+	if e.linkQueue.limit.Interval > 0 {
+		minSize = 1
+	}
+	return max(messageCount/roundCount+1, minSize)
+}
+
 // EstimateLinkDelay returns how long a datagram now waits in the link, or zero if that has no known limit.
 func (e *Endpoint) EstimateLinkDelay(now clock.Time) time.Duration {
 	return e.linkQueue.estimateDelay(now)

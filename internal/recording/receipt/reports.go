@@ -286,7 +286,7 @@ func (s *Service) acknowledgeBatch(batch *reportBatch, stores []wire.ID, hasBoth
 
 // sendAcknowledgements paces replies, which would otherwise delay live audio after each flush.
 func (s *Service) sendAcknowledgements(replies []acknowledgement) {
-	count := max(len(replies)/maxAcknowledgementStepCount, minAcknowledgementStepSize)
+	count := s.Endpoint.ComputeRoundSize(len(replies), maxAcknowledgementStepCount, minAcknowledgementStepSize)
 	var sendNext func()
 	sendNext = func() {
 		for _, reply := range replies[:min(count, len(replies))] {

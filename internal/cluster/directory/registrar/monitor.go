@@ -84,13 +84,13 @@ func (m *registrarMonitor) handleMemberChange(server wire.ID) {
 // the other servers' links if they came at once.
 func (m *registrarMonitor) handOverRegistrations() {
 	r := m.registrar
-	roundSize := max(len(r.bindings)/redirectRoundCount+1, minRedirectsPerRound)
+	roundSize := r.Endpoint.ComputeRoundSize(len(r.bindings), redirectRoundCount, minRedirectsPerRound)
 	var redirectRound func()
 	redirectRound = func() {
 		handsetIDs := r.selectHandsets(func(id wire.ID) bool { return !r.canServe(m.registrar.FindRange(id)) })
 		count := roundSize
 		if m.registrar.Endpoint.HasLinkBacklog() {
-			count = minHintsPerRound // The others register again when this server closes their sessions.
+			count = min(count, minHintsPerRound) // The others register again when this server closes their sessions.
 		}
 		r.redirectHandsets(handsetIDs[:min(len(handsetIDs), count)])
 		if len(handsetIDs) > count {
@@ -123,7 +123,7 @@ func (m *registrarMonitor) queueHints() {
 	slices.SortStableFunc(hints, func(a, b registrarHint) int {
 		return cmp.Compare(m.sessions[a.session], m.sessions[b.session])
 	})
-	m.pendingHints, m.hintsPerRound = hints, max(len(hints)/hintRoundCount, minHintsPerRound)
+	m.pendingHints, m.hintsPerRound = hints, m.registrar.Endpoint.ComputeRoundSize(len(hints), hintRoundCount, minHintsPerRound)
 }
 
 func (m *registrarMonitor) sendHints() {
