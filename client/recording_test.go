@@ -158,6 +158,12 @@ func testRecordingAPI(t *testing.T, cluster *localcluster.Cluster, token uint64,
 	}
 	require.Eventually(t, func() bool {
 		entries, err := server.Admin.ListAudit(t.Context(), audit.Filter{Actor: "dispatcher", Target: scannedGroup})
-		return err == nil && len(entries) == 3 && entries[2].Action == "recording.fetch"
+		var actions []string
+		for _, entry := range entries {
+			actions = append(actions, entry.Action)
+		}
+		// The export asks a second time who heard the burst if it precedes the handsets' reports.
+		expected := []string{"recording.delivery", "recording.delivery", "recording.fetch", "recording.fetch"}
+		return err == nil && (slices.Equal(actions, expected) || slices.Equal(actions, expected[1:]))
 	}, eventTimeout, pollInterval)
 }
