@@ -563,3 +563,17 @@ Both runs of seed 7101 are invalid and have many violations; their other figures
 
 **The fixes cost 4 to 6% more CPU time, and 11% more idle traffic.** In the simulator's budget workload, registrations rose from 3.9 to 6.1 per handset and minute
 ([the reason](bugs/bug-dispatch-7-stale-registration.md)), datagrams per listener and burst from 122.6 to 125.6, and allocation per burst from 493 to 519 kB. The budgets were raised by that much.
+
+The link models ran in the simulator with six seeds each (7211, 7212, 7221, 7222, 7231, 7232), stubbed cryptography and `--parallel-sites`.
+`storm_cellular` did not finish within 130 s at either commit, so it has no figure.
+
+| | 7d72c679 | c5b64a02 |
+|---|---|---|
+| `delay_spikes`, missed pairs | 1, 1, 0, 1, 1, 2 | 1, 1, 2, 1, 2, 2 |
+| `busy_stalls`, missed % | 12.1, 21.1, 12.7, 12.6, 8.5, 5.9 | 14.5, 20.6, 13.9, 14.2, 13.6, 8.6 |
+| `lte_trace`, missed % | 12.4, 13.5, 13.7, 12.7, 11.7, 10.8 | 12.3, 14.0, 13.7, 11.6, 11.7, 11.1 |
+| `lte_trace`, violations, all of P3 | 3, 5, 3, 3, 10, 4 | 6, 2, 25, 4, 8, 3 |
+| vCPU wait of each pair of seeds, s | 0.42, 2.75, 587 | 0.84, 73, 575 |
+
+The first two had no violation. **`busy_stalls` misses about a sixth more**, and is worse with five of six seeds. Neither that nor the 25 violations of seed 7221 were traced;
+the seeds 101 to 103 of `lte_trace` had 5, 28 and 6 before, and 6, 25 and 6 after.

@@ -367,7 +367,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	if p.phase == phaseHolding {
 		// The limit may have been lowered since the grant. The frames that were captured until now stay in the burst.
 		// After stopRemoteUser, maxBurstEnd is instead the deadline of the user's last frames.
-		if !p.isEndReported {
+		if !p.isEndReported && !mutation.IsRemoved(mutation.MaxBurst) {
 			p.maxBurstEnd = min(p.maxBurstEnd, max(p.grantedAt.Add(maxBurst), now))
 			p.timer.ResetIfEarlier(p.maxBurstEnd)
 		}

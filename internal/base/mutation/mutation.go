@@ -22,6 +22,6 @@ const (
 	RecoveryRule Mechanism = "recovery_rule"
 	// RestoreWait is the controller's wait, after a restore, for holds that its log does not show.
 	RestoreWait Mechanism = "restore_wait"
-	// MaxBurst is the controller's revocation of a hold that exceeds the maximum burst.
+	// MaxBurst is the end of a hold that exceeds a lowered maximum burst: by the handset at a renewal, or else by the controller.
 	MaxBurst Mechanism = "max_burst"
 )

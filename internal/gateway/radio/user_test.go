@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -96,8 +97,10 @@ func (u *radioUser) getTalkGroup() string {
 
 // waitUntilRead returns once the radio has read the content of the pipe with descriptor.
 func (f *fixture) waitUntilRead(descriptor uintptr) {
+	// This is FIONREAD, which the package unix defines under no portable name.
+	request := map[string]uint{"linux": 0x541b, "darwin": 0x4004667f}[runtime.GOOS]
 	gatewaytest.WaitUntil(f, "the radio has read its input", func() bool {
-		size, err := unix.IoctlGetInt(int(descriptor), unix.TIOCINQ)
+		size, err := unix.IoctlGetInt(int(descriptor), request)
 		require.NoError(f, err)
 		return size == 0
 	})
