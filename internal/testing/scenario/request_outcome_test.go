@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/handset"
@@ -104,5 +105,17 @@ func TestHoldSurvivesAFailedLinkAndAnIsolatedVoterDuringAHandoff(t *testing.T) {
 		f.InjectServerFault(sim.ActionCutLinks, leader, added)
 		f.RunFor(10 * time.Second)
 		require.False(t, hold.IsEnded(), hold.Reason)
+	})
+}
+
+func TestControllerRevokesAHolderThatMissesALoweredMaximumBurst(t *testing.T) {
+	f := startSmallGroup(t)
+	f.startTalking(f.members[0])
+	f.RunFor(5 * time.Second)
+	f.InjectHandsetFault(sim.ActionBlockDownlink, f.members[0])
+	f.changeGroup(directory.GroupChange{MaxBurstMillis: 1000})
+	f.requireWithin(time.Second, func() bool {
+		state := f.FindController(f.group).Node.Controller.GetFloor(wire.GroupID(f.group.Name))
+		return state.GetRevocation() == wire.Reason_REASON_MAX_BURST
 	})
 }
