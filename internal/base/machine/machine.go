@@ -59,6 +59,10 @@ type Environment struct {
 type Load struct {
 	// Utilization is the share of the time, from 0 to 1, for which the scarcest of them was busy.
 	Utilization float64
+	// Bottleneck names the measurement that Utilization has, for the log.
+	Bottleneck string
+	// HostUtilization is the share, from 0 to 1, of their usable time that all processes took. It is zero if unknown.
+	HostUtilization float64
 	// NominalDatagramRate is the number of datagrams per second, sent plus received, that a slow
 	// host of this size can handle. It stands in for the capacity that a low Utilization cannot show.
 	NominalDatagramRate float64
@@ -69,6 +73,13 @@ type Load struct {
 	// LinkPacketRate is the number of packets per second, sent plus received, that the host's link carried for all
 	// protocols and processes. It is zero if unknown.
 	LinkPacketRate float64
+}
+
+// RaiseUtilization makes utilization, limited to 1, the Utilization if it is higher.
+func (l *Load) RaiseUtilization(bottleneck string, utilization float64) {
+	if utilization = min(utilization, 1); utilization > l.Utilization {
+		l.Utilization, l.Bottleneck = utilization, bottleneck
+	}
 }
 
 // CryptographyStub replaces key agreement and encryption, and disables the check of certificate

@@ -56,6 +56,7 @@ func (s *Service) TryStartBurst(burst Burst) (replica wire.ID, isAdmitted bool) 
 				s.reserve(burst.Group, cost, &wire.LoadReservation{IsWaiting: true})
 			}
 		}
+		s.logRefusal(burst, demand, lacking, false)
 		return wire.ID{}, false
 	}
 	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad || s.isShedding(cost.Server) }
@@ -87,7 +88,11 @@ func (s *Service) CanQueue(burst Burst) bool {
 	demand := s.topology.EstimateDemand(burst)
 	costs := s.selectServers(demand, isOpen)
 	lacking := listBlockingServers(costs, isOpen)
-	return len(lacking) == 0 || class == ClassPreferred && s.canRedistribute(demand, costs, lacking)
+	if len(lacking) == 0 || class == ClassPreferred && s.canRedistribute(demand, costs, lacking) {
+		return true
+	}
+	s.logRefusal(burst, demand, lacking, true)
+	return false
 }
 
 // listBlockingServers returns the costs that lack room. Gateways block a burst only if the servers without room have

@@ -92,15 +92,14 @@ type gauge struct {
 }
 
 func (g *gauge) addSample(now clock.Time, next sample) {
-	// Wake-ups dominate the time of an idle server, so its utilization understates its capacity.
 	g.packetsPerDatagram.add(min(max(next.LinkPacketRate/max(next.datagramRate, 1), 1), maxPacketsPerDatagram))
-	hostShare := min(ownPacketsPerDatagram/g.packetsPerDatagram.median, 1)
-	capacity := hostShare * next.NominalDatagramRate * max(1-next.Utilization, minNominalShare)
-	if next.Utilization > 0 {
-		capacity = max(capacity, next.datagramRate/next.Utilization)
-	}
+	capacity := g.estimateCapacity(next, next.Utilization)
 	if next.SharesOnlyCore {
 		capacity *= usableSharedCoreShare
+	}
+	// The host's utilization contains the neighbors, so it needs no further margin for them.
+	if hostCapacity := g.estimateCapacity(next, next.HostUtilization); next.HostUtilization > next.Utilization && hostCapacity < capacity {
+		capacity, next.Bottleneck = hostCapacity, "host"
 	}
 	g.bursts.addSample(next.Streams, next.hasLinkBacklog)
 	g.latest = next
@@ -108,12 +107,23 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 	if next.elapsed > sampleInterval*3/2 { // A server that falls behind takes fewer samples.
 		g.processorCapacity.add(capacity)
 	}
-	g.utilization.add(next.Utilization)
+	g.utilization.add(max(next.Utilization, next.HostUtilization))
 	g.overhead.add(next.datagramRate - next.bulkRate - float64(g.bursts.rate))
 	g.usualStartingRate.add(float64(g.bursts.startingRate))
 	if now >= g.headroomUntil {
 		g.headroomRate = 0
 	}
+}
+
+// estimateCapacity returns the datagram rate at which utilization, a value of measured, would be 1.
+func (g *gauge) estimateCapacity(measured sample, utilization float64) float64 {
+	// Wake-ups dominate the time of an idle server, so its utilization understates its capacity.
+	hostShare := min(ownPacketsPerDatagram/g.packetsPerDatagram.median, 1)
+	capacity := hostShare * measured.NominalDatagramRate * max(1-utilization, minNominalShare)
+	if utilization > 0 {
+		capacity = max(capacity, measured.datagramRate/utilization)
+	}
+	return capacity
 }
 
 // getRunQueueLoad returns the utilization that the wait for a processor shows. A process that its neighbors starve is

@@ -198,3 +198,12 @@ func TestSharedCoreKeepsMoreSlackAndFollowsASlowdownSooner(t *testing.T) {
 		require.Equal(t, !sharesOnlyCore, idle.admitsOrdinaryPress())
 	}
 }
+
+func TestSharedCoreHasOneMarginForItsNeighbors(t *testing.T) {
+	for hostUtilization, admits := range map[float64]bool{0.7: true, 0.85: false} {
+		steady, shared := buildSample(0.4, 20_000), &gauge{}
+		steady.SharesOnlyCore, steady.HostUtilization = true, hostUtilization
+		shared.addSamples(5*time.Second, steady)
+		require.Equal(t, admits, shared.admitsOrdinaryPress(), "host utilization %v", hostUtilization)
+	}
+}

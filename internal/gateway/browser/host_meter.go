@@ -12,8 +12,10 @@ import (
 type hostLoad struct {
 	// packetRate is machine.Load.LinkPacketRate.
 	packetRate float64
-	// busyShare is the share of the time for which the server's cores were not idle. It includes steal time.
+	// busyShare is the share of the time for which the server's coreCount cores were not idle. Steal time is left out of
+	// both terms: it is mostly the wait of an idle virtual core for its wake-up, and falls as the load rises.
 	busyShare float64
+	coreCount int
 }
 
 // hostMeter measures the costs of WebSockets that their process cannot: TCP's acknowledgements and retransmissions,
@@ -44,12 +46,17 @@ func (m *hostMeter) sampleLoad(now time.Time) (load hostLoad) {
 		}
 	}
 	allowedCores, _ := affinity.ListCores()
+	var spareSeconds, usableSeconds float64
 	for _, core := range allowedCores {
 		previous, wasListed := m.cores[int64(core)]
 		if latest, isListed := stat.CPU[int64(core)]; wasListed && isListed {
-			idleShare := (sumSpareTime(latest) - sumSpareTime(previous)) / elapsedSeconds
-			load.busyShare += max(1-idleShare, 0) / float64(len(allowedCores))
+			spareSeconds += sumSpareTime(latest) - sumSpareTime(previous)
+			usableSeconds += elapsedSeconds - (latest.Steal - previous.Steal)
+			load.coreCount++
 		}
+	}
+	if usableSeconds > 0 {
+		load.busyShare = max(1-spareSeconds/usableSeconds, 0)
 	}
 	m.sampledAt, m.interfaces, m.cores = now, interfaces, stat.CPU
 	return load

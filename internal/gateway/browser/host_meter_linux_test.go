@@ -14,7 +14,7 @@ import (
 )
 
 // writeCounters writes the counters of a host whose link has carried 1,000 packets per second in each direction, and
-// whose cores were idle for a quarter of the time.
+// whose cores were idle for a quarter of the time, and stolen for another.
 func writeCounters(t *testing.T, procDirectory string, uptimeSeconds int) {
 	t.Helper()
 	var interfaces, stat strings.Builder
@@ -32,7 +32,7 @@ func writeCounters(t *testing.T, procDirectory string, uptimeSeconds int) {
 	require.NoError(t, os.WriteFile(filepath.Join(procDirectory, "stat"), []byte(stat.String()), 0o600))
 }
 
-func TestHostLoadCountsTheBusiestLinkAndStealTime(t *testing.T) {
+func TestHostLoadCountsTheBusiestLinkAndNoStealTime(t *testing.T) {
 	meter, start := hostMeter{procDirectory: t.TempDir()}, time.Now()
 	require.Zero(t, meter.sampleLoad(start), "without counters")
 	writeCounters(t, meter.procDirectory, 10)
@@ -40,5 +40,5 @@ func TestHostLoadCountsTheBusiestLinkAndStealTime(t *testing.T) {
 	writeCounters(t, meter.procDirectory, 12)
 	load := meter.sampleLoad(start.Add(2 * time.Second))
 	require.InDelta(t, 2000, load.packetRate, 1)
-	require.InDelta(t, 0.75, load.busyShare, 0.001)
+	require.InDelta(t, 2.0/3, load.busyShare, 0.001)
 }

@@ -28,7 +28,7 @@ const (
 	usualKeepaliveRate   = 1.5
 	// Fewer WebSockets than minSignificantSocketCount cannot overload a server or its host.
 	minSignificantSocketCount = 100
-	// A host counts as full from maxHostBusyShare on. A frame passes several of its threads, and waits for each.
+	// Several cores count as full from maxHostBusyShare on. A frame passes several threads there, and waits for each.
 	maxHostBusyShare = 0.8
 	// From sheddingExcess on, one in sheddingDivisor pages is asked to move at each sample.
 	sheddingDivisor = 100
@@ -118,12 +118,16 @@ func (m *loadMeter) addLoad(
 		m.congestedUntil = now.Add(congestionDuration)
 	}
 	m.keepaliveExcess = min(max(excess, 0), maxKeepaliveExcess)
-	// If one of three sites fails, half of the standbys become primary. Idle cores are a reserve already.
+	// If one of three sites fails, half of the standbys become primary. All cores share that work.
 	standbyShare := min(float64(m.standbyCount.Load())/float64(max(socketCount, 1)), 0.5)
-	reserve := standbyShare * min(m.loopShare, load.Utilization)
-	m.latest = min(max(load.Utilization+reserve, utilization), 1)
+	reserve := standbyShare * min(m.loopShare, load.Utilization) / float64(coreCount)
+	load.Utilization = min(load.Utilization+reserve, 1)
+	load.RaiseUtilization("gateway_loop", m.loopShare)
+	m.latest = load.Utilization
 	// Unrelated programs can fill the host, so that counts only in admission, which always allows some traffic.
-	load.Utilization = min(max(m.latest, host.busyShare/maxHostBusyShare), 1)
+	if load.HostUtilization = host.busyShare; host.coreCount > 1 {
+		load.HostUtilization = min(host.busyShare/maxHostBusyShare, 1)
+	}
 	return load
 }
 

@@ -87,13 +87,17 @@ func TestWebSocketsCountInTheLoad(t *testing.T) {
 	load := meter.addLoad(start.Add(time.Second), nodeLoad, hostLoad{}, socketCount, 3000)
 	require.InDelta(t, 3000, load.SocketWriteRate, 1)
 	require.Less(t, load.NominalDatagramRate, nodeLoad.NominalDatagramRate/2)
-	require.InDelta(t, 0.8, load.Utilization, 0.01, "the reserve")
+	require.InDelta(t, 0.6+0.2/float64(coreCount), load.Utilization, 0.01, "the reserve")
 }
 
 func TestBusyHostCountsOnlyInAdmission(t *testing.T) {
 	var meter loadMeter
-	host := hostLoad{packetRate: 9000, busyShare: maxHostBusyShare}
+	host := hostLoad{packetRate: 9000, busyShare: maxHostBusyShare, coreCount: 2}
 	load := meter.addLoad(time.Now(), machine.Load{Utilization: 0.2}, host, minSignificantSocketCount, 0)
-	require.Equal(t, machine.Load{Utilization: 1, LinkPacketRate: 9000}, load)
+	require.Equal(t, machine.Load{Utilization: 0.2, HostUtilization: 1, LinkPacketRate: 9000}, load)
 	require.Less(t, meter.latest, saturatedUtilization)
+
+	host.coreCount = 1
+	load = meter.addLoad(time.Now(), machine.Load{Utilization: 0.2}, host, minSignificantSocketCount, 0)
+	require.InDelta(t, maxHostBusyShare, load.HostUtilization, 0.001, "one thread carries the frames")
 }

@@ -152,9 +152,11 @@ func (l *Loop) sampleLoad() machine.Load {
 	cores, _ := affinity.ListCores()
 	shared := m.neighbors.sampleUtilization(cores, elapsed, usedTime)
 	usableCores := min(float64(1+l.getMaxWorkerCount()), 2, cmp.Or(m.quota.quota.coreCount, 2))
-	return machine.Load{
-		Utilization:         min(max(loop, workers/float64(max(m.workerCount, 1)), process, quota, shared), 1),
-		NominalDatagramRate: nominalDatagramRate * usableCores,
-		SharesOnlyCore:      m.neighbors.sharesOnlyCore,
-	}
+	load := machine.Load{NominalDatagramRate: nominalDatagramRate * usableCores, SharesOnlyCore: m.neighbors.sharesOnlyCore}
+	load.RaiseUtilization("event_loop", loop)
+	load.RaiseUtilization("send_workers", workers/float64(max(m.workerCount, 1)))
+	load.RaiseUtilization("process", process)
+	load.RaiseUtilization("cpu_quota", quota)
+	load.RaiseUtilization("neighbors", shared)
+	return load
 }
