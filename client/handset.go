@@ -87,6 +87,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 				err = nil
 			}
 			if config.Profile != nil && err == nil {
+				h.inline.core.SetSavedReceiveOnly(config.Profile.isReceiveOnlyEverywhere())
 				h.scanner.followProfile()
 				h.scanner.talk.Select(h.scanner.selection.Selected)
 				h.scanner.refreshSelection()

@@ -45,6 +45,11 @@ type EndedMembership struct {
 	EndedAt time.Time
 }
 
+func (p Profile) isReceiveOnlyEverywhere() bool {
+	memberships := slices.Concat(p.Groups, p.Incidents)
+	return len(memberships) > 0 && !slices.ContainsFunc(memberships, func(m Membership) bool { return !m.ReceiveOnly })
+}
+
 // IsReceiveOnly reports whether the handset is a member of group that may not talk in it.
 func (p Profile) IsReceiveOnly(group string) bool {
 	return slices.ContainsFunc(slices.Concat(p.Groups, p.Incidents), func(membership Membership) bool {

@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/registration"
 	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
@@ -67,6 +68,8 @@ type fallbackMonitor struct {
 	heardUntil clock.Time
 	// activeAt is the latest time at which state.IsActive was set.
 	activeAt clock.Time
+	// wasReceiveOnly is the argument of SetSavedReceiveOnly.
+	wasReceiveOnly bool
 }
 
 // Fallback returns the current state. The caller must not modify it, and joins its Group itself.
@@ -79,6 +82,21 @@ func (h *Handset) ListUnavailableGroups() []string { return h.fallback.unavailab
 // SetFallbackCandidates names the groups that the user may talk in without having joined them, the likeliest first.
 func (h *Handset) SetFallbackCandidates(groups []string) {
 	h.fallback.candidates = slices.Clone(groups[:min(len(groups), maxCandidateCount)])
+}
+
+// SetSavedReceiveOnly says whether an earlier run's profile was receive-only in all of its groups. That applies until a
+// profile arrives.
+func (h *Handset) SetSavedReceiveOnly(isReceiveOnly bool) { h.fallback.wasReceiveOnly = isReceiveOnly }
+
+// statesReceiveOnly returns wire.FloorRequest.IsReceiveOnly for group.
+func (h *Handset) statesReceiveOnly(group wire.ID) bool {
+	if !group.IsFallbackGroup() {
+		return false
+	} else if h.profile.Version == 0 {
+		return h.fallback.wasReceiveOnly
+	}
+	memberships := slices.Concat(h.profile.Groups, h.profile.Incidents)
+	return len(memberships) > 0 && !slices.ContainsFunc(memberships, func(m registration.Membership) bool { return !m.ReceiveOnly })
 }
 
 func (h *Handset) startFallbackMonitor() {

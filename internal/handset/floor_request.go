@@ -67,6 +67,7 @@ func (p *press) sendRequest() {
 		Group: p.call.group.Bytes(), Entry: p.entry, Nonce: int64(now), Overdue: now >= p.overdueAt,
 		Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0,
 		DeclinedToken: p.declinedToken, RequestsOrder: p.requestsOrder,
+		IsReceiveOnly: p.call.handset.statesReceiveOnly(p.call.group),
 	}
 	// Another gateway may have held a resumed press.
 	request.Holding = p.token != 0 || request.Release && (p.isResumed || p.wasForgotten)

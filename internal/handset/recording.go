@@ -28,8 +28,8 @@ func (h *Handset) startRecordingClient() {
 		MayHaveQueue: h.link.MayHaveQueue, IsLinkBlocked: h.link.IsBlocked,
 		// The handsets of a gateway's user share its instance.
 		SaveReceipts: h.config.SaveReceipts, RunID: h.config.Instance ^ uint64(h.env.WallClock().UnixNano()),
-		OnMessageEnded: h.reportVoiceMessage,
-		IsInFallback:   func(group string) bool { return h.Fallback().IsActive && h.Fallback().Group == group },
+		OnMessageEnded: h.reportVoiceMessage, StatesReceiveOnly: h.statesReceiveOnly,
+		IsInFallback: func(group string) bool { return h.Fallback().IsActive && h.Fallback().Group == group },
 		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {
 			event := Event{
 				Type: EventBurstStored, Group: outcome.Group, Token: outcome.Token, FrameCount: outcome.FrameCount,

@@ -151,7 +151,9 @@ type MemberRecord struct {
 	IsInherited      bool                   `protobuf:"varint,8,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`                  // In a change: it was added by name to a selected incident.
 	Restriction      *MemberRecord          `protobuf:"bytes,9,opt,name=restriction,proto3" json:"restriction,omitempty"`                                      // In an incident's audit record, from minor version 3: the limit set by name.
 	IsNamed          bool                   `protobuf:"varint,10,opt,name=is_named,json=isNamed,proto3" json:"is_named,omitempty"`                             // With restriction: the member follows no group or tag.
-	VersionAge       uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`                    // In a stored group: its version minus the version that added the member.
+	// From protocol version 5: the member follows its standing groups in the incident that it is read or inherited from.
+	IsSelectedByName bool   `protobuf:"varint,11,opt,name=is_selected_by_name,json=isSelectedByName,proto3" json:"is_selected_by_name,omitempty"`
+	VersionAge       uint64 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"` // In a stored group: its version minus the version that added the member.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *MemberRecord) GetIsNamed() bool {
 	return false
 }
 
+func (x *MemberRecord) GetIsSelectedByName() bool {
+	if x != nil {
+		return x.IsSelectedByName
+	}
+	return false
+}
+
 func (x *MemberRecord) GetVersionAge() uint64 {
 	if x != nil {
 		return x.VersionAge
@@ -353,8 +362,11 @@ type MemberInputs struct {
 	IsNamed        bool                   `protobuf:"varint,5,opt,name=is_named,json=isNamed,proto3" json:"is_named,omitempty"`                      // A change by name has restricted nothing, and so added the member.
 	ReceiveOnly    *MemberInputs_Versions `protobuf:"bytes,6,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
 	MaxPriority    *MemberInputs_Versions `protobuf:"bytes,7,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol version 5. The incident selects the handset by name, so that without a selected group, all of its
+	// standing groups determine granted.
+	IsSelectedByName bool `protobuf:"varint,8,opt,name=is_selected_by_name,json=isSelectedByName,proto3" json:"is_selected_by_name,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberInputs) Reset() {
@@ -434,6 +446,13 @@ func (x *MemberInputs) GetMaxPriority() *MemberInputs_Versions {
 		return x.MaxPriority
 	}
 	return nil
+}
+
+func (x *MemberInputs) GetIsSelectedByName() bool {
+	if x != nil {
+		return x.IsSelectedByName
+	}
+	return false
 }
 
 type FormerMember struct {
@@ -1621,7 +1640,7 @@ type GroupChange struct {
 	RejoinedMembers map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined_members,json=rejoinedMembers,proto3" json:"rejoined_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The version that added each again, in a history that was lost.
 	IsDerived       bool                   `protobuf:"varint,5,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`                                                                                             // The permissions and removals follow from an incident's groups and tags.
 	ResentMembers   []string               `protobuf:"bytes,20,rep,name=resent_members,json=resentMembers,proto3" json:"resent_members,omitempty"`                                                                                 // If not empty, the change only sends their assignments again.
-	// From protocol version 5. A derived change that names a member, and changes none of its permissions, keeps its MemberInputs.
+	// From protocol version 5. A member that a derived change or a correction names has MemberInputs afterwards.
 	KeepsNamedInputs bool `protobuf:"varint,21,opt,name=keeps_named_inputs,json=keepsNamedInputs,proto3" json:"keeps_named_inputs,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -5205,7 +5224,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\rrestore.proto\x1a\x0epresence.proto\x1a\x12private_call.proto\x1a\fsearch.proto\"\xb1\x03\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\rrestore.proto\x1a\x0epresence.proto\x1a\x12private_call.proto\x1a\fsearch.proto\"\xe0\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -5217,7 +5236,8 @@ const file_directory_proto_rawDesc = "" +
 	"\fis_inherited\x18\b \x01(\bR\visInherited\x128\n" +
 	"\vrestriction\x18\t \x01(\v2\x16.ringtalk.MemberRecordR\vrestriction\x12\x19\n" +
 	"\bis_named\x18\n" +
-	" \x01(\bR\aisNamed\x12\x1f\n" +
+	" \x01(\bR\aisNamed\x12-\n" +
+	"\x13is_selected_by_name\x18\v \x01(\bR\x10isSelectedByName\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
 	"versionAge\"\x80\x02\n" +
 	"\x0fMemberSelection\x12\x18\n" +
@@ -5229,7 +5249,7 @@ const file_directory_proto_rawDesc = "" +
 	"\agranted\x18\x05 \x01(\v2\x16.ringtalk.MemberRecordR\agranted\x1a5\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x86\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb5\x03\n" +
 	"\fMemberInputs\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\tselection\x18\x02 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
@@ -5237,7 +5257,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x04 \x01(\x04R\x0ecommandVersion\x12\x19\n" +
 	"\bis_named\x18\x05 \x01(\bR\aisNamed\x12B\n" +
 	"\freceive_only\x18\x06 \x01(\v2\x1f.ringtalk.MemberInputs.VersionsR\vreceiveOnly\x12B\n" +
-	"\fmax_priority\x18\a \x01(\v2\x1f.ringtalk.MemberInputs.VersionsR\vmaxPriority\x1a:\n" +
+	"\fmax_priority\x18\a \x01(\v2\x1f.ringtalk.MemberInputs.VersionsR\vmaxPriority\x12-\n" +
+	"\x13is_selected_by_name\x18\b \x01(\bR\x10isSelectedByName\x1a:\n" +
 	"\bVersions\x12\x14\n" +
 	"\x05named\x18\x01 \x01(\x04R\x05named\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\x04R\agranted\"p\n" +

@@ -437,7 +437,9 @@ type FloorRequest struct {
 	// Asks for FloorEntry.is_order. A controller of protocol version 3 would copy that field to the log.
 	RequestsOrder bool `protobuf:"varint,40,opt,name=requests_order,json=requestsOrder,proto3" json:"requests_order,omitempty"`
 	// From protocol version 4: asks for the ticket of a voice message, not for the floor. entry.instance is its ID.
-	VoiceMessage  *VoiceMessageRequest `protobuf:"bytes,50,opt,name=voice_message,json=voiceMessage,proto3" json:"voice_message,omitempty"`
+	VoiceMessage *VoiceMessageRequest `protobuf:"bytes,50,opt,name=voice_message,json=voiceMessage,proto3" json:"voice_message,omitempty"`
+	// Only in a fallback group, from protocol version 5: the handset's latest profile is receive-only in all of its groups.
+	IsReceiveOnly bool `protobuf:"varint,51,opt,name=is_receive_only,json=isReceiveOnly,proto3" json:"is_receive_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,13 @@ func (x *FloorRequest) GetVoiceMessage() *VoiceMessageRequest {
 		return x.VoiceMessage
 	}
 	return nil
+}
+
+func (x *FloorRequest) GetIsReceiveOnly() bool {
+	if x != nil {
+		return x.IsReceiveOnly
+	}
+	return false
 }
 
 type VoiceMessageRequest struct {
@@ -1551,7 +1560,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x89\x06\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb1\x06\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1577,7 +1586,8 @@ const file_floor_proto_rawDesc = "" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\x12'\n" +
 	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\x12%\n" +
 	"\x0erequests_order\x18( \x01(\bR\rrequestsOrder\x12B\n" +
-	"\rvoice_message\x182 \x01(\v2\x1d.ringtalk.VoiceMessageRequestR\fvoiceMessage\"\x8f\x01\n" +
+	"\rvoice_message\x182 \x01(\v2\x1d.ringtalk.VoiceMessageRequestR\fvoiceMessage\x12&\n" +
+	"\x0fis_receive_only\x183 \x01(\bR\risReceiveOnly\"\x8f\x01\n" +
 	"\x13VoiceMessageRequest\x12\x1f\n" +
 	"\vframe_count\x18\x01 \x01(\rR\n" +
 	"frameCount\x12\x15\n" +

@@ -54,9 +54,32 @@ func formatCallPart(handset string) string {
 func IsCallGroup(name string) bool { return strings.HasPrefix(name, callPrefix) }
 
 // IsCallMember reports whether group is a private call of handset.
-func IsCallMember(group, handset string) bool {
+func IsCallMember(group, handset string) bool { return FindCallMember(group, handset) >= 0 }
+
+// FindCallMember returns the index of handset among the names in group, or -1 if group is no private call of handset.
+func FindCallMember(group, handset string) int {
 	parts, isCall := strings.CutPrefix(group, callPrefix)
-	return isCall && slices.Contains(strings.Split(parts, callSeparator), formatCallPart(handset))
+	if !isCall {
+		return -1
+	}
+	return slices.Index(strings.SplitN(parts, callSeparator, 2), formatCallPart(handset))
+}
+
+// HolderVersions is CallRecord.holder_versions. It is zero for other groups, and before ProtocolVersion5.
+type HolderVersions [2]uint64
+
+// DecodeHolderVersions accepts nil.
+func DecodeHolderVersions(encoded []uint64) (versions HolderVersions) {
+	copy(versions[:], encoded)
+	return versions
+}
+
+// GetMemberVersion returns the element of handset in the call named group, or zero.
+func (v HolderVersions) GetMemberVersion(group, handset string) uint64 {
+	if index := FindCallMember(group, handset); index >= 0 {
+		return v[index]
+	}
+	return 0
 }
 
 // IsCall reports whether id is that of a private call. It is also true for one in 2^32 other IDs.

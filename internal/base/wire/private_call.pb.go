@@ -293,12 +293,15 @@ func (x *CallNotice) GetOrigin() []byte {
 
 // CallRecord is the group of a call, in the range of that group.
 type CallRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstMember   string                 `protobuf:"bytes,1,opt,name=first_member,json=firstMember,proto3" json:"first_member,omitempty"`
-	SecondMember  string                 `protobuf:"bytes,2,opt,name=second_member,json=secondMember,proto3" json:"second_member,omitempty"`
-	OpenedAtMs    int64                  `protobuf:"varint,3,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"` // Of the latest CallRequest.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstMember  string                 `protobuf:"bytes,1,opt,name=first_member,json=firstMember,proto3" json:"first_member,omitempty"`
+	SecondMember string                 `protobuf:"bytes,2,opt,name=second_member,json=secondMember,proto3" json:"second_member,omitempty"`
+	OpenedAtMs   int64                  `protobuf:"varint,3,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"` // Of the latest CallRequest.
+	// From protocol version 5. For each member, in the order of the group's name: a version that is above every deletion
+	// of its name before the latest CallRequest, and that no later deletion is below. It never falls.
+	HolderVersions []uint64 `protobuf:"varint,4,rep,packed,name=holder_versions,json=holderVersions,proto3" json:"holder_versions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
@@ -350,6 +353,13 @@ func (x *CallRecord) GetOpenedAtMs() int64 {
 		return x.OpenedAtMs
 	}
 	return 0
+}
+
+func (x *CallRecord) GetHolderVersions() []uint64 {
+	if x != nil {
+		return x.HolderVersions
+	}
+	return nil
 }
 
 // RecentCall is a call in the record and in the profile of one of its members.
@@ -761,13 +771,14 @@ const file_private_call_proto_rawDesc = "" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x12\x16\n" +
 	"\x06callee\x18\x03 \x01(\fR\x06callee\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\fR\x05group\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\fR\x06origin\"v\n" +
+	"\x06origin\x18\x05 \x01(\fR\x06origin\"\x9f\x01\n" +
 	"\n" +
 	"CallRecord\x12!\n" +
 	"\ffirst_member\x18\x01 \x01(\tR\vfirstMember\x12#\n" +
 	"\rsecond_member\x18\x02 \x01(\tR\fsecondMember\x12 \n" +
 	"\fopened_at_ms\x18\x03 \x01(\x03R\n" +
-	"openedAtMs\"Y\n" +
+	"openedAtMs\x12'\n" +
+	"\x0fholder_versions\x18\x04 \x03(\x04R\x0eholderVersions\"Y\n" +
 	"\n" +
 	"RecentCall\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12 \n" +

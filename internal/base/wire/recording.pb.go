@@ -221,6 +221,8 @@ type BurstInfo struct {
 	LiveUntilMs int64 `protobuf:"varint,23,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
 	// Replaces live_until_ms for a handset: that is zero. From protocol version 5.
 	LacksLiveAudio bool `protobuf:"varint,15,opt,name=lacks_live_audio,json=lacksLiveAudio,proto3" json:"lacks_live_audio,omitempty"`
+	// Part of the definition in a private call, from protocol version 5: CallRecord.holder_versions at the grant.
+	HolderVersions []uint64 `protobuf:"varint,24,rep,packed,name=holder_versions,json=holderVersions,proto3" json:"holder_versions,omitempty"`
 	// Only in a ticket of a fallback group, as its last field: the granting server's signature of the preceding bytes,
 	// followed by its certificate. From protocol version 5.
 	TicketSignature []byte `protobuf:"bytes,30,opt,name=ticket_signature,json=ticketSignature,proto3" json:"ticket_signature,omitempty"`
@@ -389,6 +391,13 @@ func (x *BurstInfo) GetLacksLiveAudio() bool {
 		return x.LacksLiveAudio
 	}
 	return false
+}
+
+func (x *BurstInfo) GetHolderVersions() []uint64 {
+	if x != nil {
+		return x.HolderVersions
+	}
+	return nil
 }
 
 func (x *BurstInfo) GetTicketSignature() []byte {
@@ -3722,7 +3731,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\xa2\x05\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xcb\x05\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3746,7 +3755,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x0ecaptured_at_ms\x18\x15 \x01(\x03R\fcapturedAtMs\x12.\n" +
 	"\x13first_frame_version\x18\x16 \x01(\x04R\x11firstFrameVersion\x12\"\n" +
 	"\rlive_until_ms\x18\x17 \x01(\x03R\vliveUntilMs\x12(\n" +
-	"\x10lacks_live_audio\x18\x0f \x01(\bR\x0elacksLiveAudio\x12)\n" +
+	"\x10lacks_live_audio\x18\x0f \x01(\bR\x0elacksLiveAudio\x12'\n" +
+	"\x0fholder_versions\x18\x18 \x03(\x04R\x0eholderVersions\x12)\n" +
 	"\x10ticket_signature\x18\x1e \x01(\fR\x0fticketSignature\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +

@@ -54,6 +54,8 @@ const (
 	//   - KindOverlayDetour; and registrations that are refreshed within 15 s.
 	//   - the history_digest of AlarmUpdate and AlarmReceipt, which version 4 ignores, and the method "alarm_history" that it triggers.
 	//   - FloorCommand.expired_spans, and the times of a RecordedSpan's last token.
+	//   - holder_versions of CallRecord and BurstInfo, and is_selected_by_name of MemberInputs and MemberRecord.
+	//   - FloorRequest.is_receive_only, which version 4 ignores.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

@@ -75,6 +75,8 @@ type GroupChange struct {
 	Selections map[string]*wire.MemberSelection `json:"-"`
 	// IsInherited has the members that were added by name to a selected incident.
 	IsInherited map[string]bool `json:"-"`
+	// IsSelectedByName has those of them that follow their standing groups there.
+	IsSelectedByName map[string]bool `json:"-"`
 	// Sources has the selected groups and tags, including those without members. It may be nil.
 	Sources *wire.MemberSelection `json:"-"`
 	// Restrictions tighten those of an incident, also for handsets that are no members.
@@ -186,7 +188,7 @@ func (c GroupChange) EncodeForActor(actor string) *wire.DirectoryChange {
 	for _, member := range encoded.GetGroup().Group.Members {
 		member.IsSelfAdded = member.Name == actor && !c.IsImport
 		member.KeepsReceiveOnly, member.Selection = member.KeepsReceiveOnly && !c.IsImport, c.Selections[member.Name]
-		member.IsInherited = c.IsInherited[member.Name]
+		member.IsInherited, member.IsSelectedByName = c.IsInherited[member.Name], c.IsSelectedByName[member.Name]
 	}
 	return encoded
 }

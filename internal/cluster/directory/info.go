@@ -27,6 +27,8 @@ type GroupInfo struct {
 
 	// Selections has the members that groups or tags brought into an incident.
 	Selections map[string]*wire.MemberSelection `json:"-"`
+	// IsSelectedByName has the other members of an incident that follow their standing groups.
+	IsSelectedByName map[string]bool `json:"-"`
 	// Restrictions omits NoRestriction.
 	Restrictions map[string]Restriction `json:"-"`
 }
@@ -69,27 +71,31 @@ type HandsetInfo struct {
 func DescribeGroup(record *wire.GroupRecord) GroupInfo {
 	var selections map[string]*wire.MemberSelection
 	var restrictions map[string]Restriction
+	var isSelectedByName map[string]bool
 	if record.IsIncident {
-		selections, restrictions = map[string]*wire.MemberSelection{}, decodeRestrictions(record)
+		selections, isSelectedByName, restrictions = map[string]*wire.MemberSelection{}, map[string]bool{}, decodeRestrictions(record)
 		for _, member := range record.Members {
-			selections[member.Name] = member.Selection
+			if selections[member.Name] = member.Selection; member.IsSelectedByName {
+				isSelectedByName[member.Name] = true
+			}
 		}
 	}
 	return GroupInfo{
-		Name:            record.Name,
-		Version:         record.Version,
-		IsIncident:      record.IsIncident,
-		IsBroadcast:     record.GetIsBroadcast(),
-		MaxBurstMillis:  int(record.MaxBurstMs),
-		QueueLimit:      int(record.QueueLimit),
-		Retention:       Retention(record.GetRetentionS()),
-		CreatedAt:       time.UnixMilli(record.CreatedAtMs).UTC(),
-		CreatedBy:       record.CreatedBy,
-		MemberCount:     int(record.MemberCount),
-		Members:         sliceutil.ConvertAll(record.Members, DescribeMember),
-		ExcludedMembers: record.ExcludedMembers,
-		Selections:      selections,
-		Restrictions:    restrictions,
+		Name:             record.Name,
+		Version:          record.Version,
+		IsIncident:       record.IsIncident,
+		IsBroadcast:      record.GetIsBroadcast(),
+		MaxBurstMillis:   int(record.MaxBurstMs),
+		QueueLimit:       int(record.QueueLimit),
+		Retention:        Retention(record.GetRetentionS()),
+		CreatedAt:        time.UnixMilli(record.CreatedAtMs).UTC(),
+		CreatedBy:        record.CreatedBy,
+		MemberCount:      int(record.MemberCount),
+		Members:          sliceutil.ConvertAll(record.Members, DescribeMember),
+		ExcludedMembers:  record.ExcludedMembers,
+		Selections:       selections,
+		Restrictions:     restrictions,
+		IsSelectedByName: isSelectedByName,
 	}
 }
 

@@ -23,8 +23,8 @@ const (
 	maxVerdictCount = 1 << 16
 )
 
-// TalkPolicy keeps a handset that is receive-only in all of its groups from talking in a fallback group. A handset may
-// talk if no replica of its record answers, because the group exists for such outages.
+// TalkPolicy keeps a handset that is receive-only in all of its groups from talking in a fallback group. If no
+// replica of its record answers, the handset's own profile decides, because the group exists for such outages.
 type TalkPolicy struct {
 	env      machine.Environment
 	ring     *overlay.Overlay
@@ -34,8 +34,9 @@ type TalkPolicy struct {
 
 // verdict is the result of one lookup.
 type verdict struct {
-	isReceiveOnly bool
-	requestedAt   clock.Time
+	// isReceiveOnly is the answer of a replica if isAnswered, and otherwise the handset's statement.
+	isReceiveOnly, isAnswered bool
+	requestedAt               clock.Time
 	// timer is armed until the verdict is known.
 	timer *clock.Timer
 	// retry repeats the latest request that waits for the verdict.
@@ -64,11 +65,14 @@ func (p *TalkPolicy) IsReceiveOnly(handset string) bool {
 }
 
 // EnsureVerdict reports whether handset has a verdict within verdictLifetime. Otherwise it calls the retry of the latest
-// call once there is one.
-func (p *TalkPolicy) EnsureVerdict(handset string, isEmergency bool, retry func()) bool {
+// call once there is one. statesReceiveOnly is wire.FloorRequest.IsReceiveOnly.
+func (p *TalkPolicy) EnsureVerdict(handset string, statesReceiveOnly, isEmergency bool, retry func()) bool {
 	v := p.verdicts[handset]
 	if v == nil || p.env.Scheduler.Since(v.requestedAt) > verdictLifetime {
 		v = p.startLookup(handset)
+	}
+	if !v.isAnswered {
+		v.isReceiveOnly = statesReceiveOnly
 	}
 	if !v.timer.IsArmed() {
 		return true
@@ -95,7 +99,9 @@ func (p *TalkPolicy) startLookup(handset string) *verdict {
 	if server := p.selectReplica(handset); !server.IsZero() {
 		v.timer.ResetAfter(lookupTimeout)
 		receiveOnlyMethod.Call(p.methods, server, handset, func(isReceiveOnly bool, err error) {
-			v.isReceiveOnly = isReceiveOnly && err == nil
+			if err == nil {
+				v.isReceiveOnly, v.isAnswered = isReceiveOnly, true
+			}
 			finish()
 		})
 	}

@@ -12,7 +12,7 @@ func (s *Service) SetTalkPolicy(policy *fallback.TalkPolicy) { s.talkPolicy = po
 // awaitsTalkPolicy reports whether the permission of the requester is unknown. It handles request again once it is known.
 func (f *rangeFloors) awaitsTalkPolicy(group wire.ID, request transmission) bool {
 	epoch, isEmergency := f.epoch, request.Entry.Priority >= floor.EmergencyPriority
-	return !f.service.talkPolicy.EnsureVerdict(request.Entry.Handset, isEmergency, func() {
+	return !f.service.talkPolicy.EnsureVerdict(request.Entry.Handset, request.IsReceiveOnly, isEmergency, func() {
 		if f.epoch == epoch && f.syncLeadership() {
 			f.handleRequest(group, request)
 		}

@@ -89,7 +89,7 @@ func describeGrant(
 	info := &wire.BurstInfo{
 		Group: group.Name, Token: state.Token,
 		Talker: state.Grantee.GetHandset(), Priority: state.Grantee.GetPriority(), IsOrder: state.Grantee.GetIsOrder(),
-		StartedAtMs: grantedAtMillis, GroupVersion: group.Version,
+		StartedAtMs: grantedAtMillis, GroupVersion: group.Version, HolderVersions: group.HolderVersions,
 		FrameLimit: uint32((group.MaxBurst + holdAllowance) / wire.FrameDuration),
 	}
 	if retention > 0 {

@@ -24,6 +24,7 @@ const minStallDuration = 100 * time.Millisecond
 type bridge struct {
 	audio, control *mediaSocket
 	boundAt        time.Time
+	portUse        *portUse
 	account        *sharedHandset
 
 	mutex sync.Mutex
@@ -50,11 +51,14 @@ type bridge struct {
 	departedSpeech map[string][]floorproxy.Burst
 }
 
-func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
-	audio, control, err := bindMediaSockets(config)
+// newBridge requires a later history.endUse of the result's portUse.
+func newBridge(config *Config, history *portHistory, group string, account *sharedHandset) (*bridge, error) {
+	audio, control, err := bindMediaSockets(config, history.listCandidates(account.name))
 	if err != nil {
 		return nil, err
 	}
+	use, foreignStreams := history.beginUse(account.name, audio.socket.GetPort())
+	audio.foreignStreams, audio.onLatch = foreignStreams, func(stream streamID) { history.setStream(use, stream) }
 	downlink := media.NewDownlink(time.Now())
 	proxy := newProxy(group, account, downlink.PlayTone, func(message mcptt.Message) {
 		message.SSRC = downlink.SSRC()
@@ -63,7 +67,7 @@ func newBridge(config *Config, group string, account *sharedHandset) (*bridge, e
 	if account.settings.VoiceThresholdDBFS != 0 {
 		proxy.EnableVoiceKey(account.settings.VoiceThresholdDBFS)
 	}
-	b := &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy, boundAt: time.Now()}
+	b := &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy, boundAt: time.Now(), portUse: use}
 	go receivePackets(audio, parseAudioPacket, b.handleAudioPacket)
 	go receivePackets(control, parseFloorMessages, b.handleFloorMessages)
 	return b, nil

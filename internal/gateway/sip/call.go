@@ -82,6 +82,8 @@ func (c *call) run(invite *signaling.Request) (err error) {
 		return err
 	}
 	defer c.bridge.closeSockets()
+	var mayStillSend bool
+	defer func() { c.gateway.portHistory.endUse(c.bridge.portUse, mayStillSend) }()
 	response, err := c.negotiateSession(invite)
 	if err != nil {
 		return err
@@ -97,7 +99,7 @@ func (c *call) run(invite *signaling.Request) (err error) {
 	c.bridge.acceptStreams()
 	c.logger.Info("SIP call started", "source", invite.Source)
 	var signalling sync.WaitGroup
-	signalling.Go(func() { c.runDialog(response) })
+	signalling.Go(func() { mayStillSend = !c.runDialog(response) })
 	c.bridge.run(c.ctx)
 	c.leaveGroup(listener)
 	c.logger.Info("SIP call ended", "reason", context.Cause(c.ctx))
@@ -107,7 +109,7 @@ func (c *call) run(invite *signaling.Request) (err error) {
 }
 
 func (c *call) createBridge() (err error) {
-	if c.bridge, err = newBridge(&c.gateway.config, c.group, c.account); err != nil {
+	if c.bridge, err = newBridge(&c.gateway.config, c.gateway.portHistory, c.group, c.account); err != nil {
 		return err
 	}
 	c.origin = media.Origin{

@@ -20,10 +20,11 @@ const (
 )
 
 // runDialog answers the INVITE, probes the caller until the call ends, and then sends BYE unless the caller did.
-func (c *call) runDialog(response *sip.Response) {
+// It reports whether the caller knows of the end.
+func (c *call) runDialog(response *sip.Response) (isEndConfirmed bool) {
 	if !c.invite.Respond(response) {
 		c.end(errEndedByCaller) // A CANCEL came first.
-		return
+		return true
 	}
 	defer c.invite.Acknowledge()
 	if c.waitForAck(c.invite) {
@@ -31,7 +32,7 @@ func (c *call) runDialog(response *sip.Response) {
 		c.end(c.probeCaller())
 	}
 	if errors.Is(context.Cause(c.ctx), errEndedByCaller) {
-		return
+		return true
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -42,8 +43,11 @@ func (c *call) runDialog(response *sip.Response) {
 	}
 	select {
 	case <-c.invite.Acknowledged.Done(): // A BYE must not overtake the response (RFC 3261, section 15).
-		c.logger.Debug("SIP BYE sent", "status", c.dialog.SendRequest(ctx, sip.BYE))
+		status := c.dialog.SendRequest(ctx, sip.BYE)
+		c.logger.Debug("SIP BYE sent", "status", status)
+		return status == sip.StatusOK || status == sip.StatusCallTransactionDoesNotExists
 	case <-ctx.Done():
+		return false
 	}
 }
 

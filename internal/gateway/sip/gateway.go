@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"net/url"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ type Gateway struct {
 	certificate *tlsfile.Certificate
 	// handsets is keyed by SIP user name.
 	handsets      map[string]*sharedHandset
+	portHistory   *portHistory
 	serverProbe   serverProbe
 	probeInterval time.Duration
 	// failureLog limits the log records that unauthenticated callers can cause.
@@ -99,6 +101,11 @@ func (g *Gateway) Run(ctx context.Context) (err error) {
 	if g.certificate != nil {
 		go g.certificate.WatchFiles(g.callContext, g.logger)
 	}
+	var saving sync.WaitGroup
+	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	saving.Go(func() { g.portHistory.saveChanges(saveContext) })
+	defer saving.Wait()
+	defer stopSaving()
 	g.activeCalls.Go(g.resumeAccounts)
 	for _, account := range g.handsets {
 		g.activeCalls.Go(func() { account.renewWhileIdle(g.callContext) })
@@ -143,6 +150,7 @@ func (g *Gateway) resumeAccounts() {
 
 func (g *Gateway) loadAccounts() error {
 	g.handsets = make(map[string]*sharedHandset)
+	g.portHistory = newPortHistory(g.config.MediaPorts, g.logger)
 	passwords := make(map[string]string)
 	for index, account := range g.config.Accounts {
 		credentials, err := client.LoadCredentials(account.CredentialsFile)
@@ -156,7 +164,9 @@ func (g *Gateway) loadAccounts() error {
 			return fmt.Errorf("accounts[%d]: handset %q already has an account", index, credentials.Name)
 		}
 		passwords[credentials.Name] = account.Password
+		g.portHistory.loadAccount(credentials.Name, client.GetStateFile(credentials, "-"+url.QueryEscape(g.config.Listen.String())+".ports"))
 		g.handsets[credentials.Name] = &sharedHandset{
+			name:            credentials.Name,
 			credentialsFile: account.CredentialsFile,
 			credentials:     credentials,
 			settings:        account,

@@ -3,7 +3,6 @@ package sip
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -63,6 +62,10 @@ type mediaSocket struct {
 	// awaitsAnswer is true until the caller is told the port. The streams that arrive before belong to earlier calls.
 	awaitsAnswer bool
 	staleStreams []streamID
+	// foreignStreams are those of other accounts' earlier calls on this port. A NAT may since have changed their sources.
+	foreignStreams []streamID
+	// onLatch, if not nil, receives each new source or SSRC of the accepted stream.
+	onLatch func(streamID)
 	// audio is the call's RTP socket if this one is for floor control, and otherwise nil.
 	audio *mediaSocket
 	// local is the address at which that packet arrived, and before it the advertised one.
@@ -112,17 +115,14 @@ func (p *protection) decryptPacket(datagram []byte) []byte {
 	return nil
 }
 
-// bindMediaSockets binds an even port for RTP and the next one for RTCP, which includes floor control.
-func bindMediaSockets(config *Config) (audio, control *mediaSocket, err error) {
+// bindMediaSockets binds the first free one of candidates for RTP, and the next port for RTCP, which includes floor control.
+func bindMediaSockets(config *Config, candidates []uint16) (audio, control *mediaSocket, err error) {
 	ports := config.MediaPorts
-	bindPort := func(port int) (*mediaSocket, error) {
-		socket, err := signaling.ListenUDP(netip.AddrPortFrom(config.Listen.Addr(), uint16(port)))
+	bindPort := func(port uint16) (*mediaSocket, error) {
+		socket, err := signaling.ListenUDP(netip.AddrPortFrom(config.Listen.Addr(), port))
 		return &mediaSocket{socket: socket, local: config.Advertise, awaitsAnswer: true}, err
 	}
-	pairCount := (int(ports.Last) - int(ports.First) + 1) / 2
-	firstPair := rand.IntN(pairCount)
-	for attempt := range pairCount {
-		port := int(ports.First) + 2*((firstPair+attempt)%pairCount)
+	for _, port := range candidates {
 		if audio, err = bindPort(port); err != nil {
 			continue
 		}
@@ -201,6 +201,9 @@ func (m *mediaSocket) latchSource(source netip.AddrPort, local netip.Addr, ssrc 
 	found := m.rateStream(stream)
 	isLatchedStream := m.latched.IsValid() && (source == m.latched || ssrc == m.latchedSSRC)
 	isAccepted = found != evidenceNone && (isLatchedStream || found > m.latchEvidence || found >= evidenceAddress)
+	if isAccepted && m.onLatch != nil && stream != (streamID{m.latched, m.latchedSSRC}) {
+		m.onLatch(stream)
+	}
 	if isAccepted {
 		m.latched, m.local, m.latchedSSRC, m.receivedAt = source, local, ssrc, time.Now()
 		m.latchEvidence = max(m.latchEvidence, found)
@@ -220,6 +223,8 @@ func (m *mediaSocket) rateStream(stream streamID) evidence {
 		return evidenceAddress
 	case slices.Contains(m.staleStreams, stream), m.audio != nil && m.audio.isStaleSender(stream):
 		return evidenceNone
+	case slices.ContainsFunc(m.foreignStreams, func(foreign streamID) bool { return foreign.ssrc == stream.ssrc }):
+		return evidenceNone
 	case source.Port() == m.offered.Port():
 		return evidencePort
 	}
@@ -230,7 +235,7 @@ func (m *mediaSocket) rateStream(stream streamID) evidence {
 func (m *mediaSocket) isStaleSender(stream streamID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.ContainsFunc(m.staleStreams, func(stale streamID) bool {
+	return slices.ContainsFunc(slices.Concat(m.staleStreams, m.foreignStreams), func(stale streamID) bool {
 		isNextPort := stream.source == netip.AddrPortFrom(stale.source.Addr(), stale.source.Port()+1)
 		return stale.source != m.latched && (isNextPort || stale.ssrc == stream.ssrc && stale.ssrc != m.latchedSSRC)
 	})

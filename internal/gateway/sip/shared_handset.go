@@ -80,6 +80,7 @@ type handsetConnection struct {
 // sharedHandset lets all calls of one account use one handset, which is connected only while there
 // is a call, an open alarm or a burst that is not stored yet. It is safe for concurrent use.
 type sharedHandset struct {
+	name            string
 	credentialsFile string
 	config          *Config
 	settings        Account

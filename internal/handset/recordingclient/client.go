@@ -80,6 +80,8 @@ type Config struct {
 	IsLinkBlocked func() bool
 	// IsInFallback reports whether the fallback group with the given name replaces the handset's own groups.
 	IsInFallback func(group string) bool
+	// StatesReceiveOnly, if not nil, returns wire.FloorRequest.IsReceiveOnly for group.
+	StatesReceiveOnly func(group wire.ID) bool
 	// Prefetch asks for the audio of a missed burst together with its description.
 	Prefetch bool
 	// ReportsPlayout counts frames as played only by ReportPlayed.

@@ -67,7 +67,8 @@ func (c *Client) RequestMessageTicket(getTerms func() MessageTerms, done func(Me
 func (c *Client) buildTicketRequest(query *request, terms MessageTerms) *wire.FloorRequest {
 	return &wire.FloorRequest{
 		Group: query.group.id.Bytes(), Nonce: int64(c.getTime()), Overdue: query.AttemptCount() >= suspicionAttemptCount,
-		Entry: &wire.FloorEntry{Instance: terms.ID, Request: query.id, Priority: terms.Priority, HasAlarm: true},
+		Entry:         &wire.FloorEntry{Instance: terms.ID, Request: query.id, Priority: terms.Priority, HasAlarm: true},
+		IsReceiveOnly: c.config.StatesReceiveOnly != nil && c.config.StatesReceiveOnly(query.group.id),
 		VoiceMessage: &wire.VoiceMessageRequest{
 			FrameCount: uint32(terms.FrameCount), AgeMs: uint64(max(c.env.Scheduler.Since(terms.CapturedAt), 0).Milliseconds()),
 			GroupVersion: terms.GroupVersion,

@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/floor"
 )
 
@@ -109,12 +110,25 @@ func (s *Service) fetchAccess(g *group) {
 }
 
 // SelectEntitled passes those of bursts to done that peer may fetch: they began
-// during its membership, and did not end before its device enrolled.
+// during its membership, are no calls of a deleted handset of its name, and did not end before its device enrolled.
 func (s *Service) SelectEntitled(
 	peer identity.Identity, access directory.Entitlement, bursts []*wire.BurstInfo, done func([]*wire.BurstInfo, error),
 ) {
 	isForbidden := func(info *wire.BurstInfo) bool { return !access.Contains(info.GetAudienceVersion()) }
 	bursts = slices.DeleteFunc(slices.Clone(bursts), isForbidden)
+	getVersion := func(info *wire.BurstInfo) uint64 {
+		return wire.DecodeHolderVersions(info.HolderVersions).GetMemberVersion(info.Group, peer.Name)
+	}
+	directoryservice.SelectOfCurrentHolder(s.Directory, peer.Name, bursts, getVersion, func(bursts []*wire.BurstInfo, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			s.selectSinceEnrollment(peer, bursts, done)
+		}
+	})
+}
+
+func (s *Service) selectSinceEnrollment(peer identity.Identity, bursts []*wire.BurstInfo, done func([]*wire.BurstInfo, error)) {
 	endsBefore := func(millis int64) func(*wire.BurstInfo) bool {
 		// A hold without a date has no frames.
 		return func(info *wire.BurstInfo) bool {

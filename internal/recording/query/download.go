@@ -169,6 +169,7 @@ func describeForHandset(info *wire.BurstInfo) *wire.BurstInfo {
 	reduced := proto.CloneOf(info)
 	reduced.Group, reduced.GroupVersion, reduced.FrameLimit, reduced.IsAwaited = "", 0, 0, false
 	reduced.FirstFrameVersion, reduced.LiveUntilMs, reduced.LacksLiveAudio = 0, 0, reduced.LiveUntilMs == 0
+	reduced.HolderVersions = nil
 	return reduced
 }
 

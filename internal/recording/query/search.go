@@ -53,6 +53,8 @@ type Entry struct {
 	IsComplete        bool `json:"is_complete"`
 	// IsInProgress is set only in Page.UnstoredRecordings, if the burst's hold has not ended.
 	IsInProgress bool `json:"is_in_progress,omitempty"`
+	// HolderVersions decides the access to a private call.
+	HolderVersions wire.HolderVersions `json:"-"`
 }
 
 // Page is one page of a search, newest first.
@@ -87,6 +89,7 @@ func describeEntry(info *wire.BurstInfo) Entry {
 		StartedAt: time.UnixMilli(info.StartedAtMs).UTC(), ExpiresAt: time.UnixMilli(info.ExpiresAtMs).UTC(),
 		FrameCount: int(info.FrameCount), MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
 		IsComplete: info.IsComplete(), IsOrder: info.IsOrder, CapturedAt: info.GetCaptureTime(),
+		HolderVersions: wire.DecodeHolderVersions(info.HolderVersions),
 	}
 }
 

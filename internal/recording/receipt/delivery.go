@@ -43,8 +43,9 @@ type Delivery struct {
 	// DisplayName is the handset's display name at the time of the burst, unless its range did not answer.
 	DisplayName string  `json:"display_name,omitempty"`
 	Outcome     Outcome `json:"outcome"`
-	// StartedAt is the start of the burst.
-	StartedAt time.Time `json:"-"`
+	// StartedAt and HolderVersions are those of the burst.
+	StartedAt      time.Time           `json:"-"`
+	HolderVersions wire.HolderVersions `json:"-"`
 	// Since is the time of the handset's last report, if Outcome follows from that or is unknown: when it was closed, left
 	// or joined the group, or last had contact.
 	Since time.Time `json:"since,omitzero"`

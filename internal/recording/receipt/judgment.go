@@ -31,6 +31,7 @@ func (e *evidence) judge(handset string) Delivery {
 		Handset: handset, DisplayName: e.getDisplayName(handset), FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
 		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), PlayedFrameCount: e.countPlayedFrames(receipts),
 		IsMembershipUnknown: e.isMembershipUnknown, HasNoMemberList: e.hasNoMemberList(),
+		HolderVersions: wire.DecodeHolderVersions(e.info.HolderVersions),
 	}
 	if e.info.IsVoiceMessage() {
 		return e.markChanges(e.judgeVoiceMessage(delivery), false)

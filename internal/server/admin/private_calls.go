@@ -14,6 +14,7 @@ import (
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/recording"
 	"ringtalk/internal/recording/query"
+	"ringtalk/internal/recording/receipt"
 )
 
 const callPolicyPath = "/v1/call-policy"
@@ -51,9 +52,28 @@ func (r *request) checkCallAccess(group string) error {
 }
 
 // selectVisible passes entries to done, without the hidden calls and those of a deleted handset that had the caller's
-// name. Only a call that precedes the caller's certificate needs a read of the directory.
+// name.
 func (r *request) selectVisible(entries []query.Entry, done func([]query.Entry, error)) {
+	if r.caller.Role >= identity.RoleOperator {
+		done(entries, nil)
+		return
+	}
 	entries = slices.DeleteFunc(entries, func(entry query.Entry) bool { return r.isHiddenCall(entry.Group) })
+	getVersion := func(entry query.Entry) uint64 {
+		return entry.HolderVersions.GetMemberVersion(entry.Group, r.caller.Name)
+	}
+	directoryservice.SelectOfCurrentHolder(r.handler.config.Directory, r.caller.Name, entries, getVersion, func(own []query.Entry, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			r.selectSinceDeletion(own, done)
+		}
+	})
+}
+
+// selectSinceDeletion compares dates, for the calls without holder versions and the deletions that a record has lost.
+// Only a call that precedes the caller's certificate needs a read of the directory.
+func (r *request) selectSinceDeletion(entries []query.Entry, done func([]query.Entry, error)) {
 	isCallBefore := func(instant time.Time) func(query.Entry) bool {
 		return func(entry query.Entry) bool { return wire.IsCallGroup(entry.Group) && entry.StartedAt.Before(instant) }
 	}
@@ -63,7 +83,7 @@ func (r *request) selectVisible(entries []query.Entry, done func([]query.Entry, 
 			earliestStart = entry.StartedAt
 		}
 	}
-	if r.caller.Role >= identity.RoleOperator || earliestStart.Equal(r.caller.IssuedAt) {
+	if earliestStart.Equal(r.caller.IssuedAt) {
 		done(entries, nil)
 		return
 	}
@@ -81,9 +101,13 @@ func (r *request) selectVisible(entries []query.Entry, done func([]query.Entry, 
 	})
 }
 
+func describeDeliveredBurst(delivery receipt.Delivery) query.Entry {
+	return query.Entry{StartedAt: delivery.StartedAt, HolderVersions: delivery.HolderVersions}
+}
+
 // awaitBurst is awaitAudited for a result about one burst. It refuses a burst that selectVisible omits.
 func awaitBurst[T any](
-	r *request, entry directory.AuditEntry, getStart func(T) time.Time, start func(*recording.Service, func(T, error)),
+	r *request, entry directory.AuditEntry, getBurst func(T) query.Entry, start func(*recording.Service, func(T, error)),
 ) (T, error) {
 	return awaitAudited(r, entry, func(service *recording.Service, done func(T, error)) {
 		start(service, func(result T, err error) {
@@ -91,7 +115,8 @@ func awaitBurst[T any](
 				done(result, err)
 				return
 			}
-			burst := query.Entry{Group: entry.Target, StartedAt: getStart(result)}
+			burst := getBurst(result)
+			burst.Group = entry.Target
 			r.selectVisible([]query.Entry{burst}, func(visible []query.Entry, err error) {
 				if err == nil && len(visible) == 0 {
 					err = httpapi.NewError(http.StatusForbidden,

@@ -120,8 +120,8 @@ func (s recordingSource) Fetch(group string, token uint64) (query.Recording, err
 	fetch := func(service *recording.Service, done func(query.Recording, error)) {
 		service.Queries.Fetch(group, token, done)
 	}
-	getStart := func(fetched query.Recording) time.Time { return fetched.StartedAt }
-	fetched, err := awaitBurst(s.request, entry, getStart, fetch)
+	getBurst := func(fetched query.Recording) query.Entry { return fetched.Entry }
+	fetched, err := awaitBurst(s.request, entry, getBurst, fetch)
 	if err == nil {
 		err = s.request.fillDisplayNames([]displayNameField{newTalkerField(&fetched.Entry)})
 	}
@@ -130,8 +130,8 @@ func (s recordingSource) Fetch(group string, token uint64) (query.Recording, err
 
 func (s recordingSource) FetchDeliveries(group string, token uint64) ([]receipt.Delivery, error) {
 	entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: fmt.Sprint("token ", token)}
-	getStart := func(list []receipt.Delivery) time.Time { return list[0].StartedAt } // It has at least the talker.
-	return awaitBurst(s.request, entry, getStart, func(service *recording.Service, done func([]receipt.Delivery, error)) {
+	getBurst := func(list []receipt.Delivery) query.Entry { return describeDeliveredBurst(list[0]) } // It has at least the talker.
+	return awaitBurst(s.request, entry, getBurst, func(service *recording.Service, done func([]receipt.Delivery, error)) {
 		service.Receipts.FetchDeliveries(group, token, done)
 	})
 }

@@ -81,8 +81,7 @@ func (h *Handler) addRecordingRoutes() {
 		group, handset := r.PathValue("name"), r.PathValue("handset")
 		detail := fmt.Sprintf("token %d, handset %s", token, handset)
 		entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: detail}
-		getStart := func(delivery receipt.Delivery) time.Time { return delivery.StartedAt }
-		delivery, err := awaitBurst(r, entry, getStart, func(service *recording.Service, done func(receipt.Delivery, error)) {
+		delivery, err := awaitBurst(r, entry, describeDeliveredBurst, func(service *recording.Service, done func(receipt.Delivery, error)) {
 			service.Receipts.FetchDelivery(group, token, handset, done)
 		})
 		if err == nil && delivery.Outcome == receipt.OutcomeNotMember {

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/recording/query"
 	"ringtalk/internal/testing/knownissue"
@@ -39,21 +37,4 @@ func TestVoiceMessageIsStoredOnceIfTheHandsetAndTheControllerBothLoseItsToken(t 
 	page, err := recordings.search(query.Request{Group: f.fallback.Name})
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, "inv-message", func(t knownissue.T) { assert.Len(t, page.Recordings, 1) })
-}
-
-func TestReceiveOnlyHandsetGetsNoFallbackFloorInASiteWithoutItsRecord(t *testing.T) {
-	const rangeCount = 32
-	f := startFallbackFixture(t, sim.Config{ServerCount: 10, SiteCount: 5, RangeCount: rangeCount, HasFallbackGroups: true})
-	var trainee *sim.Handset
-	for index := 0; trainee == nil; index++ {
-		name, servers := workload.FormatSiteName(index), f.ListSiteServers(0)
-		if record := f.LocateRange(wire.HandsetID(name).Range(rangeCount)); !record.HasReplica(servers[0].ID) && !record.HasReplica(servers[1].ID) {
-			trainee = f.AddHandset(sim.HandsetConfig{Name: name})
-		}
-	}
-	f.changeGroup(directory.GroupChange{Members: []directory.MemberSpec{{Name: trainee.Name(), ReceiveOnly: true}}})
-	f.RunFor(5 * time.Second)
-	f.cutOffSite()
-	isGranted := f.isGranted(trainee, handset.PriorityNormal)
-	knownissue.ExpectFailure(t, "inv-fallback-talk", func(t knownissue.T) { assert.False(t, isGranted) })
 }

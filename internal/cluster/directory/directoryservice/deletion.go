@@ -1,6 +1,7 @@
 package directoryservice
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -12,6 +13,31 @@ const deletionPageSize = 1000
 
 // SetAuditCutoff sets the function that returns the time before which audit entries have expired.
 func (s *Service) SetAuditCutoff(compute func() time.Time) { s.computeAuditCutoff = compute }
+
+// computeHolderVersion returns an element of wire.HolderVersions. record may be nil.
+func computeHolderVersion(record *wire.HandsetRecord) uint64 {
+	return max(record.GetAccessVersion(), record.GetDeletionVersion()) + 1
+}
+
+// SelectOfCurrentHolder passes bursts to done, without the calls that were opened before a deletion of handset. The log of
+// its record orders the two, whatever the clocks said. getVersion returns a burst's holder version of handset, or zero.
+// Only a call that precedes the handset's entry in the revocation list, which each deletion writes, needs a read.
+func SelectOfCurrentHolder[Burst any](s *Service, handset string, bursts []Burst, getVersion func(Burst) uint64, done func([]Burst, error)) {
+	precedes := func(version uint64) func(Burst) bool {
+		return func(burst Burst) bool { return getVersion(burst) != 0 && getVersion(burst) <= version }
+	}
+	if !slices.ContainsFunc(bursts, precedes(s.FindEntry(wire.HandsetID(handset)).GetVersion())) {
+		done(bursts, nil)
+		return
+	}
+	s.FetchHandsetsByName([]string{handset}, true, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
+		if errs[handset] != nil {
+			done(nil, errs[handset])
+		} else {
+			done(slices.DeleteFunc(bursts, precedes(records[handset].GetDeletionVersion())), nil)
+		}
+	})
+}
 
 // FetchDeletionTime reads when a handset of that name was last deleted. If none was deleted after since, the result is
 // not after since. The audit log supplies a deletion that the record has lost in a restore or a forced recovery. If the

@@ -146,7 +146,7 @@ func (s *Service) openCall(setup *callSetup) {
 		case !directory.IsCallable(callee, s.Overlay.GetRingTime().UnixMilli()):
 			setup.finish(wire.CallReply_REFUSAL_NO_SUCH_HANDSET)
 		default:
-			if s.storeCall(setup, callee); setup.awaitsPeer {
+			if s.storeCall(setup, own, callee); setup.awaitsPeer {
 				s.notifyPeer(setup, callee)
 			}
 		}
@@ -154,12 +154,17 @@ func (s *Service) openCall(setup *callSetup) {
 }
 
 // storeCall writes to up to three ranges at once. An entry without its call only makes a handset try to join.
-func (s *Service) storeCall(setup *callSetup, callee *wire.HandsetRecord) {
+func (s *Service) storeCall(setup *callSetup, own, callee *wire.HandsetRecord) {
 	caller, changes := setup.session.Peer().Name, map[wire.RangeID][]*wire.DirectoryChange{}
-	callRange := s.FindRange(wire.GroupID(wire.FormatCallGroup(caller, callee.Name)))
-	changes[callRange] = append(changes[callRange], wrapCallChange(&wire.CallChange{
-		Change: &wire.CallChange_Opening{Opening: &wire.CallRecord{FirstMember: caller, SecondMember: callee.Name}},
-	}))
+	group, opening := wire.FormatCallGroup(caller, callee.Name), &wire.CallRecord{FirstMember: caller, SecondMember: callee.Name}
+	if s.Overlay.ClusterVersion() >= wire.ProtocolVersion5 {
+		opening.HolderVersions = []uint64{computeHolderVersion(own), computeHolderVersion(callee)}
+		if wire.FindCallMember(group, caller) > 0 {
+			slices.Reverse(opening.HolderVersions)
+		}
+	}
+	callRange := s.FindRange(wire.GroupID(group))
+	changes[callRange] = append(changes[callRange], wrapCallChange(&wire.CallChange{Change: &wire.CallChange_Opening{Opening: opening}}))
 	for _, entry := range []*wire.CallChange_Entry{{Handset: callee.Name, Peer: caller}, {Handset: caller, Peer: callee.Name}} {
 		entry.KeepsEarlierCalls = s.Overlay.ClusterVersion() >= wire.ProtocolVersion5
 		rangeID := s.FindRange(wire.HandsetID(entry.Handset))

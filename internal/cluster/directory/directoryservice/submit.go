@@ -24,7 +24,7 @@ func (s *Service) ChangeGroups(actor string, changes []directory.GroupChange, do
 		b.outcomes[index].Err = change.Validate()
 		if b.outcomes[index].Err == nil {
 			encoded := change.EncodeForActor(actor)
-			encoded.GetGroup().KeepsNamedInputs = change.IsDerived && s.Overlay.ClusterVersion() >= wire.ProtocolVersion5
+			encoded.GetGroup().KeepsNamedInputs = s.Overlay.ClusterVersion() >= wire.ProtocolVersion5
 			b.add(index, s.FindRange(wire.GroupID(change.Name)), encoded)
 			for _, observer := range s.submitObservers {
 				observer(change)

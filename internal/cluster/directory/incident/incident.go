@@ -134,7 +134,7 @@ func (m *Manager) changeIncident(
 		result.IsRetentionChanged = result.WasOpen && change.Retention != nil
 		change.Members, change.Selections = selection.listMembers(), selection.sources
 		change.IsInherited, change.Sources = selection.isInherited, selection.requested
-		change.Restrictions = selection.listRestrictions()
+		change.Restrictions, change.IsSelectedByName = selection.listRestrictions(), selection.isSelectedByName
 		m.service.ChangeGroups(
 			actor,
 			[]directory.GroupChange{change},

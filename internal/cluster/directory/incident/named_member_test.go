@@ -10,7 +10,6 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/testing/directorytest"
-	"ringtalk/internal/testing/knownissue"
 )
 
 func addToStormByName(s *directorytest.Simulation, handset string) {
@@ -32,14 +31,57 @@ func TestMemberThatIsSelectedAgainByNameStaysAndFollowsItsGroup(t *testing.T) {
 	assert.NotContains(t, s.FetchStormRestrictions(), "bob")
 }
 
-func TestMemberThatOnlyItsNameSelectsFollowsARestrictionInItsGroup(t *testing.T) {
+func TestMemberThatOnlyItsNameSelectsFollowsItsGroups(t *testing.T) {
 	s := directorytest.StartStormIncident(t)
 	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: "dee"}))
 	s.PutGroup("west", directory.NewMembers("dee")...)
 	s.RunFor(time.Second)
 	addToStormByName(s, "dee")
+	for _, isReceiveOnly := range []bool{true, false, true} {
+		s.PutGroup("west", directory.MemberSpec{Name: "dee", ReceiveOnly: isReceiveOnly})
+		assert.Equal(t, map[string]bool{"ann": false, "bob": false, "cy": false, "dee": isReceiveOnly}, s.FetchStormRestrictions())
+	}
+	s.RemoveGroupMember("west", "dee")
+	assert.True(t, s.FetchStormRestrictions()["dee"], "it stays, with its last permissions")
+}
+
+func TestMemberByNameFollowsAGroupThatTheIncidentSelectsLater(t *testing.T) {
+	s := directorytest.StartSimulation(t, 1, 0)
+	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: "dee"}, directory.HandsetChange{Name: "cy"}))
+	s.PutGroup("west", directory.NewMembers("dee")...)
+	s.PutGroup("south", directory.NewMembers("cy")...)
+	s.RunFor(time.Second)
+	require.NoError(t, s.OpenIncident(directory.IncidentSpec{Name: "storm", Handsets: []string{"dee"}}))
+	s.AddStormSources("south")
+	s.PutGroup("west", directory.MemberSpec{Name: "dee", ReceiveOnly: true})
+	require.Equal(t, map[string]bool{"cy": false, "dee": true}, s.FetchStormRestrictions())
+	s.PutGroup("east", directory.NewMembers("dee")...)
+	require.False(t, s.FetchStormRestrictions()["dee"], "each of its groups counts")
+	s.AddStormSources("west")
+	require.True(t, s.FetchStormRestrictions()["dee"], "only the selected group counts")
+}
+
+func TestSelectionByNameLiftsNoRestrictionOfASelectedGroup(t *testing.T) {
+	s := directorytest.StartStormIncident(t)
+	s.PutGroup("west", directory.NewMembers("ann")...)
+	s.PutGroup("north", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	require.True(t, s.FetchStormRestrictions()["ann"])
+	addToStormByName(s, "ann")
+	require.True(t, s.FetchStormRestrictions()["ann"])
+	s.PutGroup("north", directory.MemberSpec{Name: "ann"})
+	require.False(t, s.FetchStormRestrictions()["ann"])
+}
+
+func TestMemberByNameFollowsItsGroupsInAnIncidentThatInheritsIt(t *testing.T) {
+	s := directorytest.StartStormIncident(t)
+	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: "dee"}, directory.HandsetChange{Name: "eve"}))
+	s.PutGroup("west", directory.MemberSpec{Name: "dee"}, directory.MemberSpec{Name: "eve", ReceiveOnly: true})
+	s.RunFor(time.Second)
+	require.NoError(t, s.OpenIncident(directory.IncidentSpec{Name: "flood", Handsets: []string{"dee", "eve"}}))
+	s.ChangeGroups(directory.GroupChange{Name: "flood", Mode: directory.ModeUpdate, Members: directory.NewMembers("eve")})
+	s.AddStormSources("flood")
 	s.PutGroup("west", directory.MemberSpec{Name: "dee", ReceiveOnly: true})
 	isReceiveOnly := s.FetchStormRestrictions()
-	require.Contains(t, isReceiveOnly, "dee")
-	knownissue.ExpectFailure(t, "inv-permission-order", func(t knownissue.T) { assert.True(t, isReceiveOnly["dee"]) })
+	assert.True(t, isReceiveOnly["dee"])
+	assert.False(t, isReceiveOnly["eve"], "a command has named its permission")
 }

@@ -28,6 +28,8 @@ type selector struct {
 	sources map[string]*wire.MemberSelection
 	// IsInherited has the members that were added by name to a selected incident, and that spec does not name.
 	isInherited map[string]bool
+	// isSelectedByName has those of them that follow their standing groups there.
+	isSelectedByName map[string]bool
 	// restrictions has for each member of the selected groups the most that the restriction in any of them permits.
 	restrictions map[string]directory.Restriction
 	// requested has the tags and the standing groups of spec.
@@ -43,14 +45,15 @@ type selector struct {
 
 func newSelector(manager *Manager, spec directory.IncidentSpec) *selector {
 	return &selector{
-		manager:      manager,
-		spec:         spec,
-		members:      map[string]directory.MemberSpec{},
-		individuals:  map[string]*wire.HandsetRecord{},
-		sources:      map[string]*wire.MemberSelection{},
-		isInherited:  map[string]bool{},
-		requested:    &wire.MemberSelection{Tags: spec.Tags},
-		restrictions: map[string]directory.Restriction{},
+		manager:          manager,
+		spec:             spec,
+		members:          map[string]directory.MemberSpec{},
+		individuals:      map[string]*wire.HandsetRecord{},
+		sources:          map[string]*wire.MemberSelection{},
+		isInherited:      map[string]bool{},
+		isSelectedByName: map[string]bool{},
+		requested:        &wire.MemberSelection{Tags: spec.Tags},
+		restrictions:     map[string]directory.Restriction{},
 	}
 }
 
@@ -85,7 +88,8 @@ func (s *selector) selectGroup(group directory.GroupInfo) {
 		case inherited != nil:
 			s.addSources(member.Name, inherited)
 		default:
-			s.isInherited[member.Name] = true
+			followsEverywhere := group.IsSelectedByName[member.Name] && (!s.isInherited[member.Name] || s.isSelectedByName[member.Name])
+			s.isInherited[member.Name], s.isSelectedByName[member.Name] = true, followsEverywhere
 		}
 	}
 }

@@ -24,7 +24,7 @@ var replacedFields = regexp.MustCompile(strings.Join([]string{
 	`\.member_count$`,                       // It follows from the members.
 	`\.members\.(is_inherited|is_named|keeps_receive_only|restriction)$`, // Only changes and audit records have them.
 	// A restriction has only a name and the two permissions of a member.
-	`\.restrictions\.(is_inherited|is_named|keeps_receive_only|restriction|is_restricted|is_self_added|selection|version_age)$`,
+	`\.restrictions\.(is_inherited|is_named|keeps_receive_only|restriction|is_restricted|is_self_added|is_selected_by_name|selection|version_age)$`,
 }, "|"))
 
 // fillMessage gives every field a value other than its default, so that a new field is tested without a change here.

@@ -252,6 +252,9 @@ func (p *repairPass) correctGroups(r *rangeRepair, done func()) {
 				Corrections: []*wire.Rollback_Correction{correction.encode()},
 			},
 		}
+		for _, change := range command.Changes {
+			change.GetGroup().KeepsNamedInputs = p.repairer.Overlay.ClusterVersion() >= wire.ProtocolVersion5
+		}
 		p.storeCommand(r.Replica.ID(), command, func(err error) {
 			r.correctionErr = cmp.Or(r.correctionErr, err)
 			finish()

@@ -34,6 +34,8 @@ type Group struct {
 	MaxBurst    time.Duration
 	QueueLimit  int
 	Retention   directory.Retention
+	// HolderVersions is nil except in a call.
+	HolderVersions []uint64
 
 	createdAtMillis int64
 	createdBy       string
@@ -171,7 +173,7 @@ func (g *Group) encodeMember(id wire.ID, member Member) *wire.MemberRecord {
 	return &wire.MemberRecord{
 		Name: member.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
 		IsSelfAdded: member.isSelfAdded, IsRestricted: member.isRestricted,
-		VersionAge: g.Version - g.MemberVersions[id], Selection: g.Selections[id],
+		VersionAge: g.Version - g.MemberVersions[id], Selection: g.Selections[id], IsSelectedByName: g.isSelectedByName(member),
 	}
 }
 

@@ -50,6 +50,10 @@ func (g *Group) copyInputs(handset string) *wire.MemberInputs {
 		return nil
 	}
 	selection.Granted = proto.CloneOf(g.getGrantedPermissions(handset))
+	return newInputs(handset, selection)
+}
+
+func newInputs(handset string, selection *wire.MemberSelection) *wire.MemberInputs {
 	return &wire.MemberInputs{
 		Name: handset, Selection: selection,
 		ReceiveOnly: &wire.MemberInputs_Versions{}, MaxPriority: &wire.MemberInputs_Versions{},
@@ -71,18 +75,23 @@ func (g *Group) getReportedSelection(id wire.ID) *wire.MemberSelection {
 }
 
 // planInputs returns the inputs of the member record after change. It is nil if change determines the member by itself,
-// as a replacement, a correction and a selection by name with other permissions do.
+// as a replacement does.
 func (t *Transaction) planInputs(
 	incident *Group, change *wire.GroupChange, record *wire.MemberRecord,
 ) *wire.MemberInputs {
 	stored := incident.inputs[record.Name]
+	isByName := change.KeepsNamedInputs && record.Selection == nil
 	switch {
-	case t.Actor == RestoreActor || change.Mode == wire.GroupChange_MODE_REPLACE:
+	case change.Mode == wire.GroupChange_MODE_REPLACE:
+		return nil
+	case isByName && change.IsDerived:
+		return incident.planSelectionByName(record, t.Version, t.Actor == LapseActor)
+	case isByName && t.Actor == RestoreActor && (stored.GetIsNamed() || !directory.RequestsRestriction(record)):
+		return addName(incident.copyInputs(record.Name), t.Version) // The correction's permissions are a restriction.
+	case t.Actor == RestoreActor:
 		return nil
 	case !change.IsDerived && (t.MinorVersion >= InputsMinorVersion || stored != nil):
 		return addCommand(incident.copyInputs(record.Name), record, t.Version)
-	case change.KeepsNamedInputs && record.Selection == nil && incident.hasPermissionsOf(record):
-		return addCommand(incident.copyInputs(record.Name), &wire.MemberRecord{KeepsReceiveOnly: true}, t.Version)
 	case stored.GetCommandVersion() == 0:
 		return nil
 	case t.Actor == LapseActor && record.Selection != nil:
@@ -95,6 +104,42 @@ func (t *Transaction) planInputs(
 		return addSelection(inputs, record, t.Version)
 	}
 	return nil
+}
+
+// planSelectionByName returns the inputs of a member that a derived change names. It is nil for one whose permissions
+// only commands have determined, here or in the incident that it is inherited from.
+func (g *Group) planSelectionByName(record *wire.MemberRecord, version uint64, isCorrection bool) *wire.MemberInputs {
+	inputs, isUnchanged := g.copyInputs(record.Name), g.hasPermissionsOf(record)
+	followsGroups := !record.IsInherited || record.IsSelectedByName
+	switch {
+	case isUnchanged && inputs == nil, !isUnchanged && !followsGroups:
+		return nil
+	case isUnchanged:
+	case inputs == nil, isCorrection:
+		selection := cmp.Or(inputs.GetSelection(), &wire.MemberSelection{Version: version})
+		selection.Granted, inputs = decodeMember(record).encodeForAudit(), newInputs(record.Name, selection)
+	case len(inputs.Selection.Groups) == 0 || inputs.LeftVersion != 0: // Otherwise its other groups do not count.
+		inputs.Selection.Granted = decodeMember(record).encodeForAudit()
+	}
+	inputs.IsSelectedByName, inputs.LeftVersion = true, 0
+	return addName(inputs, version)
+}
+
+// addName updates inputs, which may be nil, with a change that adds the member by name and names no permission.
+func addName(inputs *wire.MemberInputs, version uint64) *wire.MemberInputs {
+	return addCommand(inputs, &wire.MemberRecord{KeepsReceiveOnly: true}, version)
+}
+
+// isSelectedByName reports whether member is selected by name, and has no more than its groups grant.
+func (g *Group) isSelectedByName(member Member) bool {
+	inputs := g.inputs[member.Name]
+	return inputs.GetIsSelectedByName() &&
+		!directory.PermitsMore(directory.DescribeMember(member.encodeForAudit()), directory.DescribeMember(inputs.Selection.Granted))
+}
+
+// isSelected reports whether the incident selects the handset of inputs, whose groups and tags are selection.
+func isSelected(inputs *wire.MemberInputs, selection *wire.MemberSelection) bool {
+	return inputs.IsSelectedByName || countSources(selection) > 0
 }
 
 // hasPermissionsOf reports whether g has the member of record, with exactly what record permits within its restriction.
@@ -130,13 +175,13 @@ func addSelection(inputs *wire.MemberInputs, record *wire.MemberRecord, version 
 }
 
 // addLapse updates inputs with the handset's part of the incident's groups and tags, and what those grant. A handset
-// that has none keeps the permissions that it was last granted.
+// that is not selected keeps the permissions that it was last granted.
 func addLapse(
 	inputs *wire.MemberInputs, selection *wire.MemberSelection, granted directory.MemberSpec, version uint64,
 ) {
 	previous := directory.DescribeMember(inputs.Selection.Granted)
 	inputs.Selection, selection.Granted = selection, inputs.Selection.Granted
-	if countSources(selection) == 0 {
+	if !isSelected(inputs, selection) {
 		inputs.LeftVersion = cmp.Or(inputs.LeftVersion, version)
 		return
 	}
@@ -163,7 +208,7 @@ func (t *Transaction) applyLapseToInputs(incident *Group, lapse *wire.SelectionL
 	stored, inputs := incident.inputs[lapse.Handset], incident.copyInputs(lapse.Handset)
 	previous, selection := stored.Selection.Granted, incident.selectSources(lapse)
 	granted := deriveGrantedPermissions(lapse, selection, decodeMember(previous))
-	addsAccess := countSources(selection) > 0 &&
+	addsAccess := isSelected(inputs, selection) &&
 		(stored.LeftVersion != 0 || directory.PermitsMore(granted, directory.DescribeMember(previous)))
 	if stored.Selection.Version != lapse.SelectionVersion || lapse.IsProvisional && addsAccess {
 		return nil

@@ -14,7 +14,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 )
 
-// Calls are apart from State.Groups, so no listing, roster, incident or repair sees them. The definition of a call never
+// Calls are apart from State.Groups, so no listing, roster, incident or repair sees them. The version of a call never
 // changes, so the members of one that a range has lost get their recordings back with their next call.
 
 const (
@@ -50,13 +50,23 @@ func (s *State) FindGroup(id wire.ID) *Group {
 func (s *State) storeCall(record *wire.CallRecord) (id wire.ID, isNew bool) {
 	id = wire.GroupID(wire.FormatCallGroup(record.FirstMember, record.SecondMember))
 	if known := s.Calls[id]; known != nil {
-		if record.OpenedAtMs > known.record.OpenedAtMs {
-			known.record = record
-		}
+		known.mergeRecord(record)
 		return id, false
 	}
 	s.Calls[id] = &Call{record: record}
 	return id, true
+}
+
+// mergeRecord merges the holder versions by themselves, because the times come from wall clocks.
+func (c *Call) mergeRecord(record *wire.CallRecord) {
+	known, added := wire.DecodeHolderVersions(c.record.HolderVersions), wire.DecodeHolderVersions(record.HolderVersions)
+	if record.OpenedAtMs > c.record.OpenedAtMs {
+		c.record = record
+	}
+	if known != added {
+		c.record, c.group = proto.CloneOf(c.record), weak.Pointer[Group]{}
+		c.record.HolderVersions = []uint64{max(known[0], added[0]), max(known[1], added[1])}
+	}
 }
 
 func (c *Call) getGroup() *Group {
@@ -72,7 +82,7 @@ func (c *Call) getGroup() *Group {
 			{Name: record.SecondMember, MaxPriority: callMaxPriority},
 		},
 	})
-	c.group = weak.Make(group)
+	group.HolderVersions, c.group = record.HolderVersions, weak.Make(group)
 	return group
 }
 

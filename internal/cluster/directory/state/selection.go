@@ -275,7 +275,11 @@ func (t *Transaction) applyLapse(lapse *wire.SelectionLapse) *apierror.Error {
 		}
 		return nil
 	}
-	if incident == nil || incident.isExcluded[lapse.Handset] || lapse.SelectionVersion < incident.sources.GetVersion() {
+	if incident == nil || incident.isExcluded[lapse.Handset] {
+		return nil
+	}
+	// Only a selection by name can precede the incident's first group or tag.
+	if lapse.SelectionVersion < incident.sources.GetVersion() && !incident.inputs[lapse.Handset].GetIsSelectedByName() {
 		return nil
 	}
 	if incident.inputs[lapse.Handset].GetCommandVersion() != 0 {
