@@ -461,8 +461,10 @@ type OverlayPing struct {
 	HasDurableMarker bool `protobuf:"varint,20,opt,name=has_durable_marker,json=hasDurableMarker,proto3" json:"has_durable_marker,omitempty"`
 	// The sender's cluster version, from protocol version 5.
 	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For how long all servers must still send heartbeats at the full rate, from protocol version 5.
+	AlertRemainingMs uint32 `protobuf:"varint,13,opt,name=alert_remaining_ms,json=alertRemainingMs,proto3" json:"alert_remaining_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OverlayPing) Reset() {
@@ -582,6 +584,13 @@ func (x *OverlayPing) GetHasDurableMarker() bool {
 func (x *OverlayPing) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *OverlayPing) GetAlertRemainingMs() uint32 {
+	if x != nil {
+		return x.AlertRemainingMs
 	}
 	return 0
 }
@@ -748,7 +757,7 @@ const file_overlay_proto_rawDesc = "" +
 	"\troot_hash\x18\x02 \x01(\x06R\brootHash\x12#\n" +
 	"\rbucket_hashes\x18\x03 \x03(\aR\fbucketHashes\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12\x17\n" +
-	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\x80\x04\n" +
+	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xae\x04\n" +
 	"\vOverlayPing\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12'\n" +
 	"\x0fechoed_sequence\x18\x02 \x01(\x06R\x0eechoedSequence\x12)\n" +
@@ -764,7 +773,8 @@ const file_overlay_proto_rawDesc = "" +
 	" \x01(\bR\vhasFastPeer\x12.\n" +
 	"\x06rumors\x18\v \x03(\v2\x16.ringtalk.OverlayRumorR\x06rumors\x12,\n" +
 	"\x12has_durable_marker\x18\x14 \x01(\bR\x10hasDurableMarker\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"=\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12,\n" +
+	"\x12alert_remaining_ms\x18\r \x01(\rR\x10alertRemainingMs\"=\n" +
 	"\fOverlayRumor\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\fR\x06server\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"e\n" +

@@ -56,6 +56,7 @@ const (
 	//   - FloorCommand.expired_spans, and the times of a RecordedSpan's last token.
 	//   - holder_versions of CallRecord and BurstInfo, and is_selected_by_name of MemberInputs and MemberRecord.
 	//   - FloorRequest.is_receive_only, which version 4 ignores.
+	//   - OverlayPing.alert_remaining_ms, and sparse heartbeats.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

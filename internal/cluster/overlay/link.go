@@ -259,6 +259,7 @@ func (o *Overlay) updateLink(previous Member, entry *memberEntry) {
 func (o *Overlay) maintainLinks() {
 	now := o.env.Scheduler.Now()
 	retryInterval := o.computeRetryInterval()
+	o.updateLocalAlert()
 	for _, link := range o.linkList {
 		link.trimHeldMessages(now)
 		isInUse := link.watchCount > 0 || now.Sub(link.lastUsedAt) < linkIdleTimeout

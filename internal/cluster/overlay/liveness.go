@@ -151,6 +151,7 @@ func (o *Overlay) SetDiskStalled(isStalled bool) {
 func (o *Overlay) announceHealth() {
 	const maxAnnouncementRate = 2 // The start and the end of one stall.
 	o.queueNotification(o.self.ID)
+	o.raiseLocalAlert()
 	if !o.healthAnnouncements.TryAdd(o.env.Scheduler.Now(), 1, maxAnnouncementRate) {
 		return
 	}
@@ -208,6 +209,9 @@ func (o *Overlay) continueProbe(link *link) {
 			delay += estimateRoundTrip(session)
 		}
 		link.probeTimer.ResetAfter(delay)
+		if link.unansweredCount == alertProbeCount+1 {
+			o.raiseAlert(alertDuration)
+		}
 	}
 }
 
@@ -249,19 +253,29 @@ func (o *Overlay) sendHeartbeatIfDue(link *link, retryInterval time.Duration) {
 	}
 	lastReceived := link.outbound.LastReceived()
 	isKeepaliveDue := !link.isDown && (now.Sub(lastReceived) >= keepaliveInterval || lastReceived < link.restartSeenAt)
-	isHeartbeatDue := (link.watchCount > 0 || link.isDown || link.isDiskStalled) && now >= link.nextHeartbeatAt
+	isHeartbeatDue := (link.watchCount > 0 || link.isDown || link.isDiskStalled) &&
+		now >= link.nextHeartbeatAt.Add(o.computeHeartbeatDelay(link))
 	if !isKeepaliveDue && !isHeartbeatDue {
 		return
-	}
-	link.nextHeartbeatAt = now.Add(o.GetHeartbeatInterval() - tickInterval/2)
-	if link.isDown && now.Sub(link.unhealthySince) < fastRetryPeriod {
-		link.nextHeartbeatAt = now.Add(o.env.AddJitter(retryInterval))
 	}
 	if link.isDown {
 		o.searchDetour(link)
 	}
-	o.sendPing(link, link.outbound, true)
-	o.scheduleProbe(link, now.Add(max(probeInterval, o.lateness.estimate)+estimateRoundTrip(link.outbound)))
+	o.sendHeartbeat(link, link.outbound)
+	if link.isDown && now.Sub(link.unhealthySince) < fastRetryPeriod {
+		link.nextHeartbeatAt = now.Add(o.env.AddJitter(retryInterval))
+	}
+}
+
+func (o *Overlay) sendHeartbeat(link *link, session *transport.Session) {
+	now := o.env.Scheduler.Now()
+	link.nextHeartbeatAt = now.Add(o.GetHeartbeatInterval() - tickInterval/2)
+	if o.usesSparseHeartbeats() && link.awaitedSince == 0 {
+		// The echo of an answer that is seconds old would end the probe of a one-way partition.
+		link.confirmedSequence = max(link.confirmedSequence, link.sentSequence)
+	}
+	o.sendPing(link, session, true)
+	o.scheduleProbe(link, now.Add(max(probeInterval, o.lateness.estimate)+estimateRoundTrip(session)))
 }
 
 func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyRequested bool) {
@@ -280,7 +294,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, HasFastPeer: o.hasFastPeer,
 		IsReplyRequested: isReplyRequested, Rumors: o.takeRumors(link), HasDurableMarker: o.config.HasDurableMarker,
 		WallClockMs: o.env.WallClock().UnixMilli(), MonotonicMs: time.Duration(o.env.Scheduler.Now()).Milliseconds(),
-		ClusterVersion: uint32(o.clusterVersion),
+		ClusterVersion: uint32(o.clusterVersion), AlertRemainingMs: o.getAlertRemainingMs(),
 	}
 	if entry := o.members[link.id]; entry != nil {
 		ping.ReceiverVersion = entry.Version
@@ -324,8 +338,8 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	// One exchange per interval serves both sides, so the side that answers defers its own heartbeat
 	// for as long as the peer's arrive on time and echo its latest ping. If two heartbeats cross,
 	// the higher Node-ID defers.
-	hasLowerID := link.id.Compare(o.self.ID) < 0
-	if ping.IsReplyRequested && (ping.EchoedSequence == link.sentSequence || (isRoundTrip && hasLowerID)) {
+	hasCrossed := isRoundTrip || o.usesSparseHeartbeats() && link.awaitedSince != 0 && link.probeTimer.IsArmed()
+	if ping.IsReplyRequested && (ping.EchoedSequence == link.sentSequence || hasCrossed && link.id.Compare(o.self.ID) < 0) {
 		link.nextHeartbeatAt = now.Add(o.GetHeartbeatInterval() + probeInterval + o.GetStarvation())
 	}
 	o.reconcileRecords(session, ping)
@@ -335,6 +349,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	if ping.IsReplyRequested {
 		o.sendPing(link, session, link.isDown)
 	}
+	o.raiseAlert(min(time.Duration(ping.AlertRemainingMs)*time.Millisecond, alertDuration) - alertHopCost)
 }
 
 // reconcileRecords makes the two ends of a session agree on their own records without gossip.

@@ -75,6 +75,7 @@ type Overlay struct {
 
 	membership
 	linkTable
+	alertState
 	gossipState
 	rumorTable
 	joinState

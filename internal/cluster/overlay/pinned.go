@@ -206,8 +206,12 @@ func (o *Overlay) AssessSites() (reachable, unreachable []string) {
 			isReachable[entry.Site] = false
 		}
 	}
+	period := o.GetHeartbeatInterval() + maxHeartbeatDelay + o.GetExcessLateness()
+	if o.usesSparseHeartbeats() && !slices.ContainsFunc(o.linkList, func(link *link) bool { return link.isDown }) {
+		period += sparseInterval // An alert, and with it the answers of all peers, precedes the first verdict.
+	}
 	for _, link := range o.linkList {
-		hasAnswered := o.HasAnsweredWithin(link.id, o.GetHeartbeatInterval()+maxHeartbeatDelay+o.GetExcessLateness())
+		hasAnswered := o.HasAnsweredWithin(link.id, period)
 		if entry := o.members[link.id]; entry != nil && entry.State != StateLeft && (hasAnswered || link.isDown) {
 			isReachable[entry.Site] = isReachable[entry.Site] || hasAnswered
 		}

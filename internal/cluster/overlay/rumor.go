@@ -15,8 +15,8 @@ const (
 	maxRumorsPerPing = 32
 )
 
-// rumor says that some server has found another to be down. Rumors travel in the pings that are sent anyway, so a
-// verdict causes no datagram anywhere in the ring. They change no server's own verdict.
+// rumor says that some server has found another to be down. Rumors travel in heartbeats, so any number of them
+// costs no more datagrams than one. They change no server's own verdict.
 type rumor struct {
 	server                wire.ID
 	startedAt, receivedAt clock.Time
