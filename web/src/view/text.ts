@@ -14,6 +14,7 @@ const REASON_TEXTS: Record<string, string> = {
   no_such_group: "This group does not exist",
   overloaded: "The network is busy. Try again in a moment",
   offline: "Not connected",
+  message_too_short: "Too short for a voice message. Nothing was sent: hold and speak",
   device_full: "This device has no room for more speech that is not stored",
   microphone_timeout: "The microphone did not open. Allow it, then press again",
   no_microphone: "Microphone unavailable. Check the browser's permission",

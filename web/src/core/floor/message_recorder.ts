@@ -7,7 +7,7 @@ import { MAX_MESSAGE_FRAMES, VoiceMessages, type VoiceMessage } from "./voice_me
 
 /** Equals client.Reason.PermitsVoiceMessage. */
 const MESSAGE_REASONS = ["offline", "no_quorum", "overloaded", "lease_expired"];
-/** A user who releases within this many frames has only reacted to the tone. */
+/** A user who releases within this many frames has only tapped the button, and is told so. */
 const MIN_MESSAGE_FRAMES = 10;
 
 /** Records a press that has lost or not got the floor as a voice message, until the user releases. */
@@ -70,13 +70,21 @@ export class MessageRecorder {
     else this.interrupt();
   }
 
+  /** Finishes the message at the user's release. Returns whether it has discarded frames, which the user must be told. */
+  finishAtRelease(): boolean {
+    const frameCount = this.isRecording ? (this.message?.payloads.length ?? 0) : 0;
+    // The end of a live burst is kept, however short it is.
+    const minFrameCount = this.press?.frames.length ? 1 : MIN_MESSAGE_FRAMES;
+    this.finish(false, minFrameCount);
+    return frameCount > 0 && frameCount < minFrameCount;
+  }
+
   /** isTruncated says that the user is still talking. A message below minFrameCount is discarded. */
-  finish(isTruncated = false, minFrameCount = MIN_MESSAGE_FRAMES): void {
+  finish(isTruncated = false, minFrameCount = 1): void {
     const { message, press } = this;
     if (message?.state !== "open") return;
     this.microphone.stopCapture();
-    // The end of a live burst is kept, however short it is.
-    if (message.payloads.length >= (press?.frames.length ? 1 : minFrameCount)) {
+    if (message.payloads.length >= minFrameCount) {
       const endedAt = Math.min(press?.releasedAt ?? Infinity, readClock());
       this.messages.finishMessage(message, isTruncated || isCaptureGap(this.lastCapturedAt, endedAt));
       return;
@@ -87,7 +95,7 @@ export class MessageRecorder {
 
   /** Ends the message of an offline press that a gateway has answered after all, and keeps even one frame. */
   detachPress(isTruncated: boolean): void {
-    this.finish(isTruncated, 1);
+    this.finish(isTruncated);
     this.press = this.message = undefined;
   }
 

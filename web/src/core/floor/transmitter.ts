@@ -29,6 +29,8 @@ export class Transmitter {
   private lastRequest = 0;
   /** The buttons and keys that are down. The press lasts until the last one is released. */
   private readonly heldControls = new Set<string>();
+  /** The latest press whose voice message was discarded. */
+  private shortMessagePress: Press | undefined;
   private failedAt = -Infinity;
   private lastCaptureAt = 0;
   private lastReachableAt = 0;
@@ -61,9 +63,8 @@ export class Transmitter {
   /** Why the latest press failed, while the user should see it. */
   get recentFailure(): string | undefined {
     if (this.waitingPress) return undefined;
-    return this.isButtonDown || readClock() - this.failedAt < FAILURE_DISPLAY_MS
-      ? this.press?.reason
-      : undefined;
+    if (!this.isButtonDown && readClock() - this.failedAt >= FAILURE_DISPLAY_MS) return undefined;
+    return this.press && this.press === this.shortMessagePress ? "message_too_short" : this.press?.reason;
   }
 
   isHeld(control: string): boolean {
@@ -120,7 +121,10 @@ export class Transmitter {
       const { press } = this;
       if (press?.isOpen && hasCaptureGap(press, releasedAt)) this.bursts.pauseCapture(press);
       press?.release();
-      this.recorder.finish();
+      if (!this.recorder.finishAtRelease() || !press) return;
+      [this.shortMessagePress, this.failedAt] = [press, readClock()];
+      this.playTone("refused");
+      this.onChange(press);
     });
   }
 

@@ -123,6 +123,27 @@ test.each([
   expect(transmitter.press?.frames).toHaveLength(0);
 });
 
+test.each([
+  ["offline", pressOffline],
+  ["refused", () => refusePress("overloaded")],
+])("a message that is too short is announced when its press is %s", async (_, startMessage) => {
+  await startMessage();
+  captureFrames(9);
+  transmitter.releaseButton("talk");
+  expect(transmitter.recorder.messages.all).toEqual([]);
+  expect(tones).toEqual(["voiceMessage", "refused"]);
+  expect(transmitter.recentFailure).toBe("message_too_short");
+  await speakMessage("north");
+  expect(transmitter.recentFailure).toBe("overloaded");
+});
+
+test("a short message that an emergency ends is kept", async () => {
+  await refusePress("overloaded");
+  captureFrames(9);
+  transmitter.pressButton("emergency", "north", Priority.emergency);
+  expect(transmitter.recorder.messages.all).toMatchObject([{ state: "waiting", payloads: { length: 9 } }]);
+});
+
 test("a refusal after the release never opens the microphone", async () => {
   transmitter.pressButton("talk", "north", Priority.normal);
   transmitter.releaseButton("talk");
