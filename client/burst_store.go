@@ -36,5 +36,6 @@ func (h *Handset) HasUnconfirmedBursts() (hasBursts bool) {
 	return hasBursts
 }
 
-// FlushBursts returns after an attempt to write the earlier changes of bursts to Config.BurstStore.
-func (h *Handset) FlushBursts() { h.inline.burstSaver.flush() }
+// FlushBursts returns after an attempt to write the earlier changes of bursts to Config.BurstStore, and reports whether
+// it succeeded.
+func (h *Handset) FlushBursts() (isSaved bool) { return h.inline.burstSaver.flush() == nil }

@@ -14,6 +14,8 @@ const (
 	releaseDelay = 60 * time.Millisecond
 	// BacklogReadTime is how long the audio that a stall has left in a socket is read before its burst ends.
 	BacklogReadTime = 200 * time.Millisecond
+	// queueReportDelay precedes OnSpeechQueued. A prompt grant arrives within it.
+	queueReportDelay = 80 * time.Millisecond
 )
 
 // input directs the endpoint's audio to a burst. With the zero value, the audio is not meant for the group.
@@ -26,6 +28,9 @@ type input struct {
 	// discardedCount counts the frames that were not queued, the latest for discardReason.
 	discardedCount int
 	discardReason  client.Reason
+	// unreportedTime is how long burst has had frames without a hold of which OnSpeechQueued does not know.
+	unreportedTime time.Duration
+	reportedCount  int
 }
 
 // IsCapturing reports whether HandleFrame takes frames. Otherwise the owner need not decode the endpoint's audio.
@@ -82,10 +87,25 @@ func (p *Proxy) setInput(target *queuedBurst) {
 	if p.input.burst != nil && p.FlushInput != nil {
 		p.FlushInput()
 	}
+	if p.input.reportedCount > 0 {
+		p.OnSpeechQueued()
+	}
 	if p.input.discardedCount > 0 {
 		p.OnSpeechDiscarded(p.input.discardedCount, p.input.discardReason)
 	}
 	p.input = input{burst: target, frameLimit: maxBufferedFrames}
+}
+
+// reportQueuedSpeech runs in each tick.
+func (p *Proxy) reportQueuedSpeech() {
+	in := &p.input
+	if in.burst == nil || p.isHolding(in.burst) || len(in.burst.Frames) == in.reportedCount || p.OnSpeechQueued == nil {
+		return
+	}
+	if in.unreportedTime += client.FrameDuration; in.unreportedTime >= queueReportDelay {
+		in.unreportedTime, in.reportedCount = 0, len(in.burst.Frames)
+		p.OnSpeechQueued()
+	}
 }
 
 func (p *Proxy) expireInput() {

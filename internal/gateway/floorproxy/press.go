@@ -101,7 +101,7 @@ func (p *Proxy) startPress(next *queuedBurst) {
 			next.isAnswered = true
 			p.endpoint.Notifier.NotifyQueued(1, started.priority)
 		}
-	case errors.Is(err, ErrNoGroup):
+	case errors.Is(err, ErrNoGroup), err != nil && p.FollowsProfile && p.Group == "":
 		if len(next.Frames) > 0 || !next.isBuffered { // The refusal reports the first buffered frames as discarded.
 			p.handleRefusal(next, client.ReasonNoSuchGroup)
 		}
@@ -160,7 +160,7 @@ func (p *Proxy) handlePressEvent(event client.Event) {
 		if p.press.queuePosition == 0 {
 			p.press.queuedAt = p.now
 		}
-		p.press.queuePosition, p.press.permittedPriority = event.Position, event.Priority
+		p.press.queuePosition, p.press.permittedPriority, p.press.burst.IsProvisional = event.Position, event.Priority, false
 		if p.request != nil {
 			p.request.isAnswered = true
 			p.repeatAnswer()
@@ -184,7 +184,7 @@ func (p *Proxy) handlePressEvent(event client.Event) {
 
 func (p *Proxy) startHold(grant client.Event) {
 	held := p.press.burst
-	p.talkerBurst = client.Event{}
+	p.talkerBurst, held.IsProvisional = client.Event{}, false
 	p.press.state, p.press.queuePosition, p.press.permittedPriority = stateHolding, 0, grant.Priority
 	p.press.maxBurstEnd, p.press.bufferedCount, p.press.frameLimit = p.now+grant.MaxBurst, len(held.Frames), math.MaxInt
 	if p.press.maxBurst = grant.MaxBurst; len(held.Frames) > 0 {
@@ -235,7 +235,7 @@ func (p *Proxy) handleRefusal(refused *queuedBurst, reason client.Reason) {
 	default:
 		isTemporary = false
 	}
-	if p.MovesEmergencyAfter(reason) && p.awaitsProfile(refused) {
+	if p.MovesEmergencyAfter(reason) && (refused.awaitsReplacementGroup() || p.awaitsProfile(refused)) {
 		isTemporary, refused.retryAt = true, p.now+RetryDelay
 	}
 	open := p.request

@@ -81,6 +81,8 @@ type Proxy struct {
 	// FlushInput, unless it is nil, runs before a burst stops taking frames. It passes the audio that the owner still
 	// has, such as that behind a missing packet, to HandleFrame.
 	FlushInput func()
+	// OnSpeechQueued, unless it is nil, asks for ListBursts to be saved while speech arrives without a hold. It must not block.
+	OnSpeechQueued func()
 	// OnBacklogReturned, unless it is nil, receives the rest of an interrupted hold before the handset drops its copy.
 	OnBacklogReturned func(rest Burst)
 	// OnReadBack receives the argument of MarkReadBack, and the token of the first hold that has sent frames of that speech.
@@ -213,6 +215,7 @@ func (p *Proxy) Tick() {
 	p.now += client.FrameDuration
 	p.announceAlarm()
 	p.announceBursts()
+	p.reportQueuedSpeech()
 	p.expireInput()
 	p.refuseUnsupportedQueueing()
 	if p.press.state == stateHolding {

@@ -30,6 +30,8 @@ type Burst struct {
 	IsAlarmExpired bool `json:"-"`
 	// ReturnGroup is Proxy.ReturnGroup at the request.
 	ReturnGroup string `json:"returnGroup,omitempty"`
+	// IsProvisional is true from Proxy.MarkProvisional until the group accepts a press, or a profile rules it out.
+	IsProvisional bool `json:"isProvisional,omitempty"`
 	// isWarned is true while the burst's ToneNotStored is to be followed by ToneStored.
 	isWarned bool
 }
@@ -50,6 +52,8 @@ type queuedBurst struct {
 	retryAt     time.Duration
 	// refusalCount counts the permanent refusals that the profile did not explain.
 	refusalCount int
+	// hasProfile means that SettleProvisionalBursts has seen the burst.
+	hasProfile bool
 	// orderToken is the argument of MarkReadBack until OnReadBack.
 	orderToken uint64
 	// moveToneEnd is when the tone ends that has announced a redirection during the request, or zero.
@@ -70,10 +74,15 @@ func (b *queuedBurst) startBuffering(now time.Duration) {
 }
 
 // ListBursts returns the speech that a crash would lose, oldest first. The handset saves the backlog of its hold.
-func (p *Proxy) ListBursts() (bursts []Burst) {
+func (p *Proxy) ListBursts() []Burst { return p.listBursts(false) }
+
+// ListUnsentBursts is ListBursts with the backlog of the hold, for when the handset cannot save that.
+func (p *Proxy) ListUnsentBursts() []Burst { return p.listBursts(true) }
+
+func (p *Proxy) listBursts(includesBacklog bool) (bursts []Burst) {
 	for _, queued := range p.queue {
 		listed := queued.Burst
-		if p.isHolding(queued) {
+		if p.isHolding(queued) && !includesBacklog {
 			listed.Frames = listed.Frames[len(p.listHoldFrames()):]
 		}
 		if listed.Frames = slices.Clip(listed.Frames); len(listed.Frames) > 0 {

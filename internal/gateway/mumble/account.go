@@ -43,8 +43,6 @@ type account struct {
 	// stop ends ctx, and tells the client the cause unless that is nil.
 	ctx  context.Context
 	stop context.CancelCauseFunc
-	// saveRequests follow each grant, and the end of a transmission that waits for one.
-	saveRequests speechfile.SaveSignal
 
 	// mutex protects the remaining fields and the session. Only update takes it.
 	mutex       sync.Mutex
@@ -75,11 +73,11 @@ func newAccount(ctx context.Context, g *Gateway, credentials *client.Credentials
 	a := &account{
 		config: &g.config, logger: g.logger.With("user", credentials.Name), name: credentials.Name,
 		loop:        g.loops[crc32.ChecksumIEEE([]byte(credentials.Name))%uint32(len(g.loops))],
-		credentials: credentials, credentialsFile: credentials.Path, saveRequests: speechfile.NewSaveSignal(),
+		credentials: credentials, credentialsFile: credentials.Path,
 	}
 	a.ctx, a.stop = context.WithCancelCause(ctx)
 	a.password.Store(&password)
-	a.proxies = proxyset.Set{Logger: a.logger, ConfigureProxy: func(proxy *floorproxy.Proxy) {
+	a.proxies = proxyset.Set{Logger: a.logger, SaveRequests: speechfile.NewSaveSignal(), ConfigureProxy: func(proxy *floorproxy.Proxy) {
 		notifier := floorNotifier{a, proxy}
 		proxy.PlayTone = notifier.playNotice
 		proxy.SetEndpoint(floorproxy.Endpoint{CanSend: true, CanHear: true, Notifier: notifier})
@@ -252,6 +250,9 @@ func (a *account) handleEvent(event client.Event) {
 	switch {
 	case event.Type == client.EventProfileChanged:
 		a.hasProfile, a.profile = true, new(a.handset.Profile())
+		if s := a.session; s != nil && s.uplink.proxy != nil && s.uplink.proxy.Group == "" {
+			s.endTransmission() // Its next packet starts one in the first channel.
+		}
 		a.signalAnswer()
 	case event.Type == client.EventConnected:
 		a.isConnected, a.refusal = true, nil
@@ -266,8 +267,6 @@ func (a *account) handleEvent(event client.Event) {
 			"is_withdrawn", event.Alarm.IsWithdrawn)
 	case event.Type == client.EventBurstNotStored && event.Reason != client.ReasonRecordingOff:
 		a.logger.Warn("burst not stored", "group", event.Group, "token", event.Token, "reason", event.Reason)
-	case event.Type == client.EventGranted:
-		a.saveRequests.RequestSave()
 	case event.Type == client.EventBurstMissed:
 		a.history.addMissedBurst(proxyset.BurstID{Group: event.Group, Token: event.Token})
 	}

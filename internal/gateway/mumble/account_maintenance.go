@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maintenanceInterval bounds the queued speech that a crash loses.
+	// maintenanceInterval bounds the queued speech that a power loss takes.
 	maintenanceInterval = time.Second
 	// logoutReportTime after a logout, the user may be at another gateway, so the handset reports no further absence.
 	logoutReportTime = 3 * time.Second
@@ -56,7 +56,7 @@ func (a *account) run() {
 	a.syncStateFiles(files)
 	save := func() { a.syncStateFiles(files) }
 	// The random phase spreads the work of all accounts over the interval.
-	for delay := rand.N(maintenanceInterval); a.saveRequests.ServeRequests(a.ctx, delay, save); delay = maintenanceInterval {
+	for delay := rand.N(maintenanceInterval); a.proxies.SaveRequests.ServeRequests(a.ctx, delay, save); delay = maintenanceInterval {
 		a.update(a.maintainHandset)
 		a.syncStateFiles(files)
 	}

@@ -135,11 +135,11 @@ func (s *session) requestFloor() {
 	s.releaseFloor()
 	u := &s.uplink
 	group := cmp.Or(u.earlierGroup, s.view.ownGroup)
-	if group == "" {
+	alarmID := s.findEmergencyAlarm(group)
+	if group == "" && (s.hasProfile || alarmID == "") {
 		s.refuseTransmission("Nobody hears you. " + s.describeChannel())
 		return
 	}
-	alarmID := s.findEmergencyAlarm(group)
 	talkGroup, orderToken := s.handset.BeginTransmission(alarmID != "")
 	u.proxy = s.proxies.GetProxy(group)
 	u.packetizer = audio.Packetizer{Bandwidth: opus.BandwidthWideband, HandleFrame: u.proxy.HandleFrame}
@@ -147,6 +147,10 @@ func (s *session) requestFloor() {
 		u.proxy.RequestForAlarm(alarmID)
 	} else {
 		u.proxy.RequestFloor(client.PriorityNormal)
+	}
+	if group == "" {
+		u.proxy.MarkProvisional()
+		s.sendText("Your speech waits until the gateway reaches a server.")
 	}
 	isQueuedOrder := func(frame speechFrame) bool { return frame.source.Group == group && frame.source.Token == orderToken }
 	if talkGroup != group {
@@ -162,7 +166,7 @@ func (s *session) releaseFloor() {
 		u.packetizer.Flush()
 		u.proxy = nil
 		if released.ReleaseFloor(); len(released.ListBursts()) > 0 {
-			s.saveRequests.RequestSave()
+			s.proxies.SaveRequests.RequestSave()
 		}
 	}
 	u.needsRequest = false
@@ -222,7 +226,7 @@ func (n floorNotifier) playNotice(tone floorproxy.Tone) {
 	case slices.Equal(tone, floorproxy.ToneNotLive):
 		text = fmt.Sprintf("Your speech in %s is not going out live.", n.proxy.Group)
 	case slices.Equal(tone, floorproxy.ToneNotStored):
-		text = fmt.Sprintf("Your speech in %s is not stored in full.", n.proxy.Group)
+		text = fmt.Sprintf("Your speech in %s is not stored in full.", cmp.Or(n.proxy.Group, "no group"))
 	case slices.Equal(tone, floorproxy.ToneStored):
 		text = fmt.Sprintf("Your speech in %s is stored now.", n.proxy.Group)
 	}
@@ -231,6 +235,9 @@ func (n floorNotifier) playNotice(tone floorproxy.Tone) {
 
 func (n floorNotifier) reportEnd(tone floorproxy.Tone, reason client.Reason) {
 	text := fmt.Sprintf("You are not heard in %s: %s.", n.proxy.Group, cmp.Or(reasonTexts[reason], string(reason)))
+	if n.proxy.Group == "" {
+		text = "You are not heard, because the gateway knows no group of yours."
+	}
 	if s := n.account.session; s != nil && s.uplink.proxy == n.proxy {
 		s.uplink.refusal, s.uplink.refusedAt = text, time.Now()
 	}

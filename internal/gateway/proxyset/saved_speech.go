@@ -14,9 +14,10 @@ type SavedSpeech = map[string][]speechfile.SavedBurst
 
 // Snapshot is the queued speech at one instant.
 type Snapshot struct {
-	handset      *client.Handset
-	groups       map[string][]floorproxy.Burst
-	backlogCount int
+	handset *client.Handset
+	// unsentGroups is groups with the backlogs of the holds.
+	groups, unsentGroups map[string][]floorproxy.Burst
+	backlogCount         int
 }
 
 // LoadSpeech passes the speech in the files of processes that have ended to restore, which calls RestoreSpeech. It must
@@ -48,17 +49,19 @@ func (s *Set) SaveBacklogs() error { return s.speechFile.SaveBacklogs() }
 func (s *Set) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{backlogCount: s.speechFile.CountBacklogs(), groups: s.listSpeech((*floorproxy.Proxy).ListBursts)}
 	if len(s.proxies)+len(s.unsent) > 0 {
-		snapshot.handset = s.handset
+		snapshot.handset, snapshot.unsentGroups = s.handset, s.listSpeech((*floorproxy.Proxy).ListUnsentBursts)
 	}
 	return snapshot
 }
 
-// SaveSnapshot first lets the handset write its file, which takes the speech that has been granted a hold. It waits
-// for the disk, and may run concurrently with the methods other than LoadSpeech.
+// SaveSnapshot first lets the handset write its file, which takes the speech that has been granted a hold, unless
+// that write fails. It waits for the disk, and may run concurrently with the methods other than LoadSpeech.
 func (s *Set) SaveSnapshot(snapshot Snapshot) error {
 	var alarms []client.Alarm
 	if snapshot.handset != nil {
-		snapshot.handset.FlushBursts()
+		if !snapshot.handset.FlushBursts() {
+			snapshot.groups = snapshot.unsentGroups
+		}
 		alarms = snapshot.handset.OwnAlarms()
 	}
 	if err := s.speechFile.ReplaceSpeech(snapshot.groups, alarms, snapshot.backlogCount); err != nil {

@@ -26,6 +26,8 @@ type Set struct {
 	OnReadBack func(group string, orderToken, token uint64)
 	// OnSpeechLost, unless it is nil, follows the log record about speech that is neither sent nor stored.
 	OnSpeechLost func(group string, reason client.Reason)
+	// SaveRequests gets a request after each grant, and while speech arrives without one.
+	SaveRequests speechfile.SaveSignal
 
 	handset *client.Handset
 	// proxies is nil before Start and after Close, when unsent has the queued speech.
@@ -34,6 +36,8 @@ type Set struct {
 	speechFile speechfile.Writer
 	// startedAt is the time of Start.
 	startedAt time.Time
+	// hasProfile means that a server has sent the profile since then.
+	hasProfile bool
 }
 
 // Start makes the set use handset, and queues the speech that Close has kept.
@@ -42,7 +46,7 @@ func (s *Set) Start(handset *client.Handset) {
 	for group, bursts := range s.unsent {
 		s.GetProxy(group).AddBursts(bursts)
 	}
-	s.unsent = nil
+	s.unsent, s.hasProfile = nil, false
 }
 
 // Close ends all presses, and keeps their speech for TakeSnapshot and Start.
@@ -58,6 +62,7 @@ func (s *Set) GetProxy(group string) *floorproxy.Proxy {
 			Handset: s.handset, Group: group, BuffersUntilGrant: true, FollowsProfile: !wire.IsCallGroup(group),
 			OnBacklogReturned:   func(rest floorproxy.Burst) { s.speechFile.AddBacklog(group, rest) },
 			OnReadBack:          func(orderToken, token uint64) { s.OnReadBack(group, orderToken, token) },
+			OnSpeechQueued:      s.SaveRequests.RequestSave,
 			MoveEmergencySpeech: s.moveEmergencySpeech,
 			OnSpeechDiscarded: func(frameCount int, reason client.Reason) {
 				s.Logger.Warn("speech is neither sent nor stored", "group", group, "frame_count", frameCount, "reason", reason)
@@ -78,12 +83,39 @@ func (s *Set) GetProxy(group string) *floorproxy.Proxy {
 }
 
 func (s *Set) moveEmergencySpeech(refused floorproxy.Burst, talkGroups []string) {
+	s.GetProxy(s.selectEmergencyGroup(talkGroups)).AddBursts([]floorproxy.Burst{refused})
+}
+
+func (s *Set) selectEmergencyGroup(talkGroups []string) string {
 	selection := s.handset.Selection()
-	group := cmp.Or(selection.Assigned.EmergencyGroup, selection.Selected)
-	if !slices.Contains(talkGroups, group) {
-		group = talkGroups[0]
+	if group := cmp.Or(selection.Assigned.EmergencyGroup, selection.Selected); slices.Contains(talkGroups, group) {
+		return group
 	}
-	s.GetProxy(group).AddBursts([]floorproxy.Burst{refused})
+	return talkGroups[0]
+}
+
+// settleProvisionalSpeech moves speech whose group the profile rules out to the group that the profile has selected.
+func (s *Set) settleProvisionalSpeech() {
+	if !s.hasProfile {
+		return
+	}
+	for _, proxy := range slices.Collect(s.ListProxies()) {
+		moved := proxy.SettleProvisionalBursts(func(burst floorproxy.Burst) string {
+			switch talkGroups, selected := s.handset.Profile().ListTalkGroups(), s.handset.Selection().Selected; {
+			case len(talkGroups) == 0:
+			case slices.Contains(talkGroups, proxy.Group):
+				return proxy.Group
+			case burst.Priority == client.PriorityEmergency || proxy.Group == "":
+				return s.selectEmergencyGroup(talkGroups)
+			case slices.Contains(talkGroups, selected):
+				return selected
+			}
+			return ""
+		})
+		for group, bursts := range moved {
+			s.GetProxy(group).AddBursts(bursts)
+		}
+	}
 }
 
 // ListProxies returns the proxies that GetProxy has created since Start.
@@ -93,6 +125,11 @@ func (s *Set) ListProxies() iter.Seq[*floorproxy.Proxy] { return maps.Values(s.p
 func (s *Set) HandleEvent(event client.Event) {
 	if event.Type == client.EventAlarmChanged {
 		s.GetProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
+	} else if event.Type == client.EventProfileChanged {
+		s.hasProfile = true
+		s.settleProvisionalSpeech()
+	} else if event.Type == client.EventGranted {
+		s.SaveRequests.RequestSave()
 	}
 	for group, proxy := range s.proxies {
 		if event.Group == "" || event.Group == group || event.Type == client.EventAlarmChanged {
@@ -132,12 +169,13 @@ func (s *Set) PrepareEnd() (isBusy bool) {
 func (s *Set) UpdateScannedGroups(configured []string) {
 	selection, scanned := s.handset.Selection(), slices.Clone(configured)
 	s.returnFallbackSpeech(selection)
+	s.settleProvisionalSpeech() // It may have been restored after the profile.
 	if selection.Assigned.IsLocked {
 		scanned = nil
 	}
 	configuredCount := len(scanned)
 	for group, proxy := range s.proxies {
-		if !proxy.IsIdle() && !slices.Contains(scanned, group) {
+		if group != "" && !proxy.IsIdle() && !slices.Contains(scanned, group) {
 			scanned = append(scanned, group)
 		}
 	}

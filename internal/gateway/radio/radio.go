@@ -21,13 +21,14 @@ import (
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/proxyset"
+	"ringtalk/internal/gateway/speechfile"
 	"ringtalk/internal/handset"
 )
 
 const (
 	sampleRate       = 16000
 	frameSampleCount = sampleRate / int(time.Second/client.FrameDuration)
-	// maintenanceInterval bounds the queued speech that a crash loses.
+	// maintenanceInterval bounds the queued speech that a power loss takes.
 	maintenanceInterval = time.Second
 	// shutdownTimeout is how long queued speech is still sent. The rest is saved for the next run.
 	shutdownTimeout = 5 * time.Second
@@ -48,10 +49,12 @@ type radio struct {
 	selection client.Selection
 	talkGroup string
 	startup   startupState
-	proxies   proxyset.Set
-	talk      talkState
-	output    output
-	replay    replayState
+	// isSelectionProvisional is true until a server's profile arrives or the user selects a group.
+	isSelectionProvisional bool
+	proxies                proxyset.Set
+	talk                   talkState
+	output                 output
+	replay                 replayState
 
 	// isEnding means that the radio exits once its speech is stored, or at shutdownDeadline unless that is zero.
 	isEnding         bool
@@ -82,7 +85,7 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	defer cancel()
 	r := &radio{
 		config: config, logger: logger, codec: audio.NewCodec(opus.BandwidthWideband), ctx: radioContext,
-		operations: make(chan func(), 256), talkGroup: config.Groups[0], now: time.Now(),
+		operations: make(chan func(), 256), talkGroup: config.Groups[0], now: time.Now(), isSelectionProvisional: true,
 		talk:           talkState{keys: map[string]*heldKey{}},
 		playbackFrames: make(chan playbackFrame, playbackCapacity), keyingChanged: make(chan struct{}, 1),
 		profileChanged: make(chan struct{}, 1),
@@ -93,7 +96,10 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	if handsetConfig.Profile = r.loadProfile(profileFile); handsetConfig.Profile != nil {
 		r.startup.deadline = r.now.Add(profileRefreshTimeout)
 	}
-	r.proxies = proxyset.Set{Logger: logger, ConfigureProxy: r.configureProxy, OnSpeechLost: r.recordSpeechLoss}
+	r.proxies = proxyset.Set{
+		Logger: logger, ConfigureProxy: r.configureProxy, OnSpeechLost: r.recordSpeechLoss,
+		SaveRequests: speechfile.NewSaveSignal(),
+	}
 	r.talk.detector.ThresholdDBFS = config.VoiceThresholdDBFS
 	if r.handset, err = client.Connect(handsetConfig); err != nil {
 		return err

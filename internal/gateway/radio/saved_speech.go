@@ -2,7 +2,6 @@ package radio
 
 import (
 	"ringtalk/client"
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/gateway/proxyset"
 )
 
@@ -13,7 +12,7 @@ func (r *radio) restoreSpeech(file client.AlarmFile) error {
 
 // saveSpeechPeriodically has its own goroutine, so that a slow disk does not delay audio.
 func (r *radio) saveSpeechPeriodically() {
-	for clock.Sleep(r.ctx, maintenanceInterval) {
+	save := func() {
 		snapshots := make(chan proxyset.Snapshot, 1)
 		r.post(func() { snapshots <- r.proxies.TakeSnapshot() })
 		select {
@@ -21,6 +20,9 @@ func (r *radio) saveSpeechPeriodically() {
 			r.saveSpeech(snapshot)
 		case <-r.ctx.Done():
 		}
+	}
+	for r.proxies.SaveRequests.ServeRequests(r.ctx, maintenanceInterval, save) {
+		save()
 	}
 }
 

@@ -3,6 +3,7 @@ package radio
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringtalk/client"
@@ -68,6 +69,15 @@ func (r *radio) handleProfile() {
 		r.profileChanged <- struct{}{}
 	}
 	r.releaseInput()
+	isSpeechProvisional := r.talk.proxy != nil && r.talk.proxy.IsRequestProvisional()
+	r.isSelectionProvisional = r.isSelectionProvisional || isSpeechProvisional
+	if r.isSelectionProvisional && !slices.Contains(r.handset.Profile().ListTalkGroups(), r.talkGroup) {
+		if isSpeechProvisional {
+			r.endTalk() // A key that is still held continues in the group that the profile selects.
+		}
+		r.followSelection()
+	}
+	r.isSelectionProvisional = false
 }
 
 // postInput is post for audio, keys and commands. An emergency does not wait for the profile.

@@ -128,6 +128,9 @@ func (r *radio) requestFloor(priority client.Priority, alarmID string) {
 	} else {
 		t.proxy.RequestForAlarm(alarmID)
 	}
+	if r.isSelectionProvisional && priority != client.PriorityEmergency && t.proxy.Group == r.selection.Selected {
+		t.proxy.MarkProvisional()
+	}
 	if order := (proxyset.BurstID{Group: r.talkGroup, Token: orderToken}); !r.output.hasBurst(order) &&
 		!slices.Contains(r.replay.requested, order) {
 		t.proxy.MarkReadBack(orderToken)

@@ -37,7 +37,7 @@ func (r *radio) setTalkGroup(group string) {
 
 // needsToneFirst reports whether selection.NextTalkGroup must wait for the end of its tone. Speech must not leave a
 // private call or enter the fallback group earlier, and a half-duplex user who keys would not hear the tone. A call or an
-// order that the user has just heard is its own announcement.
+// order that the user has just heard is its own announcement, and a provisional selection has had none.
 func (r *radio) needsToneFirst(selection client.Selection) bool {
 	switch next := selection.NextTalkGroup; {
 	case r.startup.isHolding || next == selection.CallGroup:
@@ -47,7 +47,7 @@ func (r *radio) needsToneFirst(selection client.Selection) bool {
 	case wire.IsCallGroup(selection.GetTalkGroup()) || wire.GroupID(next).IsFallbackGroup():
 		return true
 	default:
-		return r.config.isHalfDuplex() && next != selection.ReadBackGroup
+		return r.config.isHalfDuplex() && next != selection.ReadBackGroup && !r.isSelectionProvisional
 	}
 }
 
@@ -79,6 +79,7 @@ func (r *radio) selectGroup(group string) {
 		r.logger.Error("cannot select the group", "group", group, "error", err)
 	}
 	previous := r.talkGroup
+	r.isSelectionProvisional = false
 	if r.followSelection(); r.talkGroup != previous {
 		r.talk.preRoll = nil
 	}

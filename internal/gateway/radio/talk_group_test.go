@@ -82,6 +82,54 @@ func TestEmergencyLeavesTheClosedIncidentOfASavedProfile(t *testing.T) {
 	f.waitForMessage(console, "north", 1)
 }
 
+func TestSpeechForTheIncidentOfASavedProfileFollowsTheServersProfile(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		isClosed, restarts    bool
+		config, expectedGroup string
+	}{
+		"open":                 {expectedGroup: "storm"},
+		"closed":               {isClosed: true, expectedGroup: "north"},
+		"closed, half duplex":  {isClosed: true, config: carrierConfig, expectedGroup: "north"},
+		"closed, with restart": {isClosed: true, restarts: true, expectedGroup: "north"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			console, u, admin := f.startDispatcher(), &radioUser{f}, f.cluster.Servers()[0].Admin
+			_, err := admin.OpenIncident(t.Context(), directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}, 0)
+			require.NoError(t, err)
+			f.createFIFO("carrier")
+			u.start()
+			f.waitForTalkGroup(u, isGroup("storm"))
+			u.stop()
+			if c.isClosed {
+				require.NoError(t, admin.CloseIncident(t.Context(), "storm"))
+			}
+			f.setServersPaused(0, true)
+			u.startWithConfig(pipeConfig + c.config)
+			f.waitForTalkGroup(u, isGroup("storm"))
+			f.sendCommands(actionTalk)
+			f.sendAudio(synthesizeMessage(0, messageFrameCount))
+			f.sendCommands("release")
+			f.sendAudio(synthesizeMessage(3, messageFrameCount)) // It outlasts tailTime.
+			if c.restarts {
+				u.stop()
+				u.startWithConfig(pipeConfig + c.config)
+			}
+			f.sendCommands(actionTalk)
+			f.sendAudio(synthesizeMessage(1, messageFrameCount))
+			f.setServersPaused(0, false)
+			runDuring(func() { f.waitForText(f.log, `"granted","group":"`+c.expectedGroup) }, func() { f.sendAudio(nil) })
+			f.sendAudio(synthesizeMessage(2, messageFrameCount))
+			f.sendCommands("release")
+			for message := range 3 {
+				f.waitForMessage(console, c.expectedGroup, message)
+			}
+			require.NotContains(t, f.log.String(), "neither sent nor stored")
+		})
+	}
+}
+
 func TestAnswerToAReplayedCallGoesToTheCaller(t *testing.T) {
 	f := startFixture(t)
 	console := f.startDispatcher()

@@ -74,9 +74,11 @@ type radioUser struct{ *fixture }
 
 var talkGroupPattern = regexp.MustCompile(`"talk group changed","group":"([^"]+)"`)
 
-func (u *radioUser) start() {
+func (u *radioUser) start() { u.startWithConfig(pipeConfig) }
+
+func (u *radioUser) startWithConfig(config string) {
 	_ = os.Remove(u.getPath("commands")) // It is absent at the first start.
-	u.launchRadio(pipeConfig)
+	u.launchRadio(config)
 	gatewaytest.WaitUntil(u, "the radio has created its FIFO", func() bool {
 		_, err := os.Stat(u.getPath("commands"))
 		return err == nil

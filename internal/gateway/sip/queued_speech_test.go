@@ -365,7 +365,7 @@ func TestSpeechOfACallIsListedAfterItsHandsetHasFailed(t *testing.T) {
 	connection := account.connection
 	account.connection = nil // As runHandset, before the calls have ended.
 	account.mutex.Unlock()
-	listed := account.listQueuedSpeech()
+	listed := account.listQueuedSpeech((*floorproxy.Proxy).ListBursts)
 	account.mutex.Lock()
 	account.connection = connection
 	account.mutex.Unlock()

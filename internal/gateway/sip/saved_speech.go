@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/gateway/speechfile"
 )
 
-// speechSaveInterval bounds the queued speech that a crash loses.
+// speechSaveInterval bounds the queued speech that a power loss takes.
 const speechSaveInterval = time.Second
 
 // maintainQueuedSpeech saves the queued speech and sends that of an earlier run, until the shutdown starts.
@@ -124,8 +124,8 @@ func (s *sharedHandset) getSpeechPath() client.AlarmFile {
 	return client.GetStateFile(s.credentials, "-"+url.QueryEscape(s.config.Listen.String())+".speech")
 }
 
-// listQueuedSpeech returns all speech that waits for a hold, by group.
-func (s *sharedHandset) listQueuedSpeech() map[string][]floorproxy.Burst {
+// listQueuedSpeech returns all speech that waits for a hold, by group. listBursts lists that of one call.
+func (s *sharedHandset) listQueuedSpeech(listBursts func(*floorproxy.Proxy) []floorproxy.Burst) map[string][]floorproxy.Burst {
 	s.transferMutex.Lock()
 	defer s.transferMutex.Unlock()
 	s.mutex.Lock()
@@ -134,7 +134,7 @@ func (s *sharedHandset) listQueuedSpeech() map[string][]floorproxy.Burst {
 	for _, attached := range s.listBridges() {
 		attached.updateState(func() {
 			appendSpeech(groups, attached.departedSpeech)
-			appendSpeech(groups, map[string][]floorproxy.Burst{attached.proxy.Group: attached.proxy.ListBursts()})
+			appendSpeech(groups, map[string][]floorproxy.Burst{attached.proxy.Group: listBursts(attached.proxy.Proxy)})
 		})
 	}
 	return groups
@@ -172,16 +172,19 @@ func (s *sharedHandset) restoreSpeech(handset *client.Handset, saved map[string]
 	return nil
 }
 
-// saveSpeech first lets the handset write its file, which takes the speech that has been granted a hold.
+// saveSpeech first lets the handset write its file, which takes the speech that has been granted a hold, unless that
+// write fails.
 func (s *sharedHandset) saveSpeech() error {
 	listedBacklogCount := s.speechFile.CountBacklogs()
-	groups := s.listQueuedSpeech()
+	groups := s.listQueuedSpeech((*floorproxy.Proxy).ListBursts)
 	s.mutex.Lock()
 	connection := s.connection
 	s.mutex.Unlock()
 	var alarms []client.Alarm
 	if connection != nil {
-		connection.handset.FlushBursts()
+		if !connection.handset.FlushBursts() {
+			groups = s.listQueuedSpeech((*floorproxy.Proxy).ListUnsentBursts)
+		}
 		alarms = connection.handset.OwnAlarms()
 	}
 	return s.speechFile.ReplaceSpeech(groups, alarms, listedBacklogCount)

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/gateway/floorproxy"
 )
 
 // slotCount is the number of processes of one handset that can save speech in one state directory at once.
@@ -18,6 +20,9 @@ type ownedFile struct {
 	path    client.AlarmFile
 	content []byte
 	unlock  func()
+	// listed is the speech in content if frames may be appended to that, and otherwise nil.
+	listed     map[string][]floorproxy.Burst
+	replacedAt time.Time
 }
 
 func getSlotPath(base client.AlarmFile, index int) client.AlarmFile {
@@ -39,7 +44,7 @@ func lockSlot(path client.AlarmFile) (*ownedFile, error) {
 		unlock()
 		return nil, err
 	}
-	return &ownedFile{path, content, unlock}, nil
+	return &ownedFile{path: path, content: content, unlock: unlock}, nil
 }
 
 func unlockFiles(files []*ownedFile) {

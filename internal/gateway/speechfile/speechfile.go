@@ -2,6 +2,7 @@
 package speechfile
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 
@@ -9,7 +10,7 @@ import (
 	"ringtalk/internal/gateway/floorproxy"
 )
 
-// speechFileVersion 3 has added floorproxy.Burst.ReturnGroup.
+// speechFileVersion 3 has added floorproxy.Burst.ReturnGroup and IsProvisional, and the appendedFrames after savedSpeech.
 const speechFileVersion = 3
 
 // savedSpeech is the JSON content of a speech file, which is empty while nothing is queued.
@@ -36,7 +37,8 @@ func DecodeSpeech(content []byte) (map[string][]SavedBurst, error) {
 		Version1Groups         map[string][][]byte `json:"groups"`
 		IsVersion1Acknowledged bool                `json:"isAcknowledged"`
 	}
-	if err := json.Unmarshal(content, &saved); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	if err := decoder.Decode(&saved); err != nil {
 		return nil, err
 	}
 	switch saved.Version {
@@ -57,6 +59,7 @@ func DecodeSpeech(content []byte) (map[string][]SavedBurst, error) {
 			}
 		}
 	}
+	applyAppendedFrames(decoder, saved.Bursts)
 	return saved.Bursts, nil
 }
 

@@ -1,10 +1,14 @@
 package speechfile
 
 import (
+	"encoding/json"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +28,53 @@ func TestFileOfVersion2OpensWhole(t *testing.T) {
 		},
 		"_fallback-east": {{floorproxy.Burst{Frames: [][]byte{{0xf8, 4}}, Priority: client.PriorityHigh}, false}},
 	}, saved)
+}
+
+func TestFileHasTheLatestSpeechAfterRandomChanges(t *testing.T) {
+	random, path := rand.New(rand.NewPCG(1, 2)), client.AlarmFile(filepath.Join(t.TempDir(), "speech"))
+	var writer Writer
+	require.NoError(t, writer.LoadSpeech(path, slog.Default(), nil))
+	defer writer.Close()
+	var bursts []floorproxy.Burst
+	var previous map[string][]SavedBurst
+	appendCount := 0
+	for step := range 200 {
+		frame := []byte{byte(step)}
+		switch index, change := random.IntN(max(len(bursts), 1)), random.IntN(12); {
+		case len(bursts) == 0 || change == 0:
+			bursts = append(bursts, floorproxy.Burst{Frames: [][]byte{frame}, Priority: client.PriorityNormal})
+		case change == 1:
+			bursts[index].Frames = append(bursts[index].Frames[1:], frame, frame)
+		case change == 2:
+			bursts[index].Priority = client.PriorityHigh
+		default:
+			bursts[index].Frames = append(bursts[index].Frames, frame)
+		}
+		if writer.file != nil && step%20 != 0 {
+			writer.file.replacedAt = time.Now().Add(time.Hour)
+		}
+		groups := map[string][]floorproxy.Burst{"north": slices.Clone(bursts)}
+		require.NoError(t, writer.ReplaceSpeech(groups, nil, 0))
+		content, err := path.Load()
+		require.NoError(t, err)
+		saved, err := DecodeSpeech(content)
+		require.NoError(t, err)
+		require.JSONEq(t, string(EncodeSpeech(groups, nil)), string(encodeSaved(t, saved)))
+		if content[len(content)-2] == ']' { // The last record is an appended one.
+			interrupted, err := DecodeSpeech(content[:len(content)-3])
+			require.NoError(t, err)
+			require.Equal(t, previous, interrupted)
+			appendCount++
+		}
+		previous = saved
+	}
+	require.Greater(t, appendCount, 100)
+}
+
+func encodeSaved(t *testing.T, groups map[string][]SavedBurst) []byte {
+	content, err := json.Marshal(savedSpeech{Version: speechFileVersion, Bursts: groups})
+	require.NoError(t, err)
+	return content
 }
 
 // process has the queued speech of north, with one label in each burst.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ringtalk/client"
 	"ringtalk/internal/gateway/floorproxy"
@@ -87,6 +88,9 @@ func (w *Writer) ReplaceSpeech(
 	w.writeMutex.Lock()
 	defer w.writeMutex.Unlock()
 	unlisted := w.listBacklogs()[listedBacklogCount:]
+	if len(unlisted)+listedBacklogCount+len(w.mergedFiles) == 0 && w.file != nil && w.file.appendFrames(groups) {
+		return nil
+	}
 	for _, backlog := range unlisted {
 		groups[backlog.group] = append([]floorproxy.Burst{backlog.burst}, groups[backlog.group]...)
 	}
@@ -96,6 +100,8 @@ func (w *Writer) ReplaceSpeech(
 	}
 	if err := w.writeContent(content); err != nil {
 		return err
+	} else if w.file != nil {
+		w.file.listed = groups
 	}
 	w.backlogMutex.Lock()
 	w.backlogs, w.savedBacklogCount = slices.Delete(w.backlogs, 0, listedBacklogCount), len(unlisted)
@@ -121,10 +127,11 @@ func (w *Writer) writeContent(content []byte) error {
 			return err
 		}
 	}
+	w.file.listed = nil
 	if err := w.file.path.Save(content); err != nil {
 		return err
 	}
-	if w.file.content = content; len(content) == 0 {
+	if w.file.content, w.file.replacedAt = content, time.Now(); len(content) == 0 {
 		w.file.unlock()
 		w.file = nil
 	}
