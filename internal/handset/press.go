@@ -378,6 +378,9 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	p.grantedAt = now
 	p.timer.ResetIfEarlier(p.maxBurstEnd)
 	p.call.handset.recordings.StartHold(p.call.name, p.token, status.Ticket, p.firstSequence)
+	if p.entry.Priority >= floor.EmergencyPriority { // One server's memory has its only other copy.
+		p.call.handset.recordings.ObserveTalkGap(p.call.group)
+	}
 	p.call.uplink.PreferReplica(wire.ParseID(status.Replica))
 	p.call.startSender(p)
 	p.emitEvent(Event{

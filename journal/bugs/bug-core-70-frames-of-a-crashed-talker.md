@@ -14,3 +14,7 @@
   Two crashes within that time still lose them. Closing that gap needs a second copy of every hold, on the handset's disk or on a server, which was not built.
 - **Cost of that.** In the simulator, `delay_spikes`, `busy_stalls` and `lte_trace` had the same violations with and without the copy (0, 0 and 8). Over ten seeds of `busy_stalls`, 4,999 pairs were missed
   without it and 5,138 with it; six seeds were worse and four better, by up to a factor of two. `storm_cellular` did not finish in the time available.
+- **Emergencies.** A Go handset, a gateway and the radio now save an emergency's burst from its grant on, so the talker's next run uploads all but the last 0.5 s (`TestEmergencySurvivesTheSimultaneousCrashOfItsTalkerAndItsReplica`).
+  That costs two writes a second during emergencies only.
+- **Why ordinary bursts stay open.** Their frames exist only in the two processes that crash. Keeping them at the other replicas looked free, but those never see them: the talker's replica sends to all listeners itself.
+  So any third copy costs a datagram or a disk write for every batch of every burst.

@@ -54,6 +54,15 @@ func (f *recordingFixture) restartAfterHandover(servers ...*sim.Server) {
 	restart.End()
 }
 
+func TestEmergencySurvivesTheSimultaneousCrashOfItsTalkerAndItsReplica(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press := f.members[0].PressButton(f.group, sim.PressConfig{Duration: time.Minute, Priority: handset.PriorityEmergency})
+	f.RunFor(4600 * time.Millisecond)
+	f.InjectHandsetFault(workload.ActionKill, f.members[0]).EndAfter(20 * time.Second)
+	f.InjectServerFault(workload.ActionKill, f.Servers[0]).EndAfter(10 * time.Second)
+	f.requireFramesOfCrashedTalker(press)
+}
+
 func TestGracefulStopKeepsTheFramesOfACrashedTalker(t *testing.T) {
 	for _, delay := range []time.Duration{0, 3500 * time.Millisecond} {
 		for _, stopped := range [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 3}} {
