@@ -8,7 +8,10 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/directoryservice"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/gateway/browser"
 	"ringtalk/internal/media/feed"
@@ -90,23 +93,72 @@ func (n gatewayNode) GetLoad() (own, typical float64) {
 
 func (n gatewayNode) GetCredentials() *identity.Credentials { return n.Endpoint.Credentials() }
 
-func (n gatewayNode) IsDispatcher(peer identity.Identity) bool {
-	return n.GetCredentials().TrustsIssuer(peer) &&
-		n.Directory.Authorize(peer) == nil && n.Directory.GetRole(peer) >= identity.RoleDispatcher
+func (n gatewayNode) IsAuthorized(peer identity.Identity) bool {
+	return n.GetCredentials().TrustsIssuer(peer) && n.Directory.Authorize(peer) == nil
 }
+
+func (n gatewayNode) IsDispatcher(peer identity.Identity) bool {
+	return n.IsAuthorized(peer) && n.Directory.GetRole(peer) >= identity.RoleDispatcher
+}
+
+func (n gatewayNode) DescribeSelf() browser.Server { return describeGateway(n.Overlay.Self()) }
 
 func (n gatewayNode) ListServers() []browser.Server {
-	return append([]browser.Server{describeGateway(n.Overlay.Self())}, n.selectOtherGateways(n.Overlay.Members())...)
+	others := slices.DeleteFunc(n.Overlay.Members(), func(member overlay.Member) bool {
+		return member.ID == n.Overlay.SelfID() || member.State != overlay.StateActive || !n.Overlay.IsAlive(member.ID)
+	})
+	return append([]browser.Server{n.DescribeSelf()}, describeGateways(others)...)
 }
 
-func (n gatewayNode) ListBetterGateways(group string) []browser.Server {
-	return n.selectOtherGateways(n.Forwarder.ListBetterGateways(wire.GroupID(group)))
+func (n gatewayNode) GetPlacement(group, handset string) ([]browser.Server, bool) {
+	gateways, isKnown := n.Forwarder.GetGateways(wire.GroupID(group), wire.HandsetID(handset))
+	return describeGateways(gateways), isKnown
 }
 
-func (n gatewayNode) selectOtherGateways(members []overlay.Member) (servers []browser.Server) {
+func (n gatewayNode) FetchPlacement(group, handset string, done func([]browser.Server)) {
+	if servers, isKnown := n.GetPlacement(group, handset); isKnown {
+		done(servers)
+		return
+	}
+	n.Directory.FetchSingleGroup(group, false, func(page directoryservice.Page, fetchErr error) {
+		if info, err := page.DecodeGroup(group); fetchErr != nil || err != nil {
+			done(nil)
+		} else {
+			done(describeGateways(n.Forwarder.SelectGateways(wire.GroupID(group), wire.HandsetID(handset), info.MemberCount)))
+		}
+	})
+}
+
+func (n gatewayNode) FetchStandingGroups(handset string, done func([]string)) {
+	n.Directory.FetchHandsetsByName([]string{handset}, false, func(records map[string]*wire.HandsetRecord, _ map[string]error) {
+		done(listStandingGroups(records[handset]))
+	})
+}
+
+// listStandingGroups orders the groups of record, which may be nil, like Membership.findTalkGroup of the page.
+func listStandingGroups(record *wire.HandsetRecord) []string {
+	getRank := func(membership *wire.Assignment) int {
+		switch {
+		case membership.Group == record.GetSelectionProfile().GetHomeGroup():
+			return 0
+		case membership.IsBroadcast:
+			return 3
+		case membership.ReceiveOnly:
+			return 2
+		}
+		return 1
+	}
+	memberships := slices.DeleteFunc(directory.ListMemberships(record), func(membership *wire.Assignment) bool {
+		return membership.IncidentOpenedAtMs != 0
+	})
+	slices.SortStableFunc(memberships, func(a, b *wire.Assignment) int { return getRank(a) - getRank(b) })
+	return sliceutil.ConvertAll(memberships, (*wire.Assignment).GetGroup)
+}
+
+// describeGateways omits the members that a browser cannot reach.
+func describeGateways(members []overlay.Member) (servers []browser.Server) {
 	for _, member := range members {
-		isInService := member.State == overlay.StateActive && n.Overlay.IsAlive(member.ID)
-		if member.ID != n.Overlay.SelfID() && member.URL != "" && isInService {
+		if member.URL != "" {
 			servers = append(servers, describeGateway(member))
 		}
 	}

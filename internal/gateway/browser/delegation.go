@@ -31,7 +31,7 @@ func (p *page) requestDelegation() error {
 	p.delegationRequest = request
 	p.delegationRequestedAt.Store(new(time.Now()))
 	p.sendMessage(gatewayMessage{
-		"type": "delegation_request", "request": request.Message(), "version": protocolVersion,
+		"type": "delegation_request", "request": request.Message(), "version": protocolVersion, "offersPlacement": true,
 	})
 	return nil
 }

@@ -40,8 +40,14 @@ const (
 type Node interface {
 	// ListServers returns the servers in service, the local one first.
 	ListServers() []Server
-	// ListBetterGateways returns the servers that carry group anyway, unless this is one of them.
-	ListBetterGateways(group string) []Server
+	// DescribeSelf returns the local server.
+	DescribeSelf() Server
+	// GetPlacement returns the servers for the page of handset, if this server carries group and is not cut off.
+	GetPlacement(group, handset string) (servers []Server, isKnown bool)
+	// FetchPlacement is GetPlacement for any standing group. It passes nil after an error.
+	FetchPlacement(group, handset string, done func([]Server))
+	// FetchStandingGroups reads those of handset, first the one that a new page selects. It passes nil after an error.
+	FetchStandingGroups(handset string, done func([]string))
 	// FetchFloor reads a group's floor from its controller.
 	FetchFloor(group string, done func(*wire.FloorDescription, error))
 	// FetchDisplayNames reads the display names of those handsets that have one, and whose range answers.
@@ -55,7 +61,9 @@ type Node interface {
 	GetLoad() (own, typical float64)
 	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
 	GetCredentials() *identity.Credentials
-	// IsDispatcher reports whether peer has a trusted issuer, is not revoked, and has the role of a dispatcher or operator.
+	// IsAuthorized reports whether peer has a trusted issuer and is not revoked.
+	IsAuthorized(peer identity.Identity) bool
+	// IsDispatcher reports whether peer is authorized and has the role of a dispatcher or operator.
 	IsDispatcher(peer identity.Identity) bool
 }
 
@@ -151,7 +159,7 @@ func (g *Gateway) startTasks() {
 	go g.repeatTask(serverListInterval, g.refreshServers)
 	go g.repeatTask(rotationCheckInterval, g.sendRenewalNotices)
 	go g.repeatTask(loadSampleInterval, g.sampleLoad)
-	go g.repeatTask(steeringInterval, func() { g.steerPages(time.Now()) })
+	go g.repeatTask(serverListInterval, g.updatePlacements)
 	go g.repeatTask(userCheckInterval, g.checkUsers)
 	go g.repeatTask(floorTickInterval, g.floors.pollFloors)
 	context.AfterFunc(g.lifetime, func() {
@@ -193,22 +201,23 @@ func serveBundle(w http.ResponseWriter, r *http.Request) {
 }
 
 // serveSocket accepts a page that has no other gateway up to the limit of sockets, whatever the load, because
-// it may have an alarm to send.
+// it may have an alarm to send. A "placed" page has only chosen this server for its group, and dials again if it must.
 func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
-	acceptor, isSpare, isMoving := g.config.Acceptor, r.URL.Query().Has("spare"), r.URL.Query().Has("moving")
+	acceptor, query := g.config.Acceptor, r.URL.Query()
+	isSpare, isMoving, isPlaced := query.Has("spare"), query.Has("moving"), query.Has("placed")
 	switch {
 	case g.isDraining.Load():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
-	case isSpare && g.Utilization() >= fullUtilization, isMoving && g.getExcessLoad() >= 0:
+	case isSpare && g.Utilization() >= fullUtilization, isMoving && g.getExcessLoad() >= 0, isPlaced && g.refusesPlacedPages():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
-	case isSpare && acceptor.IsNearLimit():
+	case (isSpare || isPlaced) && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)
 	default:
 		if socket, err := acceptor.Accept(w, r, wsconn.KindPage); err == nil {
 			g.startOnce.Do(g.startTasks)
 			// Returning frees the request, and the stack that the TLS handshake has grown.
 			link := g.config.Links.NewLink(socket)
-			go (&page{gateway: g, socket: link, remoteAddress: r.RemoteAddr, hasMoved: isMoving}).serve()
+			go (&page{gateway: g, socket: link, remoteAddress: r.RemoteAddr}).serve()
 		}
 	}
 }

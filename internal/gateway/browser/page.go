@@ -27,9 +27,6 @@ type page struct {
 	gateway       *Gateway
 	socket        *pagelink.Link
 	remoteAddress string
-	// hasMoved says that the page had two other gateways when it connected.
-	hasMoved bool
-	steering steeringState
 	// isConsole is set by the hello.
 	isConsole bool
 	// receivedAt is the client.Time of the page's latest message.
@@ -50,7 +47,7 @@ func (p *page) serve() {
 	ctx, p.disconnect = context.WithCancelCause(p.gateway.lifetime)
 	context.AfterFunc(ctx, p.socket.Abort)
 	p.socket.SetReadLimit(maxMessageSize)
-	if session, err := p.receiveHello(); err != nil {
+	if session, err := p.receiveHello(ctx); err != nil {
 		p.sendMessage(gatewayMessage{"type": "rejected", "error": err.Error(), "rejection": classifyRejection(err)})
 		p.disconnect(err)
 	} else {
@@ -60,15 +57,16 @@ func (p *page) serve() {
 		"remote_address", p.remoteAddress, "cause", context.Cause(ctx))
 }
 
-func (p *page) receiveHello() (*session, error) {
+func (p *page) receiveHello(ctx context.Context) (*session, error) {
 	if err := p.requestDelegation(); err != nil {
 		return nil, err
 	}
-	_, content, err := p.socket.Read(readTimeout)
-	if err != nil {
-		return nil, err
+	hello, err := p.readControlMessage()
+	if err == nil && hello.Type == "locate" {
+		if err = p.answerLocate(ctx, hello); err == nil {
+			hello, err = p.readControlMessage()
+		}
 	}
-	hello, err := parsePageMessage(content)
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +79,14 @@ func (p *page) receiveHello() (*session, error) {
 	p.sendPong(hello.SentAt)
 	p.isConsole = credentials.Role != identity.RoleCrew
 	return startSession(p, credentials, hello)
+}
+
+func (p *page) readControlMessage() (pageMessage, error) {
+	_, content, err := p.socket.Read(readTimeout)
+	if err != nil {
+		return pageMessage{}, err
+	}
+	return parsePageMessage(content)
 }
 
 func (p *page) receiveMessage(ctx context.Context, session *session) error {

@@ -3,7 +3,6 @@ package browser
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"ringtalk/client"
 )
@@ -77,7 +76,7 @@ func (s *session) reportProfileLocked() {
 		return
 	}
 	selection, profile := s.handset.Selection(), s.handset.Profile()
-	s.page.steering.noteSelection(time.Now(), selection, s.page.hasMoved)
+	s.placement.noteSelection(selection)
 	isNew := func(open client.Membership) bool {
 		return !slices.ContainsFunc(selection.Incidents, func(known client.Incident) bool { return known.Group == open.Name })
 	}

@@ -36,18 +36,15 @@ func (g *Gateway) refreshServers() {
 	}
 }
 
-// sampleServers returns the local server, preferred, and others in random order, which spreads the pages' standby
+// sampleServers returns the local server and others in random order, which spreads the pages' standby
 // connections over the overlay.
-func (g *Gateway) sampleServers(preferred []Server) []Server {
-	isPreferred := func(server Server) bool { return slices.Contains(preferred, server) }
-	servers := slices.DeleteFunc(slices.Clone(*g.servers.Load()), isPreferred)
+func (g *Gateway) sampleServers() []Server {
+	servers := slices.Clone(*g.servers.Load())
 	others := servers[min(1, len(servers)):]
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	servers = slices.Insert(servers, len(servers)-len(others), preferred...)
 	return servers[:min(len(servers), maxListedServers)]
 }
 
 func (s *session) queueServers() {
-	servers := s.page.gateway.sampleServers(s.page.steering.getTargets())
-	s.page.queueMessage(gatewayMessage{"type": "servers", "servers": servers})
+	s.page.queueMessage(gatewayMessage{"type": "servers", "servers": s.page.gateway.sampleServers()})
 }

@@ -38,6 +38,7 @@ type session struct {
 	floors     floorSubscription
 	audio      audioOutput
 	user       userMonitor
+	placement  placementState
 	// pressInputs has the open presses by group. It belongs to the loop's goroutine.
 	pressInputs map[string]*pressInput
 	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
@@ -99,6 +100,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 	if hello.Selection.Selected != "" || len(hello.Selection.Scanned) > 0 {
 		s.handset.Post((*client.InlineHandset).PostponeRegistration)
 	}
+	s.placement.noteSelection(hello.Selection)
 	s.applyOtherTabs(hello)
 	s.applyOutput(hello)
 	s.handset.DeferIncidents()
@@ -249,6 +251,7 @@ func (s *session) setSelection(fields selectionFields) error {
 	s.selectionMutex.Lock()
 	defer s.selectionMutex.Unlock()
 	s.selectionRevision = fields.Revision
+	s.placement.noteSelection(fields.Selection)
 	// A selection above the limit applies nevertheless, and the page shows which groups are joined.
 	if err := s.handset.SetSelection(fields.Selection); err != nil && !errors.Is(err, client.ErrTooManyGroups) {
 		return err

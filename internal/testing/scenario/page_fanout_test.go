@@ -143,20 +143,6 @@ func TestAdmissionChargesAGatewayForItsPagesAndNotForItsStandbys(t *testing.T) {
 	require.Greater(t, rates[wire.ServerID(gateways[1].Name())], rates[wire.ServerID(gateways[0].Name())])
 }
 
-func TestGatewayNamesTheReplicasUnlessItIsOne(t *testing.T) {
-	f := startGroupOfPages(t, *defaultSeed)
-	replicas := f.ListReplicas(f.group)
-	gateway := f.listOtherServers(replicas...)[0]
-	f.addPages(gateway, replicas[1])
-	group := wire.GroupID(f.group.Name)
-	require.Empty(t, replicas[1].Node.Forwarder.ListBetterGateways(group))
-	var names []string
-	for _, member := range gateway.Node.Forwarder.ListBetterGateways(group) {
-		names = append(names, member.Name)
-	}
-	require.ElementsMatch(t, []string{replicas[0].Name(), replicas[1].Name(), replicas[2].Name()}, names)
-}
-
 // slowUser is a page on a mobile link.
 type slowUser struct{ remoteUser }
 

@@ -90,6 +90,7 @@ export class Session implements ConnectionListener, MembershipListener {
       { name: location.host, site: "", url: location.origin },
       account.servers,
       this,
+      account.placement,
     );
     this.renewal = new CertificateRenewal(account, this.pool);
     this.names = new DisplayNames(this.pool);
@@ -159,6 +160,10 @@ export class Session implements ConnectionListener, MembershipListener {
 
   get isButtonDown(): boolean {
     return this.transmitter.isButtonDown;
+  }
+
+  get isUserWaiting(): boolean {
+    return this.isButtonDown || this.alarms.own.activeAlarms.some(({ state }) => state === "not_sent");
   }
 
   private get hasLostAccess(): boolean {
@@ -342,6 +347,10 @@ export class Session implements ConnectionListener, MembershipListener {
         break;
       case "servers":
         this.account.servers = this.pool.addServers(message.servers);
+        saveAccount(this.account);
+        break;
+      case "placement":
+        this.account.placement = this.pool.applyPlacement(message.servers, connection);
         saveAccount(this.account);
         break;
       case "renewal_due":

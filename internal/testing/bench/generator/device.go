@@ -66,7 +66,7 @@ func (h *simulatedHandset) startDevice() (_ device, err error) {
 	}
 	return page.Start(page.Config{
 		Loop: h.shard.loop, Credentials: h.credentials,
-		Servers: servers, TLS: config.TLS, AlarmSequence: h.user.AlarmCount,
+		Servers: servers, Placement: &h.placement, TLS: config.TLS, AlarmSequence: h.user.AlarmCount,
 		Transmit: h.transmitTCPPacket, OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 		OpenPort: h.openPagePort, OnError: h.shard.recordFailure,
 	}), nil

@@ -7,6 +7,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/bench/page"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/user"
 	"ringtalk/internal/testing/workload"
@@ -40,6 +41,7 @@ type simulatedHandset struct {
 	plan        *workload.Handset
 	credentials *client.Credentials
 	alarmStore  client.MemoryAlarmStore
+	placement   page.Placement
 }
 
 func newSimulatedHandset(

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -38,6 +39,8 @@ type gatewayMessage struct {
 	Now                 int64
 	IsBusy, IsCongested bool
 	IsStalling          bool
+	OffersPlacement     bool
+	Sender              browser.Server
 	Request             []byte
 	Servers             []browser.Server
 	Event               browser.EventFields
@@ -53,12 +56,14 @@ type connection struct {
 	cancel       context.CancelFunc
 	link         *link
 	hasSentHello bool
-	mode         string
-	watchedCount int
-	calls        []func(gatewayMessage)
+	// heldDelegation is that of the hello, from "locate" until the pool calls sendHello.
+	heldDelegation message
+	mode           string
+	watchedCount   int
+	calls          []func(gatewayMessage)
 
-	isAttached, isResponsive, isDraining, isBusy, isCongested, isStalling bool
-	joinedGroups, activeGroups                                            map[string]bool
+	isAttached, isResponsive, isDraining, isBusy, isCongested, isStalling, isMisplaced bool
+	joinedGroups, activeGroups                                                         map[string]bool
 	// activityAt is when the gateway last sent anything of each group's bursts, frameAt a frame, and receivedAt
 	// anything at all.
 	activityAt                                    map[string]client.Time
@@ -173,6 +178,9 @@ func (c *connection) applyMessage(received gatewayMessage) {
 	case "servers":
 		c.server.Site = received.Servers[0].Site
 		c.page.addServers(received.Servers)
+	case "placement":
+		c.server.Site = cmp.Or(received.Sender.Site, c.server.Site)
+		c.page.applyPlacement(c, received.Servers)
 	case "draining":
 		c.isDraining = true
 	case "busy":
@@ -189,16 +197,27 @@ func (c *connection) applyMessage(received gatewayMessage) {
 }
 
 func (c *connection) sendDelegation(request gatewayMessage) {
-	page, credentials := c.page, (*identity.Credentials)(c.page.config.Credentials)
+	credentials := (*identity.Credentials)(c.page.config.Credentials)
 	delegation := message{
 		"certificate": credentials.Certificate.Marshal(), "authorityKeys": credentials.AuthorityKeys,
 		"signature": credentials.Sign(request.Request),
 	}
-	if c.hasSentHello {
+	switch {
+	case c.hasSentHello:
 		c.send(message{"type": "delegation", "delegation": delegation})
-		return
+	case request.OffersPlacement && c.page.isLocating && !c.page.isUserWaiting():
+		c.heldDelegation, c.page.answeredAt = delegation, c.page.invokedAt
+		locate := message{"type": "locate", "delegation": delegation, "selection": c.page.buildSelection()}
+		content, _ := json.Marshal(locate) // The values always encode.
+		c.link.send(pagelink.Message{Content: content})
+	default:
+		c.sendHello(delegation)
 	}
-	c.hasSentHello = true
+}
+
+func (c *connection) sendHello(delegation message) {
+	page := c.page
+	c.hasSentHello, c.heldDelegation, c.unansweredTime, page.isLocating = true, nil, 0, false
 	c.send(message{
 		"type": "hello", "statesOutput": true,
 		"version": protocolVersion, "sentAt": client.Now() / 1000, "delegation": delegation,

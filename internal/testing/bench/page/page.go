@@ -30,7 +30,9 @@ type Config struct {
 	Credentials *client.Credentials
 	// Servers are those that the page remembers, its origin first.
 	Servers []browser.Server
-	TLS     *tls.Config
+	// Placement outlasts the page load, like the page's storage.
+	Placement *Placement
+	TLS       *tls.Config
 	// AlarmSequence is that of the handset's latest alarm in an earlier page load.
 	AlarmSequence uint64
 	// OpenPort opens a UDP socket on the handset's link.
@@ -74,6 +76,7 @@ func Start(config Config) *Page {
 	p := &Page{config: config, instance: rand.Uint64(), alarm: client.Alarm{Sequence: config.AlarmSequence}}
 	p.knownNames, p.spread = map[string]bool{}, linkSpread(initialSpread)
 	p.pool = pool{page: p, servers: config.Servers, dialedAt: map[string]client.Time{}, backoff: minBackoff}
+	p.isLocating, p.answeredAt = !config.Placement.isKnown, client.Now()
 	p.spareDelay = minSpareDialDelay + rand.N(spareDialSpread)
 	p.lifetime, p.abort = context.WithCancel(context.Background())
 	var ticker *client.Timer

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"ringtalk/client"
@@ -43,6 +44,7 @@ type pool struct {
 	dialedAt            map[string]client.Time
 	backoff, spareDelay time.Duration
 	isLate              bool
+	placementState
 	// formerPrimaries has the connections that have been replaced as the primary one.
 	formerPrimaries []*connection
 	// lateAt is when the primary connection was last late, and completeAt when no connection was missing.
@@ -65,9 +67,10 @@ func (p *pool) maintainConnections() {
 	p.tickedAt = now
 	var availableCount, usableCount int
 	var surplus *connection
+	p.settleHeldConnections(now)
 	for _, c := range p.connections {
 		p.checkConnection(c, now, elapsedTime)
-		if c.isClosed() || c.isLeaving() || !c.isResponsive && c.isAttached {
+		if c.isClosed() || c.isLeaving() || c.heldDelegation != nil || !c.isResponsive && c.isAttached {
 			continue
 		}
 		if availableCount++; c.isUsable() {
@@ -78,13 +81,18 @@ func (p *pool) maintainConnections() {
 		}
 	}
 	p.connections = slices.DeleteFunc(p.connections, (*connection).isClosed)
-	if availableCount < connectionCount {
+	switch {
+	case availableCount < connectionCount:
 		p.dialServer(now)
-	} else if usableCount == availableCount {
-		p.completeAt = now
-		if p.backoff = minBackoff; availableCount > connectionCount && surplus != nil {
+	case usableCount == availableCount:
+		p.completeAt, p.backoff = now, minBackoff
+		if availableCount == connectionCount {
+			p.dialPlacedServer(now)
+		} else if !p.retireMisplacedConnection() && surplus != nil {
 			surplus.close()
 		}
+	case p.needsOrigin(now) && len(p.connections) < 2*connectionCount:
+		p.openConnection(p.servers[0], false, now)
 	}
 }
 
@@ -110,7 +118,7 @@ func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.
 	}
 }
 
-func (c *connection) isLeaving() bool { return c.isDraining || c.isBusy }
+func (c *connection) isLeaving() bool { return c.isDraining || c.isBusy || c.isMisplaced }
 
 func (c *connection) lacksGroupOf(other *connection) bool {
 	return c != other && slices.ContainsFunc(c.page.groups, func(g *group) bool {
@@ -272,27 +280,27 @@ func (p *pool) addServers(listed []browser.Server) {
 
 // dialServer prefers a server that was not dialed within redialWindow, and among those one in an unused site.
 func (p *pool) dialServer(now client.Time) {
-	if now < p.nextDialAt || len(p.connections) >= 2*connectionCount {
+	if now < p.nextDialAt || len(p.connections) >= 2*connectionCount || p.awaitsPlacement(now) {
 		return
 	}
-	isStaying := func(c *connection) bool { return c.isUsable() && !c.isDraining }
-	isSpare, windowStart := slices.ContainsFunc(p.connections, isStaying), now.Add(-redialWindow)
+	isSpare, windowStart := slices.ContainsFunc(p.connections, (*connection).isStaying), now.Add(-redialWindow)
 	if isSpare && now.Sub(p.completeAt) < p.spareDelay {
 		return
 	}
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
-	candidates, siteRanks, stayingCount := slices.Clone(p.servers), map[string]int{}, 0
+	candidates, siteRanks := slices.Concat(p.page.config.Placement.servers, p.servers), map[string]int{}
+	if slices.ContainsFunc(p.connections, (*connection).isLeaving) {
+		candidates = slices.Concat(p.page.config.Placement.servers, p.servers[1:], p.servers[:1])
+	}
+	var held *connection
 	for _, c := range p.connections {
-		if isStaying(c) {
-			stayingCount++
-		}
 		candidates = slices.DeleteFunc(candidates, func(server browser.Server) bool {
 			return server.URL == c.server.URL
 		})
-		if !c.isLeaving() {
+		if c.heldDelegation != nil {
+			held = c
+		} else if !c.isLeaving() {
 			siteRanks[c.server.Site] = 1
-		} else if len(candidates) > 0 && candidates[0] == p.servers[0] {
-			candidates = append(candidates[1:], p.servers[0])
 		}
 	}
 	if len(candidates) == 0 {
@@ -301,15 +309,39 @@ func (p *pool) dialServer(now client.Time) {
 	server := slices.MinFunc(candidates, func(a, b browser.Server) int {
 		return cmp.Or(cmp.Compare(getDialTime(a), getDialTime(b)), siteRanks[a.Site]-siteRanks[b.Site])
 	})
-	query := ""
-	if stayingCount >= connectionCount {
-		query = "?spare&moving"
-	} else if isSpare {
-		query = "?spare"
+	if held != nil && siteRanks[held.server.Site] == 0 && (!p.isPlaced(server) || p.wasDialedRecently(server, now)) {
+		held.sendHello(held.heldDelegation)
+		return
 	}
-	p.connections, p.dialedAt[server.URL] = append(p.connections, dialGateway(p.page, server, query)), now
+	p.openConnection(server, isSpare, now)
 	p.nextDialAt = now.Add(p.backoff/2 + rand.N(p.backoff))
 	p.backoff = min(p.backoff*3/2, maxBackoff)
+}
+
+func (c *connection) isStaying() bool { return c.isUsable() && !c.isDraining }
+
+func (p *pool) wasDialedRecently(server browser.Server, now client.Time) bool {
+	dialedAt, wasDialed := p.dialedAt[server.URL]
+	return wasDialed && now.Sub(dialedAt) < redialWindow
+}
+
+func (p *pool) openConnection(server browser.Server, isSpare bool, now client.Time) {
+	var flags []string
+	if isSpare {
+		flags = append(flags, "spare")
+		if len(p.listConnections((*connection).isStaying)) >= connectionCount {
+			flags = append(flags, "moving")
+		}
+	}
+	if p.isPlaced(server) && !p.wasDialedRecently(server, now) && !p.isUserWaiting() {
+		flags = append(flags, "placed")
+	}
+	opened := dialGateway(p.page, server, "?"+strings.Join(flags, "&"))
+	p.connections, p.dialedAt[server.URL] = append(p.connections, opened), now
+}
+
+func (p *pool) listConnections(isListed func(*connection) bool) []*connection {
+	return slices.DeleteFunc(slices.Clone(p.connections), func(c *connection) bool { return !isListed(c) })
 }
 
 // NotifyNetworkChange drops the connections, which do not survive a new address, and dials at once.

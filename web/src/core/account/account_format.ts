@@ -9,7 +9,7 @@ import {
   isToken,
   type ShapeCheck,
 } from "../base/shapes";
-import type { MissedBurst, OpenRange, Role, Selection, Server } from "../protocol/protocol";
+import type { MissedBurst, OpenRange, Role, Selection, Server, StoredPlacement } from "../protocol/protocol";
 
 /** Everything that a page needs in order to attach to any gateway. Gateways store nothing. */
 export interface Account {
@@ -22,6 +22,8 @@ export interface Account {
   /** The PEM text of version 1, until identity.ts has moved its key out of localStorage. */
   credentials?: string;
   servers: Server[];
+  /** Undefined until a gateway has named one. */
+  placement?: StoredPlacement;
   /** Why the servers have refused the handset since they last accepted it, if only a dispatcher can change that. */
   lostAccess?: "revoked" | "expired";
   /** Undefined until the first profile has arrived. */
@@ -153,6 +155,7 @@ const BURST_FIELDS = { group: isString, token: isToken, startedAt: isString };
 
 const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   credentials: isString,
+  placement: checkObject({ site: isString, servers: checkList(isServer) }),
   lostAccess: (value) => value === "revoked" || value === "expired",
   selection: isSelection,
   knownGroups: checkList(isString),

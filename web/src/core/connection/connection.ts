@@ -58,6 +58,8 @@ export interface ConnectionListener {
   readonly audioContext?: AudioContext;
   /** An upload leaves the link to the user's live speech. */
   readonly isButtonDown: boolean;
+  /** A press or an alarm needs a gateway, so any will do. */
+  readonly isUserWaiting?: boolean;
   /** Why the servers refuse this page, if they do. */
   readonly rejection: Rejection | undefined;
   /** Undefined while the page plays its audio. The hello and each ping state it. */
@@ -127,8 +129,13 @@ export class Connection {
   isDraining = false;
   /** Whether the gateway has said that its host stalls repeatedly. */
   isStalling = false;
+  /** Whether the pool has found a gateway that carries the page's group, to replace this one. */
+  isMisplaced = false;
+  readonly dialedAt = readClock();
   private isBusy = false;
   private hasSentHello = false;
+  /** That of the hello, from "locate" until sendHeldHello. */
+  private heldDelegation: Delegation | undefined;
   private reportedDelay = 0;
   private reportedOutput: OutputState | undefined;
   private lastCallId = 0;
@@ -138,12 +145,16 @@ export class Connection {
   /** The age of the oldest unanswered ping, or undefined if there is none. */
   private unansweredTime: number | undefined = 0;
 
-  /** query lets a busy gateway refuse a page that has another one ("spare"), or two others ("moving"). */
+  /**
+   * query lets a busy gateway refuse a page that has another one ("spare"), has two others ("moving"), or can try
+   * others ("placed"). If tryLocate returns true, "locate" precedes the hello, which then waits for sendHeldHello.
+   */
   constructor(
     public server: Server,
     private readonly listener: ConnectionListener,
     query: string,
     readonly hasLongTimeout = true,
+    private readonly tryLocate: (isOffered: boolean) => boolean = () => false,
   ) {
     this.link = new Link(
       `${server.url.replace(/^http/, "ws")}/browser/socket${query}`,
@@ -164,9 +175,13 @@ export class Connection {
     return !this.roundTripTime && (this.unansweredTime ?? 0) > CONNECT_TIMEOUT_MS;
   }
 
-  /** Whether the gateway has asked the page to move to another one. */
+  /** Whether the page is moving to another gateway. */
   get isLeaving(): boolean {
-    return this.isDraining || this.isBusy;
+    return this.isDraining || this.isBusy || this.isMisplaced;
+  }
+
+  get isHeld(): boolean {
+    return this.heldDelegation !== undefined;
   }
 
   get hasPendingCall(): boolean {
@@ -180,6 +195,10 @@ export class Connection {
     const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
     const openRanges = mode === "primary" ? this.listener.listOpenRanges() : [];
     this.send({ type: "mode", mode, lastTokens, openRanges: openRanges.length > 0 ? openRanges : undefined });
+  }
+
+  sendHeldHello(): void {
+    if (this.heldDelegation) this.sendHello(this.heldDelegation);
   }
 
   send(message: PageMessage): void {
@@ -363,6 +382,9 @@ export class Connection {
         // The gateway lists its own server first. The URL in use is known to be reachable, so it is kept.
         this.server = { ...this.server, ...message.servers[0], url: this.server.url };
         break;
+      case "placement":
+        this.server = { ...this.server, ...message.sender, url: this.server.url };
+        break;
       case "profile":
         this.hasConfirmedSelection = message.revision === this.selectionRevision;
         if (this.hasConfirmedSelection) this.unreadProfile = message;
@@ -371,7 +393,7 @@ export class Connection {
         this.fallback = message.fallback;
         break;
       case "delegation_request":
-        void this.answerDelegationRequest(message.request);
+        void this.answerDelegationRequest(message.request, message.offersPlacement ?? false);
         break;
       case "floor":
         if (this.watchedGroups.includes(message.floor.group))
@@ -402,27 +424,36 @@ export class Connection {
   }
 
   /** The gateway's first message is such a request, and the hello answers it. */
-  private async answerDelegationRequest(request: string): Promise<void> {
+  private async answerDelegationRequest(request: string, offersPlacement: boolean): Promise<void> {
     const delegation = await this.listener.signDelegation(request, this.server.url);
     if (!delegation) {
       this.close();
     } else if (this.hasSentHello) {
       this.send({ type: "delegation", delegation });
+    } else if (this.tryLocate(offersPlacement)) {
+      [this.heldDelegation, this.unansweredTime] = [delegation, 0];
+      const { selection } = this.listener.getHello();
+      if (!this.isClosed) this.link.send(formatMessage({ type: "locate", delegation, selection }), false);
     } else {
-      this.hasSentHello = true;
-      this.unansweredTime = 0;
-      this.reportedOutput = this.listener.outputState;
-      this.send({
-        type: "hello",
-        version: PROTOCOL_VERSION,
-        sentAt: readClock(),
-        delegation,
-        output: this.reportedOutput,
-        statesOutput: true,
-        ...this.listener.getHello(),
-      });
-      for (const message of this.listener.listGreetings()) this.send(message);
+      this.sendHello(delegation);
     }
+  }
+
+  private sendHello(delegation: Delegation): void {
+    this.hasSentHello = true;
+    this.heldDelegation = undefined;
+    this.unansweredTime = 0;
+    this.reportedOutput = this.listener.outputState;
+    this.send({
+      type: "hello",
+      version: PROTOCOL_VERSION,
+      sentAt: readClock(),
+      delegation,
+      output: this.reportedOutput,
+      statesOutput: true,
+      ...this.listener.getHello(),
+    });
+    for (const message of this.listener.listGreetings()) this.send(message);
   }
 
   private applyPong(sentAt: number, gatewayTime: number): void {

@@ -1,8 +1,15 @@
 import { readClock } from "../base/clock";
-import { FALLBACK_PREFIX, type Call, type PageMessage, type Server } from "../protocol/protocol";
+import {
+  FALLBACK_PREFIX,
+  type Call,
+  type PageMessage,
+  type Server,
+  type StoredPlacement,
+} from "../protocol/protocol";
 import { RejectionError } from "../protocol/rejection";
 import { CallError, Connection, type ConnectionListener } from "./connection";
 import { CutOffServers, selectCutOffServers } from "./cut_off_servers";
+import { hasAnswered, Placement } from "./placement";
 import { sendProbe } from "./server_probe";
 import { StandbyPolicy } from "./standby";
 
@@ -70,6 +77,7 @@ export class ConnectionPool {
   private probedUrl: string | undefined;
   private readonly standbyPolicy = new StandbyPolicy();
   private readonly cutOffServers: CutOffServers;
+  private readonly placement: Placement;
   private lastTickAt = readClock();
   private nextDialAt = 0;
   private nextSpareDialAt = 0;
@@ -83,7 +91,9 @@ export class ConnectionPool {
     private origin: Server,
     private servers: Server[],
     private readonly listener: ConnectionListener,
+    storedPlacement?: StoredPlacement,
   ) {
+    this.placement = new Placement(storedPlacement);
     this.cutOffServers = new CutOffServers(listener);
   }
 
@@ -98,6 +108,7 @@ export class ConnectionPool {
     const now = readClock();
     const elapsedTime = Math.min(now - this.lastTickAt, MAX_TICK_INTERVAL_MS);
     this.lastTickAt = now;
+    this.placement.settleHeldConnections(this.connections, this.isUserWaiting);
     for (const connection of this.connections) {
       connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
       if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
@@ -126,7 +137,10 @@ export class ConnectionPool {
     this.cutOffServers.maintainConnections(unreachableServers, this.connections, elapsedTime);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
     const isAvailable = (connection: Connection) =>
-      !connection.isLeaving && !connection.isOverdue && (connection.isResponsive || !connection.isAttached);
+      !connection.isLeaving &&
+      !connection.isHeld &&
+      !connection.isOverdue &&
+      (connection.isResponsive || !connection.isAttached);
     const available = this.connections.filter(isAvailable);
     if (available.length < CONNECTION_COUNT) {
       this.dialServer(now);
@@ -136,9 +150,54 @@ export class ConnectionPool {
       const spares = available.filter(
         (connection) => connection !== this.primary && !carriesPress(connection),
       );
-      if (available.length === CONNECTION_COUNT) void this.searchOtherSites(available, now);
-      else this.selectSurplusConnection(spares)?.close();
+      const misplaced = available.some(isCutOff) ? undefined : this.placement.findMisplaced(available);
+      if (available.length === CONNECTION_COUNT) {
+        if (!available.some(carriesPress)) this.dialPlacedServer(now);
+        void this.searchOtherSites(available, now);
+      } else if (misplaced) {
+        misplaced.isMisplaced = !carriesPress(misplaced);
+      } else {
+        this.selectSurplusConnection(spares)?.close();
+      }
+    } else if (this.needsOrigin(now)) {
+      this.openConnection(this.origin, false, now);
     }
+  }
+
+  private get isUserWaiting(): boolean {
+    return this.listener.isUserWaiting ?? false;
+  }
+
+  /** Adopts the placement that sender has named, and returns the state to store. */
+  applyPlacement(servers: Server[], sender: Connection): StoredPlacement {
+    if (sender.server.url === this.origin.url) this.origin = sender.server;
+    const reachable = servers.filter((server) => this.canDial(server));
+    return this.placement.applyServers(reachable, sender.server, this.origin);
+  }
+
+  /** Adds a third gateway if one of the two has been outside the placement for long enough. */
+  private dialPlacedServer(now: number): void {
+    if (this.connections.length > CONNECTION_COUNT || this.connections.some(isCutOff)) return;
+    const mayDial = (candidate: Server) =>
+      !this.wasDialedRecently(candidate, now) &&
+      !this.connections.some(({ server }) => server.name === candidate.name);
+    const target = this.placement.selectMoveTarget(this.connections, mayDial);
+    if (target) this.openConnection(target, true, now);
+  }
+
+  /** Returns whether the page should not wait any longer for the servers of its stored placement. */
+  private needsOrigin(now: number): boolean {
+    return (
+      this.placement.excludes(this.origin) &&
+      (this.placement.isOverdue || this.isUserWaiting) &&
+      !this.wasDialedRecently(this.origin, now) &&
+      !this.connections.some(hasAnswered) &&
+      this.connections.length < 2 * CONNECTION_COUNT
+    );
+  }
+
+  private wasDialedRecently({ url }: Server, now: number): boolean {
+    return now - (this.lastDialedAt.get(url) ?? -Infinity) < REDIAL_WINDOW_MS;
   }
 
   /** Returns the one of spares that adds the least to the primary connection. */
@@ -177,7 +236,6 @@ export class ConnectionPool {
     this.nextSiteSearchAt = computeNextSearch();
     if (!server || !isUnused(server) || gateways.some(({ isClosed }) => isClosed)) return;
     this.nextSiteChangeAt = readClock() + REDIAL_WINDOW_MS;
-    this.lastDialedAt.set(server.url, readClock());
     this.openConnection(server, !areCutOff, readClock());
   }
 
@@ -319,28 +377,36 @@ export class ConnectionPool {
     return connection.isLeaving && connection.mode === "standby" && this.connections.some(canReplace);
   }
 
-  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
+  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, then one in an unused site, then the placement. */
   private dialServer(now: number): void {
     if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
+    if (this.placement.isAwaited(this.connections) && !this.isUserWaiting) return;
     const isSpare = this.connections.some(({ isUsable, isDraining }) => isUsable && !isDraining);
     if (isSpare && now < this.nextSpareDialAt) return;
     const isUsed = (server: Server, key: keyof Server) =>
       this.connections.some((connection) => connection.server[key] === server[key] && !connection.isOverdue);
-    // A gateway that asks the page to move lists the best replacements first, also one in its own site.
+    // The replacement of a gateway that asks the page to move may be in the same site.
     const isSiteUsed = ({ site }: Server) =>
-      this.connections.some((connection) => connection.server.site === site && !connection.isLeaving);
+      this.connections.some(
+        (connection) => connection.server.site === site && !connection.isLeaving && !connection.isHeld,
+      );
     const isMoving = this.connections.some((connection) => connection.isLeaving);
     const getDialTime = (server: Server) =>
       Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
-    const candidates = (isMoving ? [...this.servers, this.origin] : [this.origin, ...this.servers])
+    const others = isMoving ? [...this.servers, this.origin] : [this.origin, ...this.servers];
+    const candidates = [...this.placement.servers, ...others]
       .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
       .filter((candidate) => this.canDial(candidate))
       .sort((a, b) => getDialTime(a) - getDialTime(b) || Number(isSiteUsed(a)) - Number(isSiteUsed(b)));
     const probedServer = candidates.find(({ url }) => url === this.probedUrl);
     const server = probedServer ?? candidates[0];
+    const held = this.connections.find((connection) => connection.isHeld && !isSiteUsed(connection.server));
+    if (held && !(server && this.placement.includes(server) && !this.wasDialedRecently(server, now))) {
+      this.placement.sendHeldHello(held);
+      return;
+    }
     if (!server) return;
     this.probedUrl = undefined;
-    this.lastDialedAt.set(server.url, now);
     this.nextDialAt = now + this.backoff * (0.5 + Math.random());
     this.backoff = Math.min(this.backoff * 1.5, MAX_BACKOFF_MS);
     const attemptCount = (this.attemptCounts.get(server.url) ?? 0) + 1;
@@ -351,10 +417,11 @@ export class ConnectionPool {
       attemptCount % UNPROBED_ATTEMPT_INTERVAL === 0
     )
       this.openConnection(server, isSpare, now);
-    else void this.probeServer(server.url);
+    else void this.probeServer(server.url, now);
   }
 
-  private async probeServer(url: string): Promise<void> {
+  private async probeServer(url: string, now: number): Promise<void> {
+    this.lastDialedAt.set(url, now);
     if ((await sendProbe(url)) === "refused") return;
     this.probedUrl = url;
     this.nextDialAt = 0;
@@ -364,10 +431,17 @@ export class ConnectionPool {
     const stayingCount = this.connections.filter(
       ({ isUsable, isDraining }) => isUsable && !isDraining,
     ).length;
-    const spareQuery = stayingCount >= CONNECTION_COUNT ? "?spare&moving" : "?spare";
+    const flags = Object.entries({
+      spare: isSpare,
+      moving: isSpare && stayingCount >= CONNECTION_COUNT,
+      placed: this.placement.includes(server) && !this.wasDialedRecently(server, now) && !this.isUserWaiting,
+    }).flatMap(([name, isSet]) => (isSet ? name : []));
+    const query = flags.length > 0 ? `?${flags.join("&")}` : "";
+    const tryLocate = (isOffered: boolean) => this.placement.tryLocate(isOffered && !this.isUserWaiting);
     // One attempt at a time allows for a slow link. The others are short, because TCP backs off in a dead zone.
     const hasLongTimeout = !this.connections.some((other) => other.hasLongTimeout && !other.roundTripTime);
-    const connection = new Connection(server, this.listener, isSpare ? spareQuery : "", hasLongTimeout);
+    const connection = new Connection(server, this.listener, query, hasLongTimeout, tryLocate);
+    this.lastDialedAt.set(server.url, now);
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
   }

@@ -67,6 +67,12 @@ export interface Server {
   url: string;
 }
 
+/** The servers that carry the page's group. site is that of the origin. */
+export interface StoredPlacement {
+  site: string;
+  servers: Server[];
+}
+
 /** Why the servers refuse a page: its certificate, key, date or protocol version, or anything else. */
 export type Rejection = "revoked" | "expired" | "missing_key" | "clock" | "version" | "other";
 
@@ -217,7 +223,9 @@ export type GatewayMessage =
   | { type: "event"; event: HandsetEvent }
   | ({ type: "profile" } & Profile)
   | { type: "fallback"; fallback: FallbackState }
-  | { type: "delegation_request"; request: string }
+  | { type: "delegation_request"; request: string; offersPlacement?: boolean }
+  /** The servers that carry the page's group. The answer to "locate" also names its sender. */
+  | { type: "placement"; servers: Server[]; sender?: Server }
   | { type: "announcement"; group: string }
   | { type: "keepalive" }
   | { type: "congestion"; isCongested: boolean }
@@ -300,6 +308,8 @@ export type PageMessage =
       output?: OutputState;
       statesOutput: true;
     } & Hello)
+  /** May precede the hello, which then has the same delegation. The gateway answers with "placement". */
+  | { type: "locate"; delegation: Delegation; selection: Selection }
   | { type: "delegation"; delegation: Delegation }
   /** Causes a "delegation_request". */
   | { type: "renewed" }

@@ -1,0 +1,113 @@
+import { readClock } from "../base/clock";
+import type { Server, StoredPlacement } from "../protocol/protocol";
+import type { Connection } from "./connection";
+
+/** A first load dials a second server only after this long, because the first is about to name better ones. */
+const LOCATE_DIAL_DELAY_MS = 1000;
+/** After this long without a gateway, the page uses its own server, wherever it should be. */
+const PLACEMENT_TIMEOUT_MS = 3000;
+/** The handshakes of a move cost the servers what it saves them in several minutes. */
+const MIN_MOVE_DELAY_MS = 120_000;
+const MOVE_DELAY_SPREAD_MS = 480_000;
+
+export function hasAnswered({ roundTripTime, isClosed }: Connection): boolean {
+  return roundTripTime > 0 && !isClosed;
+}
+
+/** The servers that carry the page's group anyway. The page dials them first, but depends on none of them. */
+export class Placement {
+  /** Lasts from a load without a stored placement until the first placement or hello. */
+  private isLocating: boolean;
+  /** When a gateway last served the page, or the search for one last advanced. */
+  private answeredAt = readClock();
+  /** When the page replaces a gateway outside its placement. Undefined if there is none. */
+  private moveAt: number | undefined;
+
+  constructor(private stored: StoredPlacement | undefined) {
+    this.isLocating = stored === undefined;
+  }
+
+  /** That of the origin's site is the first. */
+  get servers(): Server[] {
+    return this.stored?.servers ?? [];
+  }
+
+  get isOverdue(): boolean {
+    return readClock() - this.answeredAt > PLACEMENT_TIMEOUT_MS;
+  }
+
+  includes({ name, url }: Server): boolean {
+    return this.servers.some((server) => server.name === name || server.url === url);
+  }
+
+  excludes(server: Server): boolean {
+    return this.servers.length > 0 && !this.includes(server);
+  }
+
+  /** Adopts the servers that sender has named, and returns the state to store. */
+  applyServers(servers: Server[], sender: Server, origin: Server): StoredPlacement {
+    const site = (sender.url === origin.url ? "" : this.stored?.site) || sender.site;
+    const first = servers.find((server) => server.site === site);
+    const ordered = first ? [first, ...servers.filter((server) => server !== first)] : servers;
+    if (this.isLocating) this.restartTimeout();
+    this.isLocating = false;
+    // The URL from which the page was loaded is known to be reachable.
+    const replaceOrigin = (server: Server) => (server.name === origin.name ? origin : server);
+    return (this.stored = { site, servers: ordered.map(replaceOrigin) });
+  }
+
+  private restartTimeout(): void {
+    this.answeredAt = readClock();
+  }
+
+  /** Returns whether a further dial would probably reach a server that the page does not need. */
+  isAwaited(connections: Connection[]): boolean {
+    const mayAnswer = ({ isHeld, dialedAt }: Connection) =>
+      isHeld || readClock() - dialedAt < LOCATE_DIAL_DELAY_MS;
+    return this.isLocating && connections.some(mayAnswer);
+  }
+
+  /** Sends the hello of each connection that has sent "locate", or closes it, when that is due. */
+  settleHeldConnections(connections: Connection[], isUserWaiting: boolean): void {
+    const hasGateway = connections.some(hasAnswered);
+    if (hasGateway) this.restartTimeout();
+    for (const connection of connections.filter(({ isHeld }) => isHeld)) {
+      const isChosen = !this.isLocating && !this.excludes(connection.server);
+      if (isChosen || (!hasGateway && (this.isOverdue || isUserWaiting))) this.sendHeldHello(connection);
+      else if (hasGateway) connection.close();
+    }
+  }
+
+  sendHeldHello(connection: Connection): void {
+    this.isLocating = false;
+    connection.sendHeldHello();
+  }
+
+  /** Returns whether a connection that has just opened sends "locate". If not, it sends its hello. */
+  tryLocate(isPossible: boolean): boolean {
+    this.isLocating &&= isPossible;
+    if (this.isLocating) this.restartTimeout();
+    return this.isLocating;
+  }
+
+  /** Returns the last of gateways outside the placement without which they and addedSites keep a second site. */
+  findMisplaced(gateways: Connection[], ...addedSites: string[]): Connection | undefined {
+    const countSites = (excluded?: Connection) => {
+      const sites = gateways.filter((gateway) => gateway !== excluded).map(({ server }) => server.site);
+      return Math.min(new Set([...sites, ...addedSites]).size, 2);
+    };
+    return gateways.findLast(
+      (gateway) => this.excludes(gateway.server) && countSites(gateway) === countSites(),
+    );
+  }
+
+  /** Returns the server that should now replace one of gateways, if mayDial accepts any. */
+  selectMoveTarget(gateways: Connection[], mayDial: (server: Server) => boolean): Server | undefined {
+    if (!gateways.some(({ server }) => this.excludes(server))) return (this.moveAt = undefined);
+    if (readClock() < (this.moveAt ?? 0)) return undefined;
+    const isTarget = (server: Server) => mayDial(server) && this.findMisplaced(gateways, server.site);
+    const target = this.moveAt === undefined ? undefined : this.servers.find(isTarget);
+    if (!target) this.moveAt = readClock() + MIN_MOVE_DELAY_MS + MOVE_DELAY_SPREAD_MS * Math.random();
+    return target;
+  }
+}
