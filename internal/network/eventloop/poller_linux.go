@@ -176,7 +176,9 @@ func (p *poller) dispatchDatagrams(isDeferring bool) (result dispatchResult) {
 
 func (p *poller) drainSocket(s *socket, readLimit int) (datagramCount int) {
 	for datagramCount < readLimit {
-		p.input.receiveFrom(s, readLimit-datagramCount)
+		if p.input.receiveFrom(s, readLimit-datagramCount); p.input.count == 0 {
+			break
+		}
 		now := Now()
 		for index := range p.input.count {
 			slot, port := &p.input.slots[index], s.port

@@ -119,11 +119,16 @@ func (p *poller) dispatchQueues(isDeferring bool) (result dispatchResult) {
 
 // sheddingBuffer applies a machine.BacklogLimiter to a socket.
 type sheddingBuffer struct {
-	limiter   machine.BacklogLimiter
-	byteCount int
+	limiter    machine.BacklogLimiter
+	byteCount  int
+	hadBacklog bool
 }
 
 func (b *sheddingBuffer) resize(s *socket, hasBacklog bool) {
+	if !hasBacklog && !b.hadBacklog && b.byteCount != 0 { // It saves a reading of the clock.
+		return
+	}
+	b.hadBacklog = hasBacklog
 	if byteCount := b.limiter.UpdateBufferSize(Now(), hasBacklog); byteCount != b.byteCount {
 		b.byteCount = byteCount
 		// Linux doubles the value. After a failure the queue only stays longer.

@@ -80,7 +80,7 @@ func newWaiter(isDedicated bool) (*waiter, error) {
 	w.watched[secondaryIndex].Fd = int32(secondaryDescriptor)
 	w.checkReadiness = func(uintptr) bool {
 		w.checkCount++
-		return pollDescriptors(w.watched[:], &unix.Timespec{})
+		return w.pollParkingInstance()
 	}
 	if err == nil {
 		w.parkingConnection, err = w.parkingFile.SyscallConn()
@@ -96,6 +96,23 @@ func newWaiter(isDedicated bool) (*waiter, error) {
 func pollDescriptors(descriptors []unix.PollFd, timeout *unix.Timespec) bool {
 	readyCount, _, _ := unix.RawSyscall6(unix.SYS_PPOLL,
 		uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(timeout)), 0, 0, 0)
+	return readyCount != 0
+}
+
+// pollParkingInstance is pollDescriptors of watched without a wait. Unlike ppoll, it visits only descriptors with an event.
+func (w *waiter) pollParkingInstance() bool {
+	var events [watchedCount]unix.EpollEvent
+	readyCount, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.parkingDescriptor),
+		uintptr(unsafe.Pointer(&events)), uintptr(len(events)), 0, 0, 0)
+	for index := range w.watched {
+		watched := &w.watched[index]
+		watched.Revents = 0
+		for _, event := range events[:max(int(readyCount), 0)] {
+			if event.Fd == watched.Fd {
+				watched.Revents = unix.POLLIN
+			}
+		}
+	}
 	return readyCount != 0
 }
 
@@ -135,8 +152,13 @@ func (w *waiter) wait(now, deadline clock.Time) error {
 	if err := errors.Join(w.setParkingEnabled(!w.hasProcessor), w.setTimer(now, deadline)); err != nil {
 		return err
 	}
+	if w.checkCount > 1 { // The previous wait has parked, at most one iteration ago.
+		w.parkedAt = now
+	}
 	w.checkCount = 0
 	switch {
+	case deadline <= now && w.isParkingEnabled:
+		w.pollParkingInstance()
 	case deadline <= now:
 		pollDescriptors(w.watched[:], &unix.Timespec{})
 	case w.hasProcessor:
@@ -149,7 +171,6 @@ func (w *waiter) wait(now, deadline clock.Time) error {
 	switch {
 	case w.hasProcessor: // The runtime preempts the loop when other goroutines need its processor.
 	case w.checkCount > 1:
-		w.parkedAt = Now()
 	case now.Sub(w.parkedAt) > maxUnparkedTime:
 		wakeRuntimeMonitor()
 		runtime.Gosched()
