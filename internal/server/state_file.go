@@ -120,7 +120,7 @@ func (s *server) watchSessions() *stateFile {
 	file := s.openStateFile("sessions", func(list []byte) error { return endpoint.ReportLostSessions(adaptDelay(list)) },
 		func() []byte { return adaptDelay(endpoint.ExportHandsetSessions()) })
 	scheduleSave := func(session *transport.Session) {
-		if !session.Peer().IsServer() {
+		if session.OutlivesProcess() {
 			file.scheduleSave(delay)
 		}
 	}

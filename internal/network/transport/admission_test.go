@@ -92,3 +92,14 @@ func TestDatagramsOfAServerOutageDoNotCountAsMissing(t *testing.T) {
 		require.InDelta(t, 10, f.server.Stats().ServerDatagramsMissing, 1)
 	}
 }
+
+func TestSessionListOmitsHandsetsOfTheSameProcess(t *testing.T) {
+	f := newFixture(t, 1)
+	f.connectHandset()
+	sessionList := f.server.ExportHandsetSessions()
+	require.Len(t, sessionList, 1+sessionListEntrySize)
+	f.handset = f.addNode(simnet.HostConfig{Name: "page"}, identity.KindHandset)
+	f.handset.host.SetAddress(netip.AddrPortFrom(machine.InProcessPrefix.Addr(), 1))
+	f.connectHandset()
+	require.Equal(t, sessionList, f.server.ExportHandsetSessions())
+}

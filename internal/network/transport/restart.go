@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"ringtalk/internal/base/machine"
 )
 
 const (
@@ -22,13 +24,18 @@ const (
 func (e *Endpoint) ExportHandsetSessions() []byte {
 	list := []byte{sessionListVersion}
 	for _, index := range slices.Sorted(maps.Keys(e.keysByIndex)) {
-		if keys := e.keysByIndex[index]; keys == keys.session.newestKeys && !keys.session.peer.IsServer() {
+		if keys := e.keysByIndex[index]; keys == keys.session.newestKeys && keys.session.OutlivesProcess() {
 			address := keys.session.address.Addr().As16()
 			list = binary.BigEndian.AppendUint16(append(list, address[:]...), keys.session.address.Port())
 			list = binary.BigEndian.AppendUint32(list, index)
 		}
 	}
 	return list
+}
+
+// OutlivesProcess reports whether the peer is a handset that a restart of this process leaves with a lost session.
+func (s *Session) OutlivesProcess() bool {
+	return !s.peer.IsServer() && !machine.IsInProcess(s.address)
 }
 
 // ReportLostSessions tells the peers in list that their sessions are unknown, so that they repeat
