@@ -52,6 +52,21 @@ func (d RangeDescriptor) ListVoters() []wire.ID {
 	return voters
 }
 
+// HasVoter reports whether ListVoters contains server.
+func (d RangeDescriptor) HasVoter(server wire.ID) bool {
+	return slices.ContainsFunc(d.Replicas, func(replica Replica) bool { return replica.Server == server && !replica.IsLearner })
+}
+
+// CountVoters returns the length of ListVoters.
+func (d RangeDescriptor) CountVoters() (voterCount int) {
+	for _, replica := range d.Replicas {
+		if !replica.IsLearner {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
 // Supersedes reports whether d is newer than other. The order is total, so all servers converge.
 func (d RangeDescriptor) Supersedes(other RangeDescriptor) bool {
 	return cmp.Or(

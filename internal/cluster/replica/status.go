@@ -73,12 +73,12 @@ func (h *Host) IsReady() bool {
 
 // isPublishedVoter ignores a descriptor that predates this process's deletion of its replica.
 func (h *Host) isPublishedVoter(rangeID wire.RangeID) bool {
-	return h.removedReplicaIDs[rangeID] == 0 && slices.Contains(h.overlay.LocateRange(rangeID).ListVoters(), h.selfID)
+	return h.removedReplicaIDs[rangeID] == 0 && h.overlay.LocateRange(rangeID).HasVoter(h.selfID)
 }
 
 // isMissingVoter reports whether a range has too few voters until this server's addition is complete.
 func (h *Host) isMissingVoter(rangeID wire.RangeID) bool {
-	voterCount, isVoter := len(h.overlay.LocateRange(rangeID).ListVoters()), false
+	voterCount, isVoter := h.overlay.LocateRange(rangeID).CountVoters(), false
 	if r := h.ranges[rangeID]; r != nil {
 		_, outgoing := r.configuration.listVoterIDs()
 		voterCount, isVoter = len(outgoing), slices.Contains(outgoing, r.replicaID)
