@@ -187,12 +187,7 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 // maintainKeys applies renewed and replaced keys without interrupting a session.
 func (s *server) maintainKeys(ctx context.Context) {
 	var loggedError string
-	for ticks := time.Tick(keyPollInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	s.loop.RepeatTask(ctx, keyPollInterval, func() {
 		err := errors.Join(s.keys.reloadCredentials(time.Now()), s.keys.reloadTLSCertificate())
 		authority, ringTime := s.installKeys(ctx)
 		err = errors.Join(err, s.keys.renewIfDue(authority, ringTime), s.keys.saveShare(s.planShareFile(ctx)))
@@ -200,7 +195,7 @@ func (s *server) maintainKeys(ctx context.Context) {
 			s.logger.Error("cannot update the keys; the previous ones stay in use", "error", err)
 		}
 		loggedError = fmt.Sprint(err)
-	}
+	})
 }
 
 // logRejections tells the operator why a removed or an outdated server does not join.

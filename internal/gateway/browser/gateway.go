@@ -172,9 +172,7 @@ func (g *Gateway) startTasks() {
 }
 
 func (g *Gateway) repeatTask(interval time.Duration, task func()) {
-	for time.Sleep(interval); g.lifetime.Err() == nil; time.Sleep(interval) {
-		task()
-	}
+	g.config.Port.Loop().RepeatTask(g.lifetime, interval, task)
 }
 
 func (g *Gateway) addSession(s *session) {
