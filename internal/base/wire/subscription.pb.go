@@ -437,7 +437,12 @@ type SubscribeReply struct {
 	AmendmentCount uint64 `protobuf:"varint,26,opt,name=amendment_count,json=amendmentCount,proto3" json:"amendment_count,omitempty"`
 	AmendedToken   uint64 `protobuf:"varint,27,opt,name=amended_token,json=amendedToken,proto3" json:"amended_token,omitempty"`
 	// The hold after ended_token is in progress.
-	IsHeld        bool `protobuf:"varint,28,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	IsHeld bool `protobuf:"varint,28,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	// Set for a server that may renew the subscription. It is a hash of the request's nonce and of this reply, except the
+	// fields that SubscriptionRenewal has too.
+	RenewalTag uint64 `protobuf:"fixed64,70,opt,name=renewal_tag,json=renewalTag,proto3" json:"renewal_tag,omitempty"`
+	// Set with renewal_tag by a replica that has a live leader.
+	FloorReport   *FloorReport `protobuf:"bytes,71,opt,name=floor_report,json=floorReport,proto3" json:"floor_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +638,170 @@ func (x *SubscribeReply) GetIsHeld() bool {
 	return false
 }
 
+func (x *SubscribeReply) GetRenewalTag() uint64 {
+	if x != nil {
+		return x.RenewalTag
+	}
+	return 0
+}
+
+func (x *SubscribeReply) GetFloorReport() *FloorReport {
+	if x != nil {
+		return x.FloorReport
+	}
+	return nil
+}
+
+// FloorReport is one replica's view of a group's floor.
+type FloorReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch *FloorEpoch            `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set by the leader while nobody holds or awaits the floor: the latest token.
+	FreeToken     *uint64 `protobuf:"varint,2,opt,name=free_token,json=freeToken,proto3,oneof" json:"free_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FloorReport) Reset() {
+	*x = FloorReport{}
+	mi := &file_subscription_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorReport) ProtoMessage() {}
+
+func (x *FloorReport) ProtoReflect() protoreflect.Message {
+	mi := &file_subscription_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorReport.ProtoReflect.Descriptor instead.
+func (*FloorReport) Descriptor() ([]byte, []int) {
+	return file_subscription_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FloorReport) GetEpoch() *FloorEpoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *FloorReport) GetFreeToken() uint64 {
+	if x != nil && x.FreeToken != nil {
+		return *x.FreeToken
+	}
+	return 0
+}
+
+// SubscriptionRenewal repeats a server's latest Subscribe for each of tags. The answer has the same nonce, and the tags
+// whose replies are unchanged. A changed one is sent as a SubscribeReply with that nonce.
+type SubscriptionRenewal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The subscriber's clock.
+	Nonce int64    `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Tags  []uint64 `protobuf:"fixed64,2,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	// Set in the answer, as in SubscribeReply.
+	StallMs           uint32 `protobuf:"varint,3,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
+	LatenessMs        uint32 `protobuf:"varint,4,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
+	IsLinkFull        bool   `protobuf:"varint,5,opt,name=is_link_full,json=isLinkFull,proto3" json:"is_link_full,omitempty"`
+	IsBusy            bool   `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	NeedsLargeBatches bool   `protobuf:"varint,7,opt,name=needs_large_batches,json=needsLargeBatches,proto3" json:"needs_large_batches,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SubscriptionRenewal) Reset() {
+	*x = SubscriptionRenewal{}
+	mi := &file_subscription_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscriptionRenewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscriptionRenewal) ProtoMessage() {}
+
+func (x *SubscriptionRenewal) ProtoReflect() protoreflect.Message {
+	mi := &file_subscription_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscriptionRenewal.ProtoReflect.Descriptor instead.
+func (*SubscriptionRenewal) Descriptor() ([]byte, []int) {
+	return file_subscription_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SubscriptionRenewal) GetNonce() int64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *SubscriptionRenewal) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *SubscriptionRenewal) GetStallMs() uint32 {
+	if x != nil {
+		return x.StallMs
+	}
+	return 0
+}
+
+func (x *SubscriptionRenewal) GetLatenessMs() uint32 {
+	if x != nil {
+		return x.LatenessMs
+	}
+	return 0
+}
+
+func (x *SubscriptionRenewal) GetIsLinkFull() bool {
+	if x != nil {
+		return x.IsLinkFull
+	}
+	return false
+}
+
+func (x *SubscriptionRenewal) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
+func (x *SubscriptionRenewal) GetNeedsLargeBatches() bool {
+	if x != nil {
+		return x.NeedsLargeBatches
+	}
+	return false
+}
+
 // RouteChanged asks a subscriber to refresh its subscription now.
 type RouteChanged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -643,7 +812,7 @@ type RouteChanged struct {
 
 func (x *RouteChanged) Reset() {
 	*x = RouteChanged{}
-	mi := &file_subscription_proto_msgTypes[4]
+	mi := &file_subscription_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +824,7 @@ func (x *RouteChanged) String() string {
 func (*RouteChanged) ProtoMessage() {}
 
 func (x *RouteChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[4]
+	mi := &file_subscription_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +837,7 @@ func (x *RouteChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteChanged.ProtoReflect.Descriptor instead.
 func (*RouteChanged) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{4}
+	return file_subscription_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RouteChanged) GetGroup() []byte {
@@ -693,7 +862,7 @@ type BurstHint struct {
 
 func (x *BurstHint) Reset() {
 	*x = BurstHint{}
-	mi := &file_subscription_proto_msgTypes[5]
+	mi := &file_subscription_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +874,7 @@ func (x *BurstHint) String() string {
 func (*BurstHint) ProtoMessage() {}
 
 func (x *BurstHint) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[5]
+	mi := &file_subscription_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +887,7 @@ func (x *BurstHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BurstHint.ProtoReflect.Descriptor instead.
 func (*BurstHint) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{5}
+	return file_subscription_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BurstHint) GetGroup() []byte {
@@ -760,7 +929,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_subscription_proto_msgTypes[6]
+	mi := &file_subscription_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +941,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[6]
+	mi := &file_subscription_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +954,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{6}
+	return file_subscription_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuthorizeRequest) GetGroup() []byte {
@@ -820,7 +989,7 @@ type AuthorizeReply struct {
 
 func (x *AuthorizeReply) Reset() {
 	*x = AuthorizeReply{}
-	mi := &file_subscription_proto_msgTypes[7]
+	mi := &file_subscription_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1001,7 @@ func (x *AuthorizeReply) String() string {
 func (*AuthorizeReply) ProtoMessage() {}
 
 func (x *AuthorizeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[7]
+	mi := &file_subscription_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1014,7 @@ func (x *AuthorizeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeReply.ProtoReflect.Descriptor instead.
 func (*AuthorizeReply) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{7}
+	return file_subscription_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuthorizeReply) GetGroup() []byte {
@@ -909,7 +1078,7 @@ type GroupAnnouncement struct {
 
 func (x *GroupAnnouncement) Reset() {
 	*x = GroupAnnouncement{}
-	mi := &file_subscription_proto_msgTypes[8]
+	mi := &file_subscription_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1090,7 @@ func (x *GroupAnnouncement) String() string {
 func (*GroupAnnouncement) ProtoMessage() {}
 
 func (x *GroupAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[8]
+	mi := &file_subscription_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1103,7 @@ func (x *GroupAnnouncement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAnnouncement.ProtoReflect.Descriptor instead.
 func (*GroupAnnouncement) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{8}
+	return file_subscription_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupAnnouncement) GetGroup() []byte {
@@ -963,7 +1132,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_subscription_proto_msgTypes[9]
+	mi := &file_subscription_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1144,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[9]
+	mi := &file_subscription_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1157,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{9}
+	return file_subscription_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayOffer) GetGroup() []byte {
@@ -1023,7 +1192,7 @@ type RelayIntroduction struct {
 
 func (x *RelayIntroduction) Reset() {
 	*x = RelayIntroduction{}
-	mi := &file_subscription_proto_msgTypes[10]
+	mi := &file_subscription_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1204,7 @@ func (x *RelayIntroduction) String() string {
 func (*RelayIntroduction) ProtoMessage() {}
 
 func (x *RelayIntroduction) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[10]
+	mi := &file_subscription_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1217,7 @@ func (x *RelayIntroduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayIntroduction.ProtoReflect.Descriptor instead.
 func (*RelayIntroduction) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{10}
+	return file_subscription_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayIntroduction) GetGroup() []byte {
@@ -1076,7 +1245,7 @@ type RelayProbe struct {
 
 func (x *RelayProbe) Reset() {
 	*x = RelayProbe{}
-	mi := &file_subscription_proto_msgTypes[11]
+	mi := &file_subscription_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1257,7 @@ func (x *RelayProbe) String() string {
 func (*RelayProbe) ProtoMessage() {}
 
 func (x *RelayProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[11]
+	mi := &file_subscription_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1270,7 @@ func (x *RelayProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProbe.ProtoReflect.Descriptor instead.
 func (*RelayProbe) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{11}
+	return file_subscription_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayProbe) GetGroup() []byte {
@@ -1154,7 +1323,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xe8\x06\n" +
+	"usesRelays\"\xc3\a\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1184,9 +1353,27 @@ const file_subscription_proto_rawDesc = "" +
 	"endedToken\x88\x01\x01\x12'\n" +
 	"\x0famendment_count\x18\x1a \x01(\x04R\x0eamendmentCount\x12#\n" +
 	"\ramended_token\x18\x1b \x01(\x04R\famendedToken\x12\x17\n" +
-	"\ais_held\x18\x1c \x01(\bR\x06isHeldB\x10\n" +
+	"\ais_held\x18\x1c \x01(\bR\x06isHeld\x12\x1f\n" +
+	"\vrenewal_tag\x18F \x01(\x06R\n" +
+	"renewalTag\x128\n" +
+	"\ffloor_report\x18G \x01(\v2\x15.ringtalk.FloorReportR\vfloorReportB\x10\n" +
 	"\x0e_group_versionB\x0e\n" +
-	"\f_ended_token\"$\n" +
+	"\f_ended_token\"l\n" +
+	"\vFloorReport\x12*\n" +
+	"\x05epoch\x18\x01 \x01(\v2\x14.ringtalk.FloorEpochR\x05epoch\x12\"\n" +
+	"\n" +
+	"free_token\x18\x02 \x01(\x04H\x00R\tfreeToken\x88\x01\x01B\r\n" +
+	"\v_free_token\"\xe6\x01\n" +
+	"\x13SubscriptionRenewal\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x03R\x05nonce\x12\x12\n" +
+	"\x04tags\x18\x02 \x03(\x06R\x04tags\x12\x19\n" +
+	"\bstall_ms\x18\x03 \x01(\rR\astallMs\x12\x1f\n" +
+	"\vlateness_ms\x18\x04 \x01(\rR\n" +
+	"latenessMs\x12 \n" +
+	"\fis_link_full\x18\x05 \x01(\bR\n" +
+	"isLinkFull\x12\x17\n" +
+	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12.\n" +
+	"\x13needs_large_batches\x18\a \x01(\bR\x11needsLargeBatches\"$\n" +
 	"\fRouteChanged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\"m\n" +
 	"\tBurstHint\x12\x14\n" +
@@ -1240,41 +1427,45 @@ func file_subscription_proto_rawDescGZIP() []byte {
 }
 
 var file_subscription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_subscription_proto_goTypes = []any{
-	(SubscribeMode)(0),        // 0: ringtalk.SubscribeMode
-	(*Subscribe)(nil),         // 1: ringtalk.Subscribe
-	(*Parent)(nil),            // 2: ringtalk.Parent
-	(*Route)(nil),             // 3: ringtalk.Route
-	(*SubscribeReply)(nil),    // 4: ringtalk.SubscribeReply
-	(*RouteChanged)(nil),      // 5: ringtalk.RouteChanged
-	(*BurstHint)(nil),         // 6: ringtalk.BurstHint
-	(*AuthorizeRequest)(nil),  // 7: ringtalk.AuthorizeRequest
-	(*AuthorizeReply)(nil),    // 8: ringtalk.AuthorizeReply
-	(*GroupAnnouncement)(nil), // 9: ringtalk.GroupAnnouncement
-	(*RelayOffer)(nil),        // 10: ringtalk.RelayOffer
-	(*RelayIntroduction)(nil), // 11: ringtalk.RelayIntroduction
-	(*RelayProbe)(nil),        // 12: ringtalk.RelayProbe
-	(*UserReport)(nil),        // 13: ringtalk.UserReport
-	(*FloorEpoch)(nil),        // 14: ringtalk.FloorEpoch
-	(Reason)(0),               // 15: ringtalk.Reason
-	(*DirectoryRevision)(nil), // 16: ringtalk.DirectoryRevision
+	(SubscribeMode)(0),          // 0: ringtalk.SubscribeMode
+	(*Subscribe)(nil),           // 1: ringtalk.Subscribe
+	(*Parent)(nil),              // 2: ringtalk.Parent
+	(*Route)(nil),               // 3: ringtalk.Route
+	(*SubscribeReply)(nil),      // 4: ringtalk.SubscribeReply
+	(*FloorReport)(nil),         // 5: ringtalk.FloorReport
+	(*SubscriptionRenewal)(nil), // 6: ringtalk.SubscriptionRenewal
+	(*RouteChanged)(nil),        // 7: ringtalk.RouteChanged
+	(*BurstHint)(nil),           // 8: ringtalk.BurstHint
+	(*AuthorizeRequest)(nil),    // 9: ringtalk.AuthorizeRequest
+	(*AuthorizeReply)(nil),      // 10: ringtalk.AuthorizeReply
+	(*GroupAnnouncement)(nil),   // 11: ringtalk.GroupAnnouncement
+	(*RelayOffer)(nil),          // 12: ringtalk.RelayOffer
+	(*RelayIntroduction)(nil),   // 13: ringtalk.RelayIntroduction
+	(*RelayProbe)(nil),          // 14: ringtalk.RelayProbe
+	(*UserReport)(nil),          // 15: ringtalk.UserReport
+	(*FloorEpoch)(nil),          // 16: ringtalk.FloorEpoch
+	(Reason)(0),                 // 17: ringtalk.Reason
+	(*DirectoryRevision)(nil),   // 18: ringtalk.DirectoryRevision
 }
 var file_subscription_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.Subscribe.mode:type_name -> ringtalk.SubscribeMode
-	13, // 1: ringtalk.Subscribe.user:type_name -> ringtalk.UserReport
-	14, // 2: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
+	15, // 1: ringtalk.Subscribe.user:type_name -> ringtalk.UserReport
+	16, // 2: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
 	2,  // 3: ringtalk.Route.parents:type_name -> ringtalk.Parent
 	0,  // 4: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
-	15, // 5: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
+	17, // 5: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
 	3,  // 6: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
-	16, // 7: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
-	16, // 8: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 7: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	5,  // 8: ringtalk.SubscribeReply.floor_report:type_name -> ringtalk.FloorReport
+	16, // 9: ringtalk.FloorReport.epoch:type_name -> ringtalk.FloorEpoch
+	18, // 10: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_subscription_proto_init() }
@@ -1287,13 +1478,14 @@ func file_subscription_proto_init() {
 	file_presence_proto_init()
 	file_subscription_proto_msgTypes[0].OneofWrappers = []any{}
 	file_subscription_proto_msgTypes[3].OneofWrappers = []any{}
+	file_subscription_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subscription_proto_rawDesc), len(file_subscription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,7 @@ const (
 	//   - holder_versions of CallRecord and BurstInfo, and is_selected_by_name of MemberInputs and MemberRecord.
 	//   - FloorRequest.is_receive_only, which version 4 ignores.
 	//   - OverlayPing.alert_remaining_ms, and sparse heartbeats.
+	//   - KindSubscriptionRenewal and KindSubscriptionRenewalReply, and the renewal_tag and floor_report of SubscribeReply.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

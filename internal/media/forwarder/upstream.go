@@ -18,6 +18,7 @@ func (c upstreamConnector) Connect(server wire.ID, _ netip.AddrPort) {
 	service := c.stream.service
 	service.upstreamUsers[server] = append(service.upstreamUsers[server], c.stream)
 	service.ring.Watch(server)
+	service.scheduleRenewals()
 }
 
 func (c upstreamConnector) Disconnect(server wire.ID) {

@@ -49,7 +49,8 @@ type parent struct {
 	// promptRetryAt is when the latest request is repeated unless the link or the parent is silent.
 	promptRetryAt clock.Time
 
-	report parentReport
+	report  parentReport
+	renewal renewal
 	// reportedBootID is the latest boot ID other than that of report which a route gave.
 	reportedBootID uint64
 

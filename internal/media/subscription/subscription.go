@@ -226,7 +226,8 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 			other.nextSend, other.report.observedAddress = now, ""
 		}
 	}
-	parent.confirmedMode, parent.nextSend = reply.Mode, s.computeRefreshTime(now, parent)
+	periodicAt := s.computeRefreshTime(now, parent)
+	parent.confirmedMode, parent.nextSend = reply.Mode, periodicAt
 	parent.unansweredCount, parent.countedAt = 0, 0
 	parent.report = parentReport{
 		bootID: reply.BootId, observedAddress: reply.ObservedAddress, mayBeCutOff: reply.MayBeCutOff,
@@ -241,6 +242,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		s.discoveryAttempt, s.standbySearchCount = 0, 0
 	}
 	s.considerRoute(parent, reply.Route)
+	s.enableRenewal(parent, reply, periodicAt)
 	return true
 }
 
@@ -350,10 +352,11 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.minNonce = min(parent.minNonce, nonce)
 	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
-		request.IsLinkQueueing = s.config.Link.IsQueueing() || s.config.Link.IsMostlyLate()
+		request.IsLinkQueueing = s.isLinkQueueing()
 		request.SilentParents = s.listSilentParents()
 		request.IsEntry = !parent.isAssigned && parent.confirmedMode == ModeNone
 		s.config.CompleteRequest(parent.Peer(), request)
+		parent.renewal.listenerCount, parent.renewal.isLinkQueueing = request.GetListenerCount(), request.IsLinkQueueing
 		if !isRetry || !session.IsReconnecting() { // The end of the handshake causes a refresh.
 			isDeferrable := isPeriodic || !s.isUrgent(now, parent) && (parent.IsSilent() || s.config.Link.IsSilent())
 			session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isDeferrable})
@@ -394,6 +397,10 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	if s.state != Joining && !s.isUrgent(now, parent) && (isSilent && isRetry || s.config.Link.IsSilent() && !parent.IsOvertaken()) {
 		parent.nextSend = parent.ScheduleRetry(s.env.AddJitter).Add(s.config.Link.GetRetryDelay())
 	}
+}
+
+func (s *Subscription) isLinkQueueing() bool {
+	return s.config.Link.IsQueueing() || s.config.Link.IsMostlyLate()
 }
 
 // isUrgent reports whether a user may be waiting for the reply of parent.
