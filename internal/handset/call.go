@@ -175,6 +175,7 @@ func (c *call) completeSubscribe(server wire.ID, request *wire.Subscribe) {
 	}
 	c.relayLink.completeSubscribe(server, request)
 	c.handset.recordings.SendReceipts(server, c.group, !request.IsEntry)
+	c.handset.registration.RefreshWithSubscribe(server)
 }
 
 func (c *call) handleSubscriptionChange() {

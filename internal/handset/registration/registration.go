@@ -7,16 +7,21 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/handset/sessionpool"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
 const (
-	// refreshInterval, with its jitter and some retries, stays within the 15 s after which presence says offline.
-	refreshInterval = 10 * time.Second
+	// refreshInterval, with some retries, stays within the 15 s after which presence says offline. It just exceeds that of a
+	// subscription, so that a refresh which has once shared the datagram of a Subscribe keeps doing so.
+	refreshInterval = subscription.RefreshInterval + 250*time.Millisecond
+	// minSharedInterval separates two refreshes that accompany a Subscribe, of which a handset may send many.
+	minSharedInterval = 8 * time.Second
 	// soleServerRefreshInterval applies while no other server can report a crash of the registrar. With the change of
 	// registrar it stays below the 10 s in which an incident reaches its members.
 	soleServerRefreshInterval = 4 * time.Second
@@ -69,6 +74,8 @@ type Registration struct {
 	serverAttemptCount, redirectCount int
 	isRegistered                      bool
 	isClosed                          bool
+	// nextSharedAt is the earliest time at which RefreshWithSubscribe has an effect.
+	nextSharedAt clock.Time
 }
 
 // New starts to register. onProfile receives the first profile and each newer one.
@@ -88,6 +95,16 @@ func New(
 func (r *Registration) Refresh() {
 	if !r.isClosed {
 		r.exchange.Start(0)
+	}
+}
+
+// RefreshWithSubscribe brings the next refresh forward if it can share the datagram of a Subscribe to server.
+func (r *Registration) RefreshWithSubscribe(server wire.ID) {
+	now := r.env.Scheduler.Now()
+	isIdle := r.isRegistered && r.registrar != nil && r.exchange.AttemptCount() == 0
+	if isIdle && r.registrar.Peer().ID == server && now >= r.nextSharedAt {
+		r.nextSharedAt = now.Add(minSharedInterval)
+		r.exchange.LimitDelay(0)
 	}
 }
 
@@ -208,12 +225,15 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
 	}
 	r.releaseFormerRegistrar()
-	r.isRegistered, r.candidates, r.redirectCount = true, nil, 0
 	now, interval := r.env.Scheduler.Now(), refreshInterval
-	if !r.pool.UsesOtherServer(session.Peer().ID, r.site.session) {
-		interval = soleServerRefreshInterval
+	switch {
+	case !r.pool.UsesOtherServer(session.Peer().ID, r.site.session):
+		interval = r.env.AddJitter(soleServerRefreshInterval)
+	case !r.isRegistered: // This spreads the refreshes of handsets that have registered together.
+		interval = r.env.AddJitter(refreshInterval * 4 / 5)
 	}
-	r.exchange.Start(session.AlignSendTime(now.Add(r.env.AddJitter(interval))).Sub(now))
+	r.isRegistered, r.candidates, r.redirectCount = true, nil, 0
+	r.exchange.Start(session.AlignSendTime(now.Add(interval)).Sub(now))
 }
 
 func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {

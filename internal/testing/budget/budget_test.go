@@ -54,8 +54,8 @@ var (
 		"out WakeUp":               1.3,
 		"in ReceiptsRequest":       1.0,
 		"out ReceiptsReply":        1.0,
-		"in RegistrationRequest":   1.3,
-		"out RegistrationResponse": 1.3,
+		"in RegistrationRequest":   0.15,
+		"out RegistrationResponse": 0.15,
 		rowUnlisted:                3.1,
 		rowTotal:                   128,
 	}
@@ -71,10 +71,10 @@ var (
 	idleDatagramsPerHandsetMinute = budget{
 		"in Subscribe":             16.9,
 		"out SubscribeReply":       16.8,
-		"in RegistrationRequest":   6.4,
-		"out RegistrationResponse": 6.4,
+		"in RegistrationRequest":   1.7,
+		"out RegistrationResponse": 1.7,
 		rowUnlisted:                4.2,
-		rowTotal:                   48,
+		rowTotal:                   40,
 	}
 )
 
