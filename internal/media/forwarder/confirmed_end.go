@@ -72,9 +72,9 @@ func (c *subscriber) tryRecordDelivery(token uint64) bool {
 	return true
 }
 
-// tryRecordPassedBatch is tryRecordDelivery for a talker's batch that goes to the parent at the other end of session.
-func (t *stream) tryRecordPassedBatch(session *transport.Session, batch *wire.FrameBatch) bool {
-	var expiry clock.Time
+// tryRecordPassedBatch is tryRecordDelivery for a talker's batch that goes to the parent at the other end of session,
+// after frames that expire by expiry.
+func (t *stream) tryRecordPassedBatch(session *transport.Session, batch *wire.FrameBatch, expiry clock.Time) bool {
 	for index := range batch.Frames {
 		expiry = max(expiry, batch.Frames[index].Expiry)
 	}

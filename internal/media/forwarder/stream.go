@@ -61,6 +61,8 @@ type stream struct {
 	redirectedHandset wire.ID
 	// talker is the handset or entry server whose frames were last passed upstream.
 	talker *transport.Session
+	// passed is nil until the frames of a local talker have been passed upstream.
+	passed *passedFrames
 
 	authorizeTimer *clock.Timer
 	announceTimer  *clock.Timer
@@ -173,7 +175,7 @@ func (t *stream) update() {
 		return
 	}
 	if removeAt := t.emptySince.Add(streamRetention); t.joinsAdmitted > 0 && !t.group.IsCall() && now < removeAt {
-		t.buffer, t.talker = subscription.Buffer{}, nil
+		t.buffer, t.talker, t.passed = subscription.Buffer{}, nil, nil
 		t.timer.ResetAt(removeAt)
 	} else {
 		t.close()

@@ -38,9 +38,13 @@ func (o pageOutput) WriteFrames(group string, batch *wire.FrameBatch) {
 
 // addPageHandset starts the handset that gateway would run for a page. It has a host and a clock of its own.
 func (f *fixture) addPageHandset(gateway *sim.Server) *sim.Handset {
+	return f.addConfiguredPageHandset(gateway, sim.HandsetConfig{Name: fmt.Sprintf("page-%d", len(f.Handsets))})
+}
+
+func (f *fixture) addConfiguredPageHandset(gateway *sim.Server, config sim.HandsetConfig) *sim.Handset {
 	index := len(f.Handsets)
-	site := slices.IndexFunc([]int{0, 1, 2}, func(site int) bool { return workload.FormatSiteName(site) == gateway.Site() })
-	page := f.AddHandset(sim.HandsetConfig{Name: fmt.Sprintf("page-%d", index), Site: site})
+	config.Site = slices.IndexFunc([]int{0, 1, 2}, func(site int) bool { return workload.FormatSiteName(site) == gateway.Site() })
+	page := f.AddHandset(config)
 	page.SetLink(netem.Profile{})
 	key, queue := uint64(index+1), &feed.Queue{}
 	pageFeed := handset.NewFeed(key, wire.ServerID(gateway.Name()), gateway.Address())

@@ -18,6 +18,8 @@ type HandsetConfig struct {
 	Name  string
 	Site  int
 	Relay handset.RelayConfig
+	// Instance is that of handset.Config. The gateways of one page share it.
+	Instance uint64
 }
 
 // Handset is a simulated handset and its user. Its methods record what they do in the history.
@@ -38,6 +40,7 @@ type Handset struct {
 
 	cluster     *Cluster
 	relay       handset.RelayConfig
+	instance    uint64
 	user        *user.User
 	memberships []*membership
 	bootstrap   []netip.AddrPort
@@ -74,6 +77,7 @@ func (c *Cluster) createHandset(config HandsetConfig, role identity.Role) *Hands
 		Host:        c.createHost(config.Name, config.Site, c.config.HandsetLink),
 		cluster:     c,
 		relay:       config.Relay,
+		instance:    config.Instance,
 		Credentials: c.issueCredentials(identity.Request{Name: config.Name, Kind: identity.KindHandset, Role: role}),
 	}
 	created.user = user.New(device{created}, history.NewRecorder(config.Name, &c.sink), c.config.FrameBytes)
@@ -88,7 +92,7 @@ func (c *Cluster) AddHandsets(count int, relay handset.RelayConfig) []*Handset {
 	for range count {
 		index := len(c.Handsets)
 		added = append(added,
-			c.AddHandset(HandsetConfig{fmt.Sprintf("handset-%d", index), index % c.config.SiteCount, relay}))
+			c.AddHandset(HandsetConfig{Name: fmt.Sprintf("handset-%d", index), Site: index % c.config.SiteCount, Relay: relay}))
 	}
 	return added
 }
@@ -120,7 +124,7 @@ func (h *Handset) startCore() {
 	h.bootstrap = h.cluster.sampleBootstrapAddresses(nil)
 	h.Core = requireValue(handset.New(h.Boot(), handset.Config{
 		Credentials: h.Credentials, Servers: h.bootstrap,
-		RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
+		RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay, Instance: h.instance,
 		FramesPerDatagram: config.FramesPerDatagram,
 		UseHomeServer:     config.UseHomeServer, PrefetchMissed: config.CatchUp,
 		OnEvent: h.handleEvent, OnFrame: h.PlayFrame, PlaysAtOnce: !h.QueuesFrames,

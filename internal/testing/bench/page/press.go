@@ -46,6 +46,8 @@ type press struct {
 	// answeredAt is when the target last answered, or became the target.
 	answeredAt                  client.Time
 	confirmedCount, copiedCount int
+	// forwardedCount is the previous confirmedCount.
+	forwardedCount int
 	// sealableAt is when every frame has expired that the target's own hold does not account for.
 	sealableAt client.Time
 	// routes has target and, until that answers, its predecessors.
@@ -154,7 +156,7 @@ func (p *press) isStalled() bool {
 	return isAnswerDue && p.target != nil && p.group.page.invokedAt.Sub(p.answeredAt) > stallTimeout
 }
 
-// copyOverdueFrames sends the unconfirmed frames through standby, which may be nil, while the oldest is overdue.
+// copyOverdueFrames sends the latest frames through standby, which may be nil, while a confirmation is overdue.
 func (p *press) copyOverdueFrames(standby *connection) {
 	if p.phase == phaseEnded || standby == nil || p.routes[standby] != nil || !p.hasOverdueFrame() {
 		return
@@ -162,7 +164,7 @@ func (p *press) copyOverdueFrames(standby *connection) {
 	if p.target.isCongested || standby.isCongested {
 		return
 	}
-	p.copiedCount = max(p.copiedCount, p.confirmedCount, p.countFramesOlderThan(resendWindow))
+	p.copiedCount = max(p.copiedCount, p.forwardedCount, p.countFramesOlderThan(resendWindow))
 	for ; p.copiedCount < p.countFramesOlderThan(minCopyAge); p.copiedCount++ {
 		capturedAt := p.captureTimes[p.copiedCount]
 		if p.phase == phaseReleasing {
@@ -216,8 +218,8 @@ func (p *press) checkDeadlines() {
 }
 
 func (p *press) handleEvent(c *connection, event browser.EventFields) {
-	if event.Type == browser.EventFramesConfirmed && event.Token == p.token && p.routes[c] != nil {
-		p.confirmedCount = max(p.confirmedCount, event.FrameCount)
+	if event.Type == browser.EventFramesConfirmed && event.Token == p.token && p.routes[c] != nil && event.FrameCount > p.confirmedCount {
+		p.forwardedCount, p.confirmedCount = p.confirmedCount, event.FrameCount
 	}
 	isDeclined := event.LeaseExpiry != 0 && event.Token <= p.declinedToken
 	if p.checkDeadlines(); p.routes[c] == nil || event.Request != p.request || isDeclined {

@@ -78,6 +78,8 @@ export class Press {
   /** The press never holds this token or a lower one, whichever gateway grants it. */
   private declinedToken = 0n;
   private confirmedCount = 0;
+  /** Its previous value. A gateway that is a replica can fail before the batch that it confirmed last has left it. */
+  private forwardedCount = 0;
   private copiedCount = 0;
   /** The readUptime() at which every frame has expired that the target's own hold does not account for. */
   private sealableAt = -Infinity;
@@ -160,14 +162,14 @@ export class Press {
     this.sendPendingFrames();
   }
 
-  /** Sends the unconfirmed frames through standby too, for as long as the oldest is overdue. */
+  /** Sends the frames that may not have left the gateway through standby too, while a confirmation is overdue. */
   copyOverdueFrames(standby: PressConnection | undefined): void {
     if (!standby || this.routes.has(standby)) return;
     if (this.phase === "ended" || !this.hasOverdueFrame || this.target?.isCongested || standby.isCongested)
       return;
     const now = readClock();
     const latestCapture = (this.closedAt ?? now) - MIN_COPY_AGE_MS;
-    for (const frame of this.frames.slice(Math.max(this.copiedCount, this.confirmedCount))) {
+    for (const frame of this.frames.slice(Math.max(this.copiedCount, this.forwardedCount))) {
       if (now - frame.capturedAt < MIN_COPY_AGE_MS) return;
       this.copiedCount = frame.sequence + 1;
       if (now - frame.capturedAt < RESEND_WINDOW_MS)
@@ -210,8 +212,9 @@ export class Press {
     const isLiveEvent = event.type === "live_lost" || event.type === "live_restored";
     const isOwnToken = event.group === this.group && BigInt(event.token) === this.token;
     if (route && isLiveEvent && isOwnToken) route.isLate = event.type === "live_lost";
-    if (route && isOwnToken && event.type === "frames_confirmed")
-      this.confirmedCount = Math.max(this.confirmedCount, event.frameCount ?? 0);
+    const { frameCount = 0 } = event;
+    if (route && isOwnToken && event.type === "frames_confirmed" && frameCount > this.confirmedCount)
+      [this.forwardedCount, this.confirmedCount] = [this.confirmedCount, frameCount];
     if (!route || event.request !== this.request) return;
     if (event.leaseExpiry !== undefined && BigInt(event.token) <= this.declinedToken) return;
     if (connection === this.target) this.answeredAt = readUptime();

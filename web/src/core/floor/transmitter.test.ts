@@ -167,14 +167,23 @@ test("frames go through the standby too while the oldest unconfirmed one is over
   expect(second.log).toEqual([]);
   first.isCongested = false;
   press.copyOverdueFrames(second);
-  expect(second.log).toEqual([1, 2]);
+  expect(second.log).toEqual([0, 1, 2]);
 
   const sendFrame = vi.spyOn(second, "sendFrame");
   press.release();
   now = 200;
   press.copyOverdueFrames(second);
-  expect(second.log).toEqual([1, 2, 3]);
+  expect(second.log).toEqual([0, 1, 2, 3]);
   expect(sendFrame.mock.lastCall?.[0].time, "50 ms before the release").toBeLessThanOrEqual(90);
+});
+
+test("the standby gets the batch that was confirmed last, and none before it", async () => {
+  await first.grantFloor();
+  captureFrames(0, 20, 40, 60, 80, 220);
+  for (const frameCount of [2, 4, 4])
+    await first.emitEvent("frames_confirmed", { request: undefined, frameCount });
+  press.copyOverdueFrames(second);
+  expect(second.log).toEqual([2, 3, 4]);
 });
 
 test("a gateway that renews no lease is stalled while the hold can still move", async () => {
