@@ -137,6 +137,7 @@ func (l *Loop) addHandset(
 	savers.burstSaver.restoreStates(inline.core.RestoreBursts, port.Post)
 	savers.receiptSaver.restoreStates(inline.core.RestoreReceipts, port.Post)
 	inline.core.Recordings().SetReceiptSaveQueue(func() bool { return savers.receiptSaver.writerCount.Load() > 0 })
+	inline.core.Recordings().SetUploadSaveQueue(func() bool { return savers.burstSaver.writerCount.Load() > 0 })
 	servers.onResolved = func() { _ = port.Post(inline.core.NotifyNetworkChange) } // It fails only after Close.
 	attach(inline.core)
 	return inline, nil

@@ -232,6 +232,7 @@ func (p *privateCalls) findActiveCall(group string) *activeCall {
 // observeProfile also activates a call that has ended while the handset had no coverage. The join finds its bursts.
 func (p *privateCalls) observeProfile(calls []registration.RecentCall) {
 	known, maxAge := p.openedAtMillis, p.handset.env.Scheduler.Since(p.startedAt)+callActiveDuration
+	maxMissedAge := p.handset.env.Scheduler.Since(p.handset.recordings.GetCallTrackingStart()) + callActiveDuration
 	p.openedAtMillis = make(map[string]int64, len(calls))
 	for _, call := range calls {
 		openedAtMillis := call.OpenedAt.UnixMilli()
@@ -242,9 +243,12 @@ func (p *privateCalls) observeProfile(calls []registration.RecentCall) {
 			p.activateCall(call.Peer, call.Age)
 		} else {
 			p.handset.recordings.ReportUnjoinedCall(group)
+			if call.Age < maxMissedAge {
+				p.handset.recordings.FinishCall(group)
+			}
 		}
 	}
-	p.backlog.observeProfile(calls, maxAge)
+	p.backlog.observeProfile(calls, maxMissedAge)
 }
 
 func (p *privateCalls) addPeer(peer string) (group string) {

@@ -2673,9 +2673,11 @@ type SavedReceipts struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Groups        []*SavedReceipts_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The CRC-32 of the other fields' encoding.
-	Checksum      uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checksum uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The handset knows of every burst of a private call that ended before this time of its wall clock. Zero means no such time.
+	CallsKnownAtMs int64 `protobuf:"varint,4,opt,name=calls_known_at_ms,json=callsKnownAtMs,proto3" json:"calls_known_at_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SavedReceipts) Reset() {
@@ -2725,6 +2727,13 @@ func (x *SavedReceipts) GetGroups() []*SavedReceipts_Group {
 func (x *SavedReceipts) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *SavedReceipts) GetCallsKnownAtMs() int64 {
+	if x != nil {
+		return x.CallsKnownAtMs
 	}
 	return 0
 }
@@ -4019,11 +4028,12 @@ const file_recording_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\"f\n" +
 	"\fSavedUploads\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
-	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\xd5\x01\n" +
+	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\x80\x02\n" +
 	"\rSavedReceipts\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1d.ringtalk.SavedReceipts.GroupR\x06groups\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x1aJ\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12)\n" +
+	"\x11calls_known_at_ms\x18\x04 \x01(\x03R\x0ecallsKnownAtMs\x1aJ\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\breceipts\x18\x02 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\"\xd4\x01\n" +

@@ -177,7 +177,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 	b.incidents, b.alarms, b.departedSpeech = handset.Profile().Incidents, handset.OwnAlarms(), map[string][]floorproxy.Burst{}
 	b.adoptOrphanedAlarms()
 	b.proxy.OnBacklogReturned = func(rest floorproxy.Burst) { b.account.speechFile.AddBacklog(b.proxy.Group, rest) }
-	b.proxy.MoveEmergencySpeech = b.moveEmergencySpeech
+	b.proxy.MoveEmergencySpeech, b.proxy.OnSpeechQueued = b.moveEmergencySpeech, b.account.speechChanged.RequestSave
 	b.reportHearing()
 }
 

@@ -115,6 +115,10 @@ type Client struct {
 	isOutputPending func(queuedBy clock.Time) bool
 	// isSavePending may be nil. See SetReceiptSaveQueue.
 	isSavePending func() bool
+	// isUploadSavePending may be nil. See SetUploadSaveQueue.
+	isUploadSavePending func() bool
+	// callsKnownAt is the latest SavedReceipts.calls_known_at_ms, and earlierCallsKnownAt that of the earlier runs. Both may be zero.
+	callsKnownAt, earlierCallsKnownAt clock.Time
 
 	groups   map[wire.ID]*groupState
 	requests map[uint64]*request

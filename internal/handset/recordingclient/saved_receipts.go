@@ -55,6 +55,9 @@ func (c *Client) saveReceipts() {
 		return
 	}
 	saved := &wire.SavedReceipts{FormatVersion: savedReceiptsVersion}
+	if knownAt := c.updateCallsKnownAt(); knownAt != 0 {
+		saved.CallsKnownAtMs = c.env.WallClock().Add(-c.env.Scheduler.Since(knownAt)).UnixMilli()
+	}
 	for _, id := range wire.SortedIDs(c.groups) {
 		if g := c.groups[id]; g.join != nil || len(g.receipts)+len(g.provisional) > 0 || slices.ContainsFunc(g.tokenRanges, (*tokenRange).isUncounted) {
 			saved.Groups = append(saved.Groups, g.encodeReceipts())
@@ -162,6 +165,7 @@ func (c *Client) RestoreReceipts(state []byte) error {
 		return fmt.Errorf("the saved receipts of %d bytes are damaged", len(state))
 	}
 	c.hasRestoredReceipts = c.hasRestoredReceipts || len(state) > 0
+	c.restoreCallsKnownAt(saved.CallsKnownAtMs)
 	for _, group := range saved.Groups {
 		g := c.getOrCreateGroup(group.Name)
 		g.isReportingCrash = !slices.ContainsFunc(group.Receipts, func(receipt *wire.Receipt) bool {

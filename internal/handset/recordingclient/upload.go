@@ -198,6 +198,10 @@ func (u *upload) start() {
 }
 
 func (u *upload) transmit() {
+	if u.awaitsTicketSave() {
+		u.request.Start(ticketSaveInterval)
+		return
+	}
 	session := u.request.beginAttempt(replyPolicy)
 	if session == nil {
 		return

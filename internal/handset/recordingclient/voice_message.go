@@ -21,6 +21,12 @@ const MaxVoiceMessageCount = 32
 // minReplacedTicketAge keeps a message whose every ticket is refused from requesting further ones in a loop.
 const minReplacedTicketAge = 10 * time.Second
 
+// A message waits for the write of its ticket, which is polled every ticketSaveInterval, for at most maxTicketSaveWait.
+const (
+	ticketSaveInterval = 20 * time.Millisecond
+	maxTicketSaveWait  = time.Second
+)
+
 // ReasonVoiceMessage is the reason for which every listener misses a voice message.
 const ReasonVoiceMessage Reason = "voice_message"
 
@@ -191,6 +197,17 @@ func (u *upload) applyTicket(answer MessageTicket) {
 	}
 	u.group.client.saveUploads()
 	u.request.startRound(0)
+}
+
+// SetUploadSaveQueue takes a function that reports whether an argument of Config.Save is not written yet.
+func (c *Client) SetUploadSaveQueue(isPending func() bool) { c.isUploadSavePending = isPending }
+
+// awaitsTicketSave reports whether the next run would request a further ticket. The controller repeats the same one only
+// while its range keeps its state.
+func (u *upload) awaitsTicketSave() bool {
+	c := u.group.client
+	return u.message != nil && u.message.ticketAt != 0 && c.env.Scheduler.Since(u.message.ticketAt) < maxTicketSaveWait &&
+		c.isUploadSavePending != nil && c.isUploadSavePending()
 }
 
 func (u *upload) mayReplaceTicket() bool {

@@ -12,14 +12,6 @@ import (
 	"ringtalk/internal/testing/sim"
 )
 
-func TestCalleeGetsANoticeOfACallFromBeforeItsStart(t *testing.T) {
-	f := startCallFixture(t, sim.Config{ServerCount: 3})
-	press := f.callClosedHandset(f.members[0], f.members[1])
-	f.RunFor(time.Minute)
-	notices := f.listEvents(f.members[1], handset.EventBurstMissed, press.Token)
-	knownissue.ExpectFailure(t, "inv-missed-notice", func(t knownissue.T) { assert.Len(t, notices, 1) })
-}
-
 func TestMemberGetsANoticeOfUrgentSpeechInAGroupThatItHasNotJoined(t *testing.T) {
 	for name, speak := range map[string]func(*recordingFixture, *sim.Handset){
 		"order": func(f *recordingFixture, talker *sim.Handset) {

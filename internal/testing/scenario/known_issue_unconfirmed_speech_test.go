@@ -22,6 +22,7 @@ func TestBurstSurvivesTheSimultaneousCrashOfItsTalkerAndItsReplica(t *testing.T)
 	knownissue.ExpectFailure(t, "core-70", func(t knownissue.T) { assert.NotEmpty(t, fetched.Frames) })
 }
 
+// The handset's store takes no write after the capture.
 // The empty disk of the group's only server has the effect of a restore: the controller forgets the message's ID.
 func TestVoiceMessageIsStoredOnceIfTheHandsetAndTheControllerBothLoseItsToken(t *testing.T) {
 	f := startFallbackFixture(t, sim.Config{ServerCount: 3, HasFallbackGroups: true})
