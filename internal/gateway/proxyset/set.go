@@ -123,12 +123,13 @@ func (s *Set) ListProxies() iter.Seq[*floorproxy.Proxy] { return maps.Values(s.p
 
 // HandleEvent passes an event of the handset to the proxies that it concerns.
 func (s *Set) HandleEvent(event client.Event) {
-	if event.Type == client.EventAlarmChanged {
+	switch event.Type {
+	case client.EventAlarmChanged:
 		s.GetProxy(event.Alarm.Group) // It announces an alarm of an earlier run too.
-	} else if event.Type == client.EventProfileChanged {
+	case client.EventProfileChanged:
 		s.hasProfile = true
 		s.settleProvisionalSpeech()
-	} else if event.Type == client.EventGranted {
+	case client.EventGranted:
 		s.SaveRequests.RequestSave()
 	}
 	for group, proxy := range s.proxies {
