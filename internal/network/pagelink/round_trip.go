@@ -9,7 +9,10 @@ const (
 	minTimeoutMargin Millis = 15
 	// A round trip of maxQueueingDelay above the least one shows a queue, which copies would lengthen.
 	maxQueueingDelay Millis = 100
-	// An answer after maxRoundTrip comes from a page that was suspended, and says nothing about the path.
+	// Above maxUsableRoundTrip no frame arrives within its lifetime. That counts as a queue even if it is the least
+	// round trip, because a path can open behind one.
+	maxUsableRoundTrip Millis = 800
+	// An answer after maxRoundTrip may come from a page that was suspended, and does not enter the averages.
 	maxRoundTrip Millis = 2000
 )
 
@@ -22,13 +25,16 @@ type roundTrip struct {
 }
 
 func (r *roundTrip) addSample(sample Millis) {
+	if r.latest = sample; sample > maxRoundTrip {
+		return
+	}
 	scaled := sample * fixedPointScale
 	if !r.hasSample {
-		*r = roundTrip{hasSample: true, mean: scaled, deviation: initialDeviation * fixedPointScale, least: sample}
+		r.hasSample, r.mean, r.deviation, r.least = true, scaled, initialDeviation*fixedPointScale, sample
 	}
 	r.deviation += (max(scaled-r.mean, r.mean-scaled) - r.deviation) / 8
 	r.mean += (scaled - r.mean) / 8
-	r.least, r.latest = min(r.least+1, sample), sample // The increment follows a move to a slower network.
+	r.least = min(r.least+1, sample) // The increment follows a move to a slower network.
 }
 
 // getTimeout is shorter than that of TCP, because a needless first repair costs only one datagram.
@@ -36,4 +42,6 @@ func (r *roundTrip) getTimeout() Millis {
 	return r.mean/fixedPointScale + max(3*r.deviation/fixedPointScale, minTimeoutMargin)
 }
 
-func (r *roundTrip) isQueueing() bool { return r.latest > r.least+maxQueueingDelay }
+func (r *roundTrip) isQueueing() bool { return r.latest > r.least+maxQueueingDelay || r.isUnusable() }
+
+func (r *roundTrip) isUnusable() bool { return r.latest > maxUsableRoundTrip }

@@ -34,6 +34,8 @@ type testEnd struct {
 	// socketDelay applies to the next messages on the WebSocket, which arrive in order.
 	socketDelay     time.Duration
 	socketArrivalAt clock.Time
+	// bottleneck is nil for unlimited bandwidth.
+	bottleneck *bottleneck
 	// timer is that of a gateway. A page has a tick, and slots.
 	timer           *clock.Timer
 	slots           SlotQueue
@@ -115,7 +117,7 @@ func (e *testEnd) WriteSocket(message Message) {
 	e.record("write", message.Content, message.IsBinary)
 	e.socketMessageCount++
 	message.Content = slices.Clone(message.Content)
-	e.socketArrivalAt = max(e.socketArrivalAt+1, e.scheduler.Now().Add(e.socketDelay))
+	e.socketArrivalAt = max(e.socketArrivalAt+1, e.scheduler.Now().Add(e.socketDelay+e.bottleneck.enqueue(len(message.Content))))
 	e.scheduler.NewTimer(func() {
 		e.peer.record("socket", message.Content, message.IsBinary)
 		e.peer.stream.ReceiveSocketMessage(message)
@@ -134,9 +136,9 @@ func (e *testEnd) transmit(datagram []byte) {
 	if e.datagramCount++; len(datagram) > MaxDatagramSize {
 		panic(fmt.Sprintf("a datagram has %d bytes", len(datagram)))
 	}
-	delivery := e.link.Transmit()
+	delivery, queueingDelay := e.link.Transmit(), e.bottleneck.enqueue(len(datagram))
 	for _, delay := range delivery.Delays[:delivery.Count] {
-		e.scheduler.AfterFunc(delay, func() { e.peer.receiveDatagram(datagram) })
+		e.scheduler.AfterFunc(queueingDelay+delay, func() { e.peer.receiveDatagram(datagram) })
 	}
 }
 

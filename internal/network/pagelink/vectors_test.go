@@ -41,6 +41,13 @@ func TestPageEndMatchesTheVectors(t *testing.T) {
 		}
 		runFor(page.scheduler, 21*time.Second)
 	}
+	for _, delay := range []time.Duration{900 * time.Millisecond, 2500 * time.Millisecond, cellularProfile.Delay} {
+		for range 60 {
+			gateway.link.Profile.Delay += (delay - gateway.link.Profile.Delay) / 10
+			page.send(Message{Content: []byte("ping")})
+			runFor(page.scheduler, 100*time.Millisecond)
+		}
+	}
 
 	if *updatesVectors {
 		var compressed bytes.Buffer

@@ -1,4 +1,4 @@
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { readClock } from "../base/clock";
 import type { LinkListener } from "../link/link";
 import { Connection, type ConnectionListener } from "./connection";
@@ -18,7 +18,8 @@ beforeEach(() => void vi.useFakeTimers({ toFake: ["Date", "performance", "setTim
 afterEach(() => void vi.useRealTimers());
 
 function openConnection(): Connection {
-  return new Connection({ name: "north", site: "north", url: "https://north" }, {} as ConnectionListener, "");
+  const listener = { handleMessage: () => undefined } as unknown as ConnectionListener;
+  return new Connection({ name: "north", site: "north", url: "https://north" }, listener, "");
 }
 
 async function runTicks(connection: Connection, durationMs: number): Promise<void> {
@@ -49,6 +50,52 @@ test("a connection outlasts a ping on a link whose round trip exceeds the least 
   await runTicks(connection, 7000);
   expect(connection.isClosed).toBe(true);
 });
+
+/** Returns a connection that has had a pong, and the function that passes it a message. */
+function openAnsweredConnection(): [Connection, (message: object) => void] {
+  const [connection, listener] = [openConnection(), linkListener];
+  receivePong(4);
+  onTestFinished(() => connection.close());
+  return [connection, (message) => listener.handleMessage(JSON.stringify(message))];
+}
+
+test.each([
+  { isPingEarlier: false, expectedLifetimeMs: 5100 },
+  { isPingEarlier: true, expectedLifetimeMs: 3100 },
+])("only replies that can precede a pong postpone the close timeout: %j", async (options) => {
+  const [[silent], [other, receiveMessage]] = [openAnsweredConnection(), openAnsweredConnection()];
+  if (options.isPingEarlier) silent.sendPing();
+  vi.advanceTimersByTime(1);
+  const call = other.sendCall({ type: "call", method: "GET", path: "/v1/status" });
+  silent.sendPing();
+  await runTicks(silent, 2000);
+  receiveMessage({ type: "reply", id: 1 });
+  await call;
+  await runTicks(silent, options.expectedLifetimeMs - 2000 - TICK_MS);
+  expect(silent.isClosed).toBe(false);
+  await runTicks(silent, TICK_MS);
+  expect(silent.isClosed).toBe(true);
+});
+
+test.each(["completes", "fails"])(
+  "a call's next fragment waits until an update of alarms %s",
+  async (end) => {
+    const [[watcher, receiveUpdate], [caller, receiveReply]] = [
+      openAnsweredConnection(),
+      openAnsweredConnection(),
+    ];
+    const sendMessage = vi.spyOn(caller, "send");
+    caller.sendCall({ type: "call", method: "GET", path: "/v1/status" }).catch(() => undefined);
+    receiveUpdate({ type: "large_message", id: -1 });
+    receiveReply({ type: "reply", id: 1, fragment: "{" });
+    await vi.advanceTimersByTimeAsync(TICK_MS);
+    expect(sendMessage.mock.calls.map(([{ type }]) => type)).toEqual(["call"]);
+    if (end === "fails") watcher.close();
+    else receiveUpdate({ type: "reply", id: -1, fragment: '{"type":"keepalive"}', isLast: true });
+    await vi.advanceTimersByTimeAsync(TICK_MS);
+    expect(sendMessage.mock.calls.map(([{ type }]) => type)).toEqual(["call", "read_reply"]);
+  },
+);
 
 test("one attempt outlasts the handshakes of a slow link, while short ones continue", () => {
   const servers = ["north", "south", "west"].map((name) => ({ name, site: name, url: `https://${name}` }));

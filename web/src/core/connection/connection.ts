@@ -53,6 +53,9 @@ const CLOSED_REPLY = {
 const URGENT_MESSAGE_TYPES = ["mode", "press", "release", "confirm_end"];
 const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 
+/** They share the device's link, in whose queue a message of one waits for those of all. */
+const openConnections = new Set<Connection>();
+
 export interface ConnectionListener {
   /** Paces the datagrams. Without it, a connection uses only its WebSocket. */
   readonly audioContext?: AudioContext;
@@ -144,6 +147,11 @@ export class Connection {
   private jumpTotalAtPing = getJumpTotal();
   /** The age of the oldest unanswered ping, or undefined if there is none. */
   private unansweredTime: number | undefined = 0;
+  private unansweredSince = readClock();
+  /** The part of unansweredTime in which the link was delivering the replies to earlier requests. */
+  private queuedTime = 0;
+  /** Settles when the latest large message has been read. */
+  private largeMessageRead = Promise.resolve();
 
   /**
    * query lets a busy gateway refuse a page that has another one ("spare"), has two others ("moving"), or can try
@@ -164,6 +172,7 @@ export class Connection {
         handleClose: () => this.close(),
       },
     );
+    openConnections.add(this);
   }
 
   get isUsable(): boolean {
@@ -245,6 +254,7 @@ export class Connection {
     const reply = await this.readFragments(
       id,
       await this.sendRequest({ ...call, fragmentSize: INITIAL_FRAGMENT_SIZE }, id),
+      true,
     );
     if (reply.error) throw new CallError(reply.error, reply.status);
     return reply.body;
@@ -257,7 +267,7 @@ export class Connection {
       this.unansweredTime += elapsedTime;
       const timeout = this.isCongested ? CONGESTED_RESPONSE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
       this.isResponsive = this.unansweredTime <= timeout + 2 * this.roundTripTime;
-      if (this.unansweredTime > this.getCloseTimeout()) this.close();
+      if (this.unansweredTime - this.queuedTime > this.getCloseTimeout()) this.close();
     }
     const hasOutputChanged = this.hasSentHello && this.listener.outputState !== this.reportedOutput;
     const isDue = readClock() - this.lastPingAt >= pingInterval || hasOutputChanged;
@@ -268,7 +278,7 @@ export class Connection {
   sendPing(isLate = false): void {
     this.lastPingAt = readClock();
     this.jumpTotalAtPing = getJumpTotal();
-    this.unansweredTime ??= 0;
+    if (this.unansweredTime === undefined) [this.unansweredTime, this.unansweredSince] = [0, this.lastPingAt];
     this.reportedDelay = this.offset.estimateDelay();
     const output = (this.reportedOutput = this.listener.outputState);
     this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay, isLate, output });
@@ -276,6 +286,7 @@ export class Connection {
 
   close(): void {
     this.isClosed = true;
+    openConnections.delete(this);
     this.link.close();
     this.pendingCalls.forEach((settle) => settle(CLOSED_REPLY));
     this.pendingCalls.clear();
@@ -288,18 +299,28 @@ export class Connection {
 
   private sendRequest(request: Request, id = ++this.lastCallId): Promise<Reply> {
     if (this.isClosed) return Promise.resolve(CLOSED_REPLY);
+    const sentAt = readClock();
     return new Promise((resolve) => {
-      this.pendingCalls.set(id, resolve);
+      this.pendingCalls.set(id, (reply) => {
+        if (!this.isClosed) openConnections.forEach((connection) => connection.deductQueueing(sentAt));
+        resolve(reply);
+      });
       this.send({ ...request, id });
     });
   }
 
-  /** Returns the whole message of which reply may be the first fragment. */
-  private async readFragments(id: number, reply: Reply): Promise<Reply> {
+  /** The reply to a request of requestedAt has arrived, which a later ping of this connection could not overtake. */
+  private deductQueueing(requestedAt: number): void {
+    if (this.roundTripTime && requestedAt <= this.unansweredSince) this.queuedTime = this.unansweredTime ?? 0;
+  }
+
+  /** Returns the whole message of which reply may be the first fragment. A call leaves the link to the alarms. */
+  private async readFragments(id: number, reply: Reply, isCall: boolean): Promise<Reply> {
     const sizer = new FragmentSizer(() => this.probeRoundTrip(), this.probedRoundTrip);
     let text = "";
     while (reply.fragment !== undefined && !reply.isLast) {
       text += reply.fragment;
+      if (isCall) await Promise.allSettled(Array.from(openConnections, (open) => open.largeMessageRead));
       const sentAt = readClock();
       reply = await this.sendRequest({ type: "read_reply", fragmentSize: sizer.size }, id);
       if (!reply.isLast) await this.adaptFragmentSize(sizer, sentAt);
@@ -308,7 +329,7 @@ export class Connection {
   }
 
   private async readLargeMessage(id: number): Promise<void> {
-    const message = await this.readFragments(id, { fragment: "" });
+    const message = await this.readFragments(id, { fragment: "" }, false);
     if (!this.isClosed) this.dispatchMessage(message as GatewayMessage);
   }
 
@@ -376,7 +397,7 @@ export class Connection {
         this.sendSelection(this.listener.getHello().selection);
         break;
       case "large_message":
-        void this.readLargeMessage(message.id);
+        this.largeMessageRead = this.readLargeMessage(message.id);
         break;
       case "servers":
         // The gateway lists its own server first. The URL in use is known to be reachable, so it is kept.
@@ -466,6 +487,7 @@ export class Connection {
       this.roundTripTime = Math.min(smoothed, now - sentAt + MAX_ROUND_TRIP_EXCESS_MS);
     }
     this.unansweredTime = undefined;
+    this.queuedTime = 0;
     this.isResponsive = true;
     if (Math.abs(this.offset.estimateDelay() - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();
   }

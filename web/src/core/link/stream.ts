@@ -13,7 +13,7 @@ import {
   type Header,
   type Message,
 } from "./format";
-import { MAX_ROUND_TRIP_MS, RoundTrip } from "./round_trip";
+import { RoundTrip } from "./round_trip";
 
 const MAX_UNACKED_BYTES = 16 * 1024;
 const REPAIR_ROUND_COUNT = 4;
@@ -151,9 +151,8 @@ export class Stream {
     if (ackedCount > this.flushedCount) return;
     if (received.flags & Flag.needsAck) this.echoOffset = received.sentAt - now;
     if (ackedCount > 0) this.discardEntries(ackedCount);
-    const sample = (now + 1 - received.echo) & 0xffff;
-    if (received.flags & Flag.hasEcho && sample <= MAX_ROUND_TRIP_MS) {
-      this.roundTrip.addSample(sample);
+    if (received.flags & Flag.hasEcho) {
+      this.roundTrip.addSample((now + 1 - received.echo) & 0xffff);
       if (this.state === "down" && ackedCount >= 0 && !this.roundTrip.isQueueing) {
         this.state = "up";
         this.testAt = Infinity;
@@ -271,7 +270,7 @@ export class Stream {
   }
 
   private repairMessages(now: number): void {
-    if (this.repairCount === REPAIR_ROUND_COUNT) {
+    if (this.repairCount === REPAIR_ROUND_COUNT || this.roundTrip.isUnusable) {
       this.fallBack(now);
       this.testAt = now;
       return;
