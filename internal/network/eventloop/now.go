@@ -11,7 +11,7 @@ import (
 
 // Now reads a monotonic clock that, unlike the one of package time, continues while the computer is
 // suspended. All processes of one computer read the same clock. It is safe for concurrent use.
-func Now() clock.Time { return clock.Time(readClock(suspendAwareClockID)) }
+func Now() clock.Time { return clock.Time(readSuspendAwareClock()) }
 
 func readClock(clockID int32) time.Duration {
 	var reading unix.Timespec
