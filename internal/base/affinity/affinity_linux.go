@@ -2,7 +2,6 @@ package affinity
 
 import (
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +10,7 @@ import (
 func ListCores() (cores []int, err error) {
 	var allowed unix.CPUSet
 	err = unix.SchedGetaffinity(0, &allowed)
-	for core := range int(8 * unsafe.Sizeof(allowed)) {
+	for core, count := 0, allowed.Count(); len(cores) < count; core++ {
 		if allowed.IsSet(core) {
 			cores = append(cores, core)
 		}

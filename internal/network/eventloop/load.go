@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// for startWorkersUtilization of one core, and none again below stopWorkersUtilization.
 	startWorkersUtilization = 0.4
 	stopWorkersUtilization  = 0.25
+	// Each flush wakes every worker, so a loop has only as many as it needs to keep each below targetWorkerUtilization.
+	targetWorkerUtilization = 0.3
 	// maxWorkerCount is as many as one loop can keep busy with large groups.
 	maxWorkerCount = 7
 
@@ -116,14 +119,22 @@ func (l *Loop) scaleWorkers() {
 	m, current := &l.meter, l.measureUsage()
 	loop, workers := current.computeUtilization(m.scaled)
 	m.scaled = current
-	switch total := loop + workers; {
-	case total >= startWorkersUtilization:
-		m.workerCount = l.getMaxWorkerCount()
-	case total < stopWorkersUtilization:
-		m.workerCount = 0
-	}
+	m.workerCount = min(selectWorkerCount(m.workerCount, loop, workers), l.getMaxWorkerCount())
 	l.poller.setWorkerCount(m.workerCount)
 	m.updatePriority(l.config.UsesWorkers && loop+workers >= startWorkersUtilization)
+}
+
+// selectWorkerCount takes the cores that the loop and its current workers have used.
+func selectWorkerCount(current int, loop, workers float64) int {
+	required := max(int(math.Ceil(workers/targetWorkerUtilization)), 1)
+	switch total := loop + workers; {
+	case total < stopWorkersUtilization, current == 0 && total < startWorkersUtilization:
+		return 0
+	case current == 0: // Any part of the loop's time may be output.
+		return int(math.Ceil(loop / targetWorkerUtilization))
+	default: // One spare worker makes changes rare, each of which waits for the pending output.
+		return min(max(current, required), required+1)
+	}
 }
 
 // updatePriority lets a busy loop outrank the process's other threads only while the process has a single core to
@@ -154,7 +165,7 @@ func (l *Loop) sampleLoad() machine.Load {
 	usableCores := min(float64(1+l.getMaxWorkerCount()), 2, cmp.Or(m.quota.quota.coreCount, 2))
 	load := machine.Load{NominalDatagramRate: nominalDatagramRate * usableCores, SharesOnlyCore: m.neighbors.sharesOnlyCore}
 	load.RaiseUtilization("event_loop", loop)
-	load.RaiseUtilization("send_workers", workers/float64(max(m.workerCount, 1)))
+	load.RaiseUtilization("send_workers", workers/float64(max(l.getMaxWorkerCount(), 1)))
 	load.RaiseUtilization("process", process)
 	load.RaiseUtilization("cpu_quota", quota)
 	load.RaiseUtilization("neighbors", shared)
