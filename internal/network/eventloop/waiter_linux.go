@@ -92,14 +92,13 @@ func newWaiter(isDedicated bool) (*waiter, error) {
 	return w, nil
 }
 
-// pollDescriptors calls ppoll, and returns false only if it timed out.
-func pollDescriptors(descriptors []unix.PollFd, timeout *unix.Timespec) bool {
-	readyCount, _, _ := unix.RawSyscall6(unix.SYS_PPOLL,
+// pollDescriptors calls ppoll.
+func pollDescriptors(descriptors []unix.PollFd, timeout *unix.Timespec) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL,
 		uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(timeout)), 0, 0, 0)
-	return readyCount != 0
 }
 
-// pollParkingInstance is pollDescriptors of watched without a wait. Unlike ppoll, it visits only descriptors with an event.
+// pollParkingInstance reports whether a watched descriptor is readable. Unlike ppoll, it visits only those with an event.
 func (w *waiter) pollParkingInstance() bool {
 	var events [watchedCount]unix.EpollEvent
 	readyCount, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.parkingDescriptor),
