@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
@@ -70,6 +71,10 @@ type gatewayNode struct{ *node.Node }
 
 func (n gatewayNode) FetchFloor(group string, done func(*wire.FloorDescription, error)) {
 	n.Controller.FetchFloor(wire.GroupID(group), done)
+}
+
+func (n gatewayNode) GetFreeFloorAge(group string, token uint64) (time.Duration, bool) {
+	return n.Forwarder.GetFreeFloorAge(wire.GroupID(group), token)
 }
 
 func (n gatewayNode) FetchDisplayNames(handsets []string, done func(map[string]string)) {

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// A read costs a round of its range's replicas, so a floor that only crews watch is read every
-	// quietFloorInterval, and busyFloorInterval after a sign of a change that the frames do not show.
+	// A floor that only crews watch is confirmed every quietFloorInterval, and read busyFloorInterval after a sign of a
+	// change that the frames do not show. A read costs a round of the range's replicas, so a free floor is confirmed by
+	// the reports that the server's subscriptions carry, if they are recent enough.
 	quietFloorInterval = 8 * time.Second
 	// idleFloorInterval applies to consoles and to an unavailable floor.
 	idleFloorInterval = time.Second
@@ -83,8 +84,10 @@ type floorWatch struct {
 	latest  FloorState
 	message []byte
 	// answers gets the result of the read that began at readAt. It is nil between reads.
-	answers chan *wire.FloorDescription
+	answers chan floorAnswer
 	readAt  time.Time
+	// reportedAt is when latest was last true. It is zero if the replicas' reports did not confirm that when it was due.
+	reportedAt time.Time
 	// phase follows the group's position in the ring, so that reads of one range share their datagrams.
 	phase time.Duration
 }
@@ -167,22 +170,49 @@ func (m *floorMonitor) pollFloors() {
 	}
 	// After an error the reads time out.
 	_ = m.config.CallNode(func() {
-		for group, answers := range reads {
-			m.config.Node.FetchFloor(group, func(description *wire.FloorDescription, err error) {
-				if err != nil {
-					description = nil
-				}
-				answers <- description
-			})
+		for _, read := range reads {
+			read.start(m.config.Node, time.Now())
 		}
 	})
 }
 
-// advanceWatches returns the channel for the answer of each group that is to be read now.
-func (m *floorMonitor) advanceWatches(now time.Time) map[string]chan<- *wire.FloorDescription {
+// floorRead is one read that is due.
+type floorRead struct {
+	group string
+	// isRoutine says that the floor was free at token, and that nothing suggests a change.
+	isRoutine bool
+	token     uint64
+	answers   chan<- floorAnswer
+}
+
+// floorAnswer is the result of a floorRead.
+type floorAnswer struct {
+	state FloorState
+	// reportedAt is the new value of floorWatch.reportedAt.
+	reportedAt time.Time
+}
+
+func (r floorRead) start(node Node, now time.Time) {
+	reportedAt := now
+	if r.isRoutine {
+		if age, isReported := node.GetFreeFloorAge(r.group, r.token); isReported && age < quietFloorInterval-floorTickInterval {
+			r.answers <- floorAnswer{FloorState{Group: r.group, IsAvailable: true, Token: r.token}, now.Add(-age)}
+			return
+		}
+		reportedAt = time.Time{}
+	}
+	node.FetchFloor(r.group, func(description *wire.FloorDescription, err error) {
+		if err != nil {
+			description = nil
+		}
+		r.answers <- floorAnswer{describeFloor(r.group, description), reportedAt}
+	})
+}
+
+// advanceWatches returns the reads that are due.
+func (m *floorMonitor) advanceWatches(now time.Time) (reads []floorRead) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	reads := map[string]chan<- *wire.FloorDescription{}
 	signals := m.takeSignals()
 	for group, watch := range m.watches {
 		if isPlaying, isSignaled := signals[group]; isSignaled {
@@ -190,23 +220,34 @@ func (m *floorMonitor) advanceWatches(now time.Time) map[string]chan<- *wire.Flo
 		}
 		switch {
 		case len(watch.answers) > 0:
-			watch.finishRead(describeFloor(group, <-watch.answers))
+			watch.finishRead(<-watch.answers)
 		case watch.answers != nil && now.Sub(watch.readAt) >= floorAnswerTimeout:
-			watch.finishRead(describeFloor(group, nil))
+			watch.finishRead(floorAnswer{state: describeFloor(group, nil)})
 		}
-		if watch.answers == nil && watch.isDue(now) {
-			watch.answers, watch.readAt = make(chan *wire.FloorDescription, 1), now
-			reads[group] = watch.answers
+		if watch.answers == nil && (watch.isSignalDue(now) || watch.isIntervalOver(now)) {
+			isRoutine := watch.isQuiet() && !watch.isSignalDue(now)
+			watch.answers, watch.readAt = make(chan floorAnswer, 1), now
+			reads = append(reads, floorRead{group, isRoutine, watch.latest.Token, watch.answers})
 		}
 	}
 	return reads
 }
 
-func (w *floorWatch) isDue(now time.Time) bool {
-	interval, signalDueAt := quietFloorInterval, w.signaledAt.Add(busyFloorInterval)
+func (w *floorWatch) isSignalDue(now time.Time) bool {
+	dueAt := w.signaledAt.Add(busyFloorInterval)
+	return !w.isPlaying && w.readAt.Before(dueAt) && now.After(dueAt)
+}
+
+// isQuiet reports whether the floor was free, and only crews watch it.
+func (w *floorWatch) isQuiet() bool {
+	return w.consoleCount == 0 && w.latest.IsAvailable && w.latest.Holder == nil && len(w.latest.Queue) == 0
+}
+
+func (w *floorWatch) isIntervalOver(now time.Time) bool {
+	interval := quietFloorInterval
 	switch {
-	case !w.isPlaying && w.readAt.Before(signalDueAt) && now.After(signalDueAt):
-		return true
+	case w.isQuiet() && !w.reportedAt.IsZero():
+		return now.Sub(w.reportedAt) >= quietFloorInterval-floorTickInterval
 	case w.latest.Holder != nil && (!w.isPlaying || w.consoleCount > 0):
 		interval = busyFloorInterval
 	case w.consoleCount > 0 || !w.latest.IsAvailable:
@@ -215,8 +256,9 @@ func (w *floorWatch) isDue(now time.Time) bool {
 	return !now.Add(w.phase).Truncate(interval).Equal(w.readAt.Add(w.phase).Truncate(interval))
 }
 
-func (w *floorWatch) finishRead(state FloorState) {
-	if w.answers = nil; reflect.DeepEqual(w.latest, state) {
+func (w *floorWatch) finishRead(answer floorAnswer) {
+	state := answer.state
+	if w.answers, w.reportedAt = nil, answer.reportedAt; reflect.DeepEqual(w.latest, state) {
 		return
 	}
 	w.latest = state

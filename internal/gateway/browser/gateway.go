@@ -50,6 +50,8 @@ type Node interface {
 	FetchStandingGroups(handset string, done func([]string))
 	// FetchFloor reads a group's floor from its controller.
 	FetchFloor(group string, done func(*wire.FloorDescription, error))
+	// GetFreeFloorAge is that of the server's forwarder.
+	GetFreeFloorAge(group string, token uint64) (age time.Duration, isReported bool)
 	// FetchDisplayNames reads the display names of those handsets that have one, and whose range answers.
 	FetchDisplayNames(handsets []string, done func(map[string]string))
 	// ReachesMajority reports whether this server regards a majority of the group's voters as alive.
