@@ -1,6 +1,7 @@
 package handset
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -22,20 +23,25 @@ const (
 	repairReserve = 120 * time.Millisecond
 	// busyRepairReserve replaces it where small batches would cost presses.
 	busyRepairReserve = repairReserve - 2*wire.FrameDuration
+	// delegatedRepairReserve replaces it in a large group, whose transit time assumes two hops between sites.
+	delegatedRepairReserve = repairReserve - wire.FrameDuration
 	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
 	// talker on a fast link has that time anyway.
 	relayFramesPerDatagram = 2
-	// A page's link repairs a loss later than a handset does. Beyond maxFastLinkDelay, one frame less per batch saves
-	// four in five misses at 1% loss, for up to a tenth more CPU time (journal/browser-gateway.md).
+	// A page's link repairs a loss later than a handset does. Beyond maxFastLinkDelay, a full batch leaves no time for that.
 	slowPageFramesPerDatagram = 3
-	maxFastLinkDelay          = 25 * time.Millisecond
+	maxFastLinkDelay          = 50 * time.Millisecond
 )
 
 // selectFramesPerDatagram returns the size of the next batch of a burst that has sentCount frames.
 func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
 	frameCount, rampSize := c.selectSteadyFramesPerDatagram(), 1+sentCount/rampFrameCount
 	switch {
-	case c.handset.config.FramesPerDatagram != 0 || c.handset.link.IsStalled():
+	case c.handset.config.FramesPerDatagram != 0:
+		return frameCount
+	case slices.ContainsFunc(c.presses, func(p *press) bool { return p.phase == phaseHolding && p.needsLargerBatches }):
+		return frameCount + 1 // A little less time for repairs costs users less than refused presses.
+	case c.handset.link.IsStalled():
 		return frameCount
 	case c.uplink.NeedsLargeBatches() || c.handset.config.UseHomeServer:
 		rampSize = shortRampFirstSize + sentCount/shortRampFrameCount
@@ -48,17 +54,20 @@ func (c *call) selectSteadyFramesPerDatagram() uint8 {
 	lacksRelays, reserve := c.uplink.LacksRelays(), repairReserve
 	if lacksRelays {
 		reserve = busyRepairReserve
+	} else if c.subscription.Route().GetDelegated() {
+		reserve = delegatedRepairReserve
 	}
+	usesRelays, userLinkDelay := c.subscription.Route().GetUsesRelays() && !lacksRelays, c.handset.getUserLinkDelay()
 	switch configured := c.handset.config.FramesPerDatagram; {
 	case configured == 0 && c.handset.link.IsStalled():
 		return steadyFramesPerDatagram // Smaller batches would lengthen the link's queue.
-	case c.subscription.Route().GetUsesRelays() && !lacksRelays && roundTrip > wire.FrameDuration && configured != 1:
+	case usesRelays && userLinkDelay == 0 && roundTrip > wire.FrameDuration && configured != 1:
 		return relayFramesPerDatagram
 	case configured != 0:
 		return uint8(configured)
 	case c.handset.link.IsProneToStalls() && !c.uplink.NeedsLargeBatches():
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
-	case c.handset.getUserLinkDelay() > maxFastLinkDelay:
+	case userLinkDelay > maxFastLinkDelay, usesRelays && userLinkDelay > wire.FrameDuration:
 		return slowPageFramesPerDatagram
 	}
 	transitTime, repairTime := c.uplink.EstimateWorstListener()

@@ -68,6 +68,8 @@ type press struct {
 	grantedAt     clock.Time
 	leaseEnd      clock.Time
 	maxBurstEnd   clock.Time
+	// needsLargerBatches is that field of the grant.
+	needsLargerBatches bool
 	// lateGrantAt is when a grant first arrived with less than minInitialLease, or zero.
 	lateGrantAt clock.Time
 	// wasForgotten marks a press that was created again only to end it, and may have held the floor.
@@ -375,7 +377,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 		return
 	}
 	p.phase, p.token, p.entry, p.maxBurstEnd = phaseHolding, status.Token, status.Entry, now.Add(maxBurst)
-	p.grantedAt = now
+	p.grantedAt, p.needsLargerBatches = now, status.NeedsLargerBatches
 	p.timer.ResetIfEarlier(p.maxBurstEnd)
 	p.call.handset.recordings.StartHold(p.call.name, p.token, status.Ticket, p.firstSequence)
 	if p.entry.Priority >= floor.EmergencyPriority { // One server's memory has its only other copy.

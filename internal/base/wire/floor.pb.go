@@ -728,6 +728,8 @@ type FloorStatus struct {
 	RetryAfterMs uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// In a grant, since protocol version 4: the replica that has reserved capacity for the burst. It may be absent.
 	Replica []byte `protobuf:"bytes,31,opt,name=replica,proto3" json:"replica,omitempty"`
+	// In a grant, since protocol version 5: the burst's servers are near their capacity, so each batch should have a further frame.
+	NeedsLargerBatches bool `protobuf:"varint,32,opt,name=needs_larger_batches,json=needsLargerBatches,proto3" json:"needs_larger_batches,omitempty"`
 	// It answers FloorRequest.voice_message, with token and ticket or with reason. Only REASON_OVERLOADED is temporary.
 	IsOfVoiceMessage bool `protobuf:"varint,50,opt,name=is_of_voice_message,json=isOfVoiceMessage,proto3" json:"is_of_voice_message,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -853,6 +855,13 @@ func (x *FloorStatus) GetReplica() []byte {
 		return x.Replica
 	}
 	return nil
+}
+
+func (x *FloorStatus) GetNeedsLargerBatches() bool {
+	if x != nil {
+		return x.NeedsLargerBatches
+	}
+	return false
 }
 
 func (x *FloorStatus) GetIsOfVoiceMessage() bool {
@@ -1593,7 +1602,7 @@ const file_floor_proto_rawDesc = "" +
 	"frameCount\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1b\n" +
 	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\x12#\n" +
-	"\rgroup_version\x18\x04 \x01(\x04R\fgroupVersion\"\x82\x04\n" +
+	"\rgroup_version\x18\x04 \x01(\x04R\fgroupVersion\"\xb4\x04\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
@@ -1609,7 +1618,8 @@ const file_floor_proto_rawDesc = "" +
 	" \x01(\bR\x19refusesUnacknowledgedCopy\x12\x16\n" +
 	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
 	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\x12\x18\n" +
-	"\areplica\x18\x1f \x01(\fR\areplica\x12-\n" +
+	"\areplica\x18\x1f \x01(\fR\areplica\x120\n" +
+	"\x14needs_larger_batches\x18  \x01(\bR\x12needsLargerBatches\x12-\n" +
 	"\x13is_of_voice_message\x182 \x01(\bR\x10isOfVoiceMessage\"\xdb\x06\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +

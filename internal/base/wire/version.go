@@ -58,6 +58,7 @@ const (
 	//   - FloorRequest.is_receive_only, which version 4 ignores.
 	//   - OverlayPing.alert_remaining_ms, and sparse heartbeats.
 	//   - KindSubscriptionRenewal and KindSubscriptionRenewalReply, and the renewal_tag and floor_report of SubscribeReply.
+	//   - FloorStatus.needs_larger_batches, which version 4 ignores.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

@@ -38,10 +38,17 @@ type Demand struct {
 	FanoutServers []Cost
 }
 
-// TryStartBurst reserves capacity for a burst that would start now, and reports whether there is any. replica is the
-// one to which the talker should send, or zero if it may choose. If a preferred burst finds no capacity, ordinary
-// presses are refused until it would.
-func (s *Service) TryStartBurst(burst Burst) (replica wire.ID, isAdmitted bool) {
+// Advice tells the talker of an admitted burst how to spare the servers.
+type Advice struct {
+	// Replica is the one to which the talker should send, or zero if it may choose.
+	Replica wire.ID
+	// NeedsLargerBatches says that a little more load would block an ordinary burst.
+	NeedsLargerBatches bool
+}
+
+// TryStartBurst reserves capacity for a burst that would start now, and reports whether there is any. If a preferred
+// burst finds no capacity, ordinary presses are refused until it would.
+func (s *Service) TryStartBurst(burst Burst) (advice Advice, isAdmitted bool) {
 	demand, class := s.topology.EstimateDemand(burst), burst.Class
 	canFit := func(cost Cost) bool { return s.getLoadEstimate(cost.Server).canFit(cost.DatagramRate, class) }
 	costs := s.selectServers(demand, canFit)
@@ -57,16 +64,21 @@ func (s *Service) TryStartBurst(burst Burst) (replica wire.ID, isAdmitted bool) 
 			}
 		}
 		s.logRefusal(burst, demand, lacking, false)
-		return wire.ID{}, false
+		return Advice{}, false
 	}
 	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad || s.isShedding(cost.Server) }
 	if slices.ContainsFunc(demand.Replicas, isPressed) && s.isOffered(burst, costs[0].Server) {
-		replica = costs[0].Server
+		advice.Replica = costs[0].Server
 	}
+	hasMargin := func(cost Cost) bool {
+		estimate := s.getLoadEstimate(cost.Server)
+		return estimate.canFit(cost.DatagramRate+largerBatchMargin*estimate.capacity, ClassOrdinary)
+	}
+	advice.NeedsLargerBatches = len(listBlockingServers(costs, hasMargin)) > 0
 	for _, cost := range costs {
 		s.reserve(burst.Group, cost, &wire.LoadReservation{MustShed: slices.Contains(lacking, cost)})
 	}
-	return replica, true
+	return advice, true
 }
 
 func (s *Service) isOffered(burst Burst, replica wire.ID) bool {

@@ -42,6 +42,8 @@ type sample struct {
 	// bulkRate is the part of datagramRate that is no load, since refusing a press would not reduce it.
 	bulkRate       float64
 	hasLinkBacklog bool
+	// hasStalled says that a timer was late.
+	hasStalled bool
 	Usage
 }
 
@@ -50,7 +52,7 @@ type window struct {
 	values     [windowSize]float64
 	addedCount int
 	// sustained is the least of the latest sustainedSampleCount values.
-	latest, median, sustained float64
+	latest, lowerQuartile, median, sustained float64
 }
 
 func (w *window) add(value float64) {
@@ -59,7 +61,7 @@ func (w *window) add(value float64) {
 	copied := w.values
 	sorted := copied[:min(w.addedCount, windowSize)]
 	slices.Sort(sorted)
-	w.latest, w.median, w.sustained = value, sorted[len(sorted)/2], value
+	w.latest, w.lowerQuartile, w.median, w.sustained = value, sorted[len(sorted)/4], sorted[len(sorted)/2], value
 	for age := range min(w.addedCount, sustainedSampleCount) {
 		w.sustained = min(w.sustained, w.values[(w.addedCount-1-age)%windowSize])
 	}
@@ -79,6 +81,8 @@ type gauge struct {
 	// packetsPerDatagram is the link's packet rate over the datagram rate. TCP and other servers of the host raise it.
 	packetsPerDatagram window
 	bursts             ledger
+	// recoverySampleCount counts down from windowSize after a stall that the load does not explain.
+	recoverySampleCount int
 	// usualStartingRate has the values of bursts.startingRate during the samples of overhead.
 	usualStartingRate window
 	// linkCapacity is zero unless the link is known to have a limit.
@@ -102,7 +106,10 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 		capacity, next.Bottleneck = hostCapacity, "host"
 	}
 	g.bursts.addSample(next.Streams, next.hasLinkBacklog)
-	g.latest = next
+	g.latest, g.recoverySampleCount = next, max(g.recoverySampleCount-1, 0)
+	if next.hasStalled && next.Utilization < ordinaryLimit {
+		g.recoverySampleCount = windowSize
+	}
 	g.processorCapacity.add(capacity)
 	if next.elapsed > sampleInterval*3/2 { // A server that falls behind takes fewer samples.
 		g.processorCapacity.add(capacity)
@@ -174,7 +181,16 @@ func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 // getCommittedRate returns the datagram rate that is in use or reserved. The overhead is negative after streams that
 // cost less than datagramsPerStream.
 func (g *gauge) getCommittedRate() float64 {
-	return max(float64(g.bursts.rate)+g.overhead.getLevel(), 0)
+	return max(float64(g.bursts.rate)+g.getOverhead(), 0)
+}
+
+// getOverhead leaves out the backlog and the repairs that follow a stall. They use the spare capacity for one or two
+// seconds, and end whether or not presses are refused. A limited link drops them instead, which causes further repairs.
+func (g *gauge) getOverhead() float64 {
+	if g.recoverySampleCount > 0 && g.linkCapacity == 0 {
+		return g.overhead.lowerQuartile
+	}
+	return g.overhead.getLevel()
 }
 
 func (g *gauge) getLoadEstimate() loadEstimate {

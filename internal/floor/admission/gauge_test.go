@@ -207,3 +207,14 @@ func TestSharedCoreHasOneMarginForItsNeighbors(t *testing.T) {
 		require.Equal(t, admits, shared.admitsOrdinaryPress(), "host utilization %v", hostUtilization)
 	}
 }
+
+func TestRepairsAfterAStallRefuseNothingUnlessTheyLast(t *testing.T) {
+	for duration, admits := range map[time.Duration]bool{2 * time.Second: true, 3 * time.Second: false} {
+		busy, repairing := buildSettledGauge(0.7, 70_000), buildSample(0.7, 70_000)
+		repairing.hasStalled = true
+		busy.addSample(0, repairing)
+		repairing.Utilization, repairing.datagramRate = 1, 100_000
+		busy.addSamples(duration, repairing)
+		require.Equal(t, admits, busy.admitsOrdinaryPress(), "repairs for %v", duration)
+	}
+}

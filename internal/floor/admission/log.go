@@ -60,6 +60,6 @@ func (s *Service) logLoad(now clock.Time) {
 	}
 	s.env.Logger.Info("load is near the capacity", "load", roundShare(own.load), "bottleneck", bottleneck,
 		"utilization", roundShare(g.utilization.median), "capacity", int(own.capacity), "datagram_rate", int(g.latest.datagramRate),
-		"burst_rate", g.bursts.rate, "other_rate", int(g.overhead.getLevel()), "startup", roundShare(own.startup),
+		"burst_rate", g.bursts.rate, "other_rate", int(g.getOverhead()), "startup", roundShare(own.startup),
 		"headroom", roundShare(own.headroom), "shares_only_core", g.latest.SharesOnlyCore, "host_packet_rate", int(g.latest.LinkPacketRate))
 }

@@ -78,9 +78,9 @@ func (a *arbiter) describeBurst(entry *wire.FloorEntry, class admission.Class) a
 
 // tryStartBurst reserves the capacity for the next grant, and reports whether there is any.
 func (a *arbiter) tryStartBurst(burst admission.Burst) bool {
-	replica, isAdmitted := a.floors.service.admission.TryStartBurst(burst)
+	advice, isAdmitted := a.floors.service.admission.TryStartBurst(burst)
 	if isAdmitted {
-		a.reservedReplica = replica
+		a.advice = advice
 		a.reportImminentGrant()
 	}
 	return isAdmitted

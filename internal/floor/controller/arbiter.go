@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/mutation"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
+	"ringtalk/internal/floor/admission"
 )
 
 const (
@@ -67,8 +68,8 @@ type leaderState struct {
 	imminentToken uint64
 	// isImminentReportPending lasts from that report until its observer runs.
 	isImminentReportPending bool
-	// reservedReplica has reserved capacity for the latest admitted burst. It may be zero.
-	reservedReplica wire.ID
+	// advice is that of the latest admitted burst.
+	advice admission.Advice
 	// ticket is that of the burst with ticketToken.
 	ticket      []byte
 	ticketToken uint64

@@ -157,9 +157,9 @@ func (a *arbiter) sendGrant(confirmed transmission) {
 		Token: state.Token, Nonce: confirmed.Nonce, MaxBurstMs: uint32(allowed.maxBurst.Milliseconds()),
 	}
 	if !confirmed.Holding {
-		status.Ticket = a.getTicket()
-		if !a.reservedReplica.IsZero() {
-			status.Replica = a.reservedReplica.Bytes()
+		status.Ticket, status.NeedsLargerBatches = a.getTicket(), a.advice.NeedsLargerBatches
+		if !a.advice.Replica.IsZero() {
+			status.Replica = a.advice.Replica.Bytes()
 		}
 	}
 	if a.isGrantWithheld = false; a.inquiry.token != state.Token {

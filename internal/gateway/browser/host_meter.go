@@ -8,12 +8,15 @@ import (
 	"ringtalk/internal/base/affinity"
 )
 
+// recoverableStealShare is the part of the steal time that ends as the load rises (journal/larger-batches.md).
+const recoverableStealShare = 0.5
+
 // hostLoad is the load that all processes put on the server's host. A field is zero if it is unknown.
 type hostLoad struct {
 	// packetRate is machine.Load.LinkPacketRate.
 	packetRate float64
-	// busyShare is the share of the time for which the server's coreCount cores were not idle. Steal time is left out of
-	// both terms: it is mostly the wait of an idle virtual core for its wake-up, and falls as the load rises.
+	// busyShare is the share of the time for which the server's coreCount cores were not idle. Steal time is no load:
+	// most of it is the wait of an idle virtual core for its wake-up. recoverableStealShare of it counts as idle.
 	busyShare float64
 	coreCount int
 }
@@ -50,8 +53,9 @@ func (m *hostMeter) sampleLoad(now time.Time) (load hostLoad) {
 	for _, core := range allowedCores {
 		previous, wasListed := m.cores[int64(core)]
 		if latest, isListed := stat.CPU[int64(core)]; wasListed && isListed {
-			spareSeconds += sumSpareTime(latest) - sumSpareTime(previous)
-			usableSeconds += elapsedSeconds - (latest.Steal - previous.Steal)
+			stealSeconds := latest.Steal - previous.Steal
+			spareSeconds += sumSpareTime(latest) - sumSpareTime(previous) + recoverableStealShare*stealSeconds
+			usableSeconds += elapsedSeconds - (1-recoverableStealShare)*stealSeconds
 			load.coreCount++
 		}
 	}

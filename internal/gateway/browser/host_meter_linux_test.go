@@ -40,5 +40,5 @@ func TestHostLoadCountsTheBusiestLinkAndNoStealTime(t *testing.T) {
 	writeCounters(t, meter.procDirectory, 12)
 	load := meter.sampleLoad(start.Add(2 * time.Second))
 	require.InDelta(t, 2000, load.packetRate, 1)
-	require.InDelta(t, 2.0/3, load.busyShare, 0.001)
+	require.InDelta(t, 0.5/(1-0.25*(1-recoverableStealShare)), load.busyShare, 0.001)
 }

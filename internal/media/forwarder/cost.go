@@ -13,8 +13,8 @@ import (
 // The estimate matters only until the server has measured the burst.
 const (
 	datagramsPerListener = 18
-	// A large group has shorter batches. So has a page, whose acknowledgements count in its server's measured capacity.
-	datagramsPerDelegatedListener = 25
+	// A group with relays has shorter batches.
+	datagramsPerListenerWithRelays = 25
 	// datagramsPerSource covers the incoming frames, their acknowledgements and the lease renewals.
 	datagramsPerSource = 40
 )
@@ -28,7 +28,7 @@ func (s *Service) EstimateDemand(burst admission.Burst) (demand admission.Demand
 	// Any server can have listeners of any group on its pages.
 	listenerCounts := t.countListenersByServer()
 	for _, server := range wire.SortedIDs(listenerCounts) {
-		cost := admission.Cost{Server: server, DatagramRate: estimateFanoutRate(listenerCounts[server])}
+		cost := admission.Cost{Server: server, DatagramRate: t.estimateFanoutRate(listenerCounts[server])}
 		cost.IsGateway = !slices.ContainsFunc(t.layout.fanoutServers, func(member overlay.Member) bool { return member.ID == server })
 		demand.FanoutServers = append(demand.FanoutServers, cost)
 	}
@@ -43,14 +43,17 @@ func (s *Service) EstimateDemand(burst admission.Burst) (demand admission.Demand
 		}
 	}
 	for _, replica := range t.listUsableReplicas(burst) {
-		cost := admission.Cost{Server: replica, DatagramRate: rate + estimateFanoutRate(listenerCounts[replica])}
+		cost := admission.Cost{Server: replica, DatagramRate: rate + t.estimateFanoutRate(listenerCounts[replica])}
 		demand.Replicas = append(demand.Replicas, cost)
 	}
 	return demand
 }
 
-func estimateFanoutRate(listenerCount int) float64 {
-	return datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCount)
+func (t *stream) estimateFanoutRate(listenerCount int) float64 {
+	if t.layout.usesRelays {
+		return datagramsPerSource + datagramsPerListenerWithRelays*float64(listenerCount)
+	}
+	return datagramsPerSource + datagramsPerListener*float64(listenerCount)
 }
 
 // listUsableReplicas returns those that the talker has offered and that have their listeners. A replica that has

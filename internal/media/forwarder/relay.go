@@ -127,9 +127,9 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 	}
 }
 
-// assessRelays sets lacksRelays. Pages repair later than handsets, so a server that has some keeps the small batches.
+// assessRelays sets lacksRelays.
 func (t *stream) assessRelays() {
-	if t.lacksRelays = false; !t.layout.usesRelays || t.local != nil {
+	if t.lacksRelays = false; !t.layout.usesRelays {
 		return
 	}
 	var relayedCount, listenerCount float64
@@ -139,7 +139,7 @@ func (t *stream) assessRelays() {
 		}
 	}
 	capacity := t.service.load.Stats().Capacity
-	isCostly := capacity > 0 && datagramsPerDelegatedListener*listenerCount >= costlyBurstLoad*capacity
+	isCostly := capacity > 0 && datagramsPerListenerWithRelays*listenerCount >= costlyBurstLoad*capacity
 	t.lacksRelays = relayedCount < minRelayShare*listenerCount && (isCostly || t.service.load.IsBusy())
 }
 

@@ -27,7 +27,7 @@ func (s *Service) SampleUsage() (usage admission.Usage) {
 		}
 		usage.IsFanoutServer = usage.IsFanoutServer || slices.ContainsFunc(t.layout.fanoutServers, s.isSelf)
 		if t.definition.isIncident && (t.buffer.HasEnded() || !t.isActive()) {
-			usage.IncidentRate = max(usage.IncidentRate, estimateFanoutRate(t.countDirectListeners()))
+			usage.IncidentRate = max(usage.IncidentRate, t.estimateFanoutRate(t.countDirectListeners()))
 		}
 	}
 	s.sampledStreams = usage.Streams

@@ -8,6 +8,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -51,4 +52,41 @@ func TestBurstStartsWithoutBatchingDelayAndWithoutAPause(t *testing.T) {
 	report := f.requireEveryFrame()
 	require.Less(t, report.PressToEar.P50-report.PressToGrant.P50, 135.0)
 	require.LessOrEqual(t, report.MaxGap.NoFault, 45.0)
+}
+
+// measureFramesPerDatagram returns the batch size that the last member receives in a burst of the first.
+func (f *fixture) measureFramesPerDatagram() float64 {
+	const frameCount = 600
+	press, listener := f.startTalking(f.members[0]), f.members[len(f.members)-1]
+	f.RunFor(time.Second)
+	datagramCount := f.measureGrowth(frameCount*wire.FrameDuration, func() uint64 { return listener.Core.Stats().DatagramsReceived })
+	press.ReleaseButton()
+	f.RunFor(2 * time.Second)
+	return frameCount / float64(datagramCount)
+}
+
+var losslessMobileLink = netem.Profile{Delay: 33 * time.Millisecond, Jitter: 20 * time.Millisecond}
+
+func TestLargeGroupOnMobileLinksGetsFullBatches(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 6, HandsetLink: losslessMobileLink, SiteDelay: 15 * time.Millisecond}, 100)
+	require.InDelta(t, 4, f.measureFramesPerDatagram(), 0.4)
+	f.requireEveryFrame()
+}
+
+func TestBatchesGrowBeforeAPressIsRefused(t *testing.T) {
+	const idleRate = 100_000
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 1, HandsetLink: losslessMobileLink}, 3)
+	server := f.Servers[0]
+	background, err := f.CreateGroup("background", false, f.AddHandsets(90, handset.RelayConfig{}))
+	require.NoError(t, err)
+	f.RunFor(2 * time.Second)
+	f.Handsets[len(f.Handsets)-1].PressButton(background, sim.PressConfig{Duration: 55 * time.Second})
+	for _, test := range []struct{ load, expectedSize float64 }{{0.73, 5}, {0.55, 4}} {
+		server.NominalDatagramRate = idleRate
+		f.RunFor(4 * time.Second)
+		server.NominalDatagramRate = idleRate * server.Node.Admission.Stats().Load / test.load
+		f.RunFor(4 * time.Second) // The estimates are medians of 3.25 s.
+		require.InDelta(t, test.expectedSize, f.measureFramesPerDatagram(), 0.4, "at a load of %v", test.load)
+	}
+	f.requireEveryFrame()
 }

@@ -166,7 +166,7 @@ func TestFramesOfAPageOnAMobileLinkLeaveTimeForSuchListeners(t *testing.T) {
 	f.RunFor(2 * time.Second)
 	const deadline, listenerLinkDelay, detour = 395 * time.Millisecond, 50 * time.Millisecond, 15 * time.Millisecond
 	require.Greater(t, minLifetime, deadline+listenerLinkDelay+detour, "also while the nearest replica is down")
-	require.Less(t, maxDelay, 2*wire.FrameDuration+35*time.Millisecond, "batches of three, and a hop between sites")
+	require.Less(t, maxDelay, 3*wire.FrameDuration+35*time.Millisecond, "batches of four, and a hop between sites")
 }
 
 func TestLateWakeUpsOfServersDoNotAgeTheFramesOfPages(t *testing.T) {
