@@ -84,19 +84,11 @@ func (p *poller) setPrimary(s *socket) error {
 				"and an overload can delay the traffic between servers", "error", err)
 		}
 	}
-	err := p.watchQueues(false)
-	previous.merge()
-	return err
-}
-
-// watchQueues makes a datagram in a queue of the primary socket end a wait, unless it is deferred.
-func (p *poller) watchQueues(isDeferring bool) (err error) {
-	for queue, s := range p.primary {
-		if isDeferring && machine.Queue(queue).IsDeferrable() {
-			s = nil
-		}
-		err = errors.Join(err, p.setWatched(firstQueueIndex+queue, s))
+	var err error
+	for queue, opened := range p.primary {
+		err = errors.Join(err, p.setWatched(firstQueueIndex+queue, opened))
 	}
+	previous.merge()
 	return err
 }
 
@@ -151,7 +143,10 @@ func (s *socket) closeDescriptor() {
 // waitForEvent returns after a datagram, a wake call or deadline. If isDeferring, a datagram in a
 // deferrable queue does not end the wait.
 func (p *poller) waitForEvent(now, deadline clock.Time, isDeferring bool) error {
-	return errors.Join(p.watchQueues(isDeferring), p.wait(now, deadline))
+	return errors.Join(p.setParkingEnabled(!p.hasProcessor),
+		p.setMuted(firstQueueIndex+int(machine.QueueDeferrable), isDeferring),
+		p.setMuted(firstQueueIndex+int(machine.QueueProtectedDeferrable), isDeferring),
+		p.wait(now, deadline))
 }
 
 // dispatchDatagrams passes the datagrams that have arrived to their ports.

@@ -148,7 +148,7 @@ func wakeRuntimeMonitor() { _, _ = unix.Poll(nil, 0) }
 
 // wait returns when a watched descriptor is readable, at deadline, or after a signal.
 func (w *waiter) wait(now, deadline clock.Time) error {
-	if err := errors.Join(w.setParkingEnabled(!w.hasProcessor), w.setTimer(now, deadline)); err != nil {
+	if err := w.setTimer(now, deadline); err != nil {
 		return err
 	}
 	if w.checkCount > 1 { // The previous wait has parked, at most one iteration ago.
@@ -202,12 +202,25 @@ func (w *waiter) setParkingEnabled(isEnabled bool) (err error) {
 		return nil
 	}
 	w.isParkingEnabled = isEnabled
-	for _, watched := range w.watched {
-		if watched.Fd >= 0 {
+	for index, watched := range w.watched {
+		if w.watched[index].Events = unix.POLLIN; watched.Fd >= 0 {
 			err = errors.Join(err, setEpollMembership(w.parkingDescriptor, int(watched.Fd), isEnabled))
 		}
 	}
 	return err
+}
+
+// setMuted keeps the socket at index from ending a wait. Its membership in epoll stays, which is cheaper than to change it.
+func (w *waiter) setMuted(index int, isMuted bool) error {
+	watched := &w.watched[index]
+	if watched.Fd < 0 || isMuted == (watched.Events == 0) {
+		return nil
+	}
+	if watched.Events ^= unix.POLLIN; !w.isParkingEnabled {
+		return nil
+	}
+	event := unix.EpollEvent{Events: uint32(watched.Events), Fd: watched.Fd} // EPOLLIN equals POLLIN.
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(w.parkingDescriptor, unix.EPOLL_CTL_MOD, int(watched.Fd), &event))
 }
 
 func setEpollMembership(epollDescriptor, descriptor int, isMember bool) error {
@@ -225,8 +238,10 @@ func (w *waiter) setWatched(index int, s *socket) (err error) {
 	if s != nil {
 		descriptor = s.descriptor
 	}
-	w.watched[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
-	if !w.isParkingEnabled || descriptor == previous {
+	if descriptor == previous {
+		return nil
+	}
+	if w.watched[index] = (unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}); !w.isParkingEnabled {
 		return nil
 	}
 	if previous >= 0 {
