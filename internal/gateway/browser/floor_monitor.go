@@ -234,7 +234,7 @@ func (m *floorMonitor) advanceWatches(now time.Time) (reads []floorRead) {
 }
 
 func (w *floorWatch) isSignalDue(now time.Time) bool {
-	dueAt := w.signaledAt.Add(busyFloorInterval)
+	dueAt := w.signaledAt.Add(busyFloorInterval - floorTickInterval/2) // Both times are ticks, which jitter.
 	return !w.isPlaying && w.readAt.Before(dueAt) && now.After(dueAt)
 }
 
