@@ -61,6 +61,7 @@ const ReasonUnsupported Reason = "unsupported"
 const (
 	ReasonOtherGroup = Reason(recordingclient.ReasonOtherGroup) // Another group played, or this was not joined.
 	ReasonFramesLost = Reason(recordingclient.ReasonFramesLost) // Frames were lost or late.
+	ReasonUnknown    = Reason(recordingclient.ReasonUnknown)    // ReasonOffline or ReasonOtherGroup, over 4,096 joins ago.
 )
 
 // The errors of ListRecordings and FetchRecording.

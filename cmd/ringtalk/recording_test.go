@@ -329,6 +329,10 @@ func TestUnrecordedBurstOfAClosedIncidentIsNotThatOfItsSubstitute(t *testing.T) 
 	s.runCommand(0, "incident open --wait 0s storm~2 --group north")
 	s.storeBursts("storm~2")
 	assert.Contains(t, s.runCommand(2, "recording get storm 1"), `pass one of ["storm~2"]`)
+	s.storeBursts("storm~2")
+	for _, command := range []string{"get", "heard"} { // The first incident has had no token 2.
+		assert.Contains(t, s.runCommand(2, "recording "+command+" storm 2"), `pass one of ["storm~2"]`)
+	}
 }
 
 func TestCommandsFindASubstituteWhileTheRangeOfItsNameHasNoMajority(t *testing.T) {

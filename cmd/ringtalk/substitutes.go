@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/directory/incident"
@@ -77,7 +79,7 @@ func fetchGroupStatus(s *adminSession, name string, fetch func(context.Context, 
 }
 
 // withRecordedSubstitute is withOpenSubstitute for the arguments GROUP TOKEN, and includes the closed incidents. Each
-// name has tokens of its own, so the burst of a substitute is never the answer if the name itself is known to be meant.
+// name has tokens of its own, so the burst of a substitute is the answer only if the servers know that no group has had the name.
 func withRecordedSubstitute(run func(*adminSession, []string) error) func(*adminSession, []string) error {
 	return func(s *adminSession, args []string) error {
 		err := run(s, args)
@@ -89,22 +91,11 @@ func withRecordedSubstitute(run func(*adminSession, []string) error) func(*admin
 		if len(names) == 0 {
 			return err
 		}
-		if len(names) > 1 || mayHaveOwnBurst(s, args[0], token) {
+		if refusal, _ := errors.AsType[*httpapi.Error](err); len(names) > 1 || refusal.Reason != string(apierror.ReasonGroupUnknown) {
 			return fmt.Errorf("%w; for the burst of an incident that was opened under this name, pass one of %q", err, names)
 		}
 		return runWithSubstitute(s, run, args, names[0])
 	}
-}
-
-// mayHaveOwnBurst reports whether the servers know, within nameCheckTimeout, a group of that name or its burst with token.
-func mayHaveOwnBurst(s *adminSession, name string, token uint64) bool {
-	ctx, cancel := context.WithTimeout(s.ctx, nameCheckTimeout)
-	defer cancel()
-	if _, err := s.client.FetchDeliveries(ctx, name, token); err == nil {
-		return true
-	}
-	_, err := s.client.GetGroup(ctx, name)
-	return err == nil
 }
 
 // listRecordedSubstitutes returns the substitutes of name that have a recording with token.

@@ -127,6 +127,14 @@ func (s *server) openArchive() (closeArchive func()) {
 	}
 }
 
+// watchAuditGap makes the audit log say so if a restart loses entries that neither of its stores has taken.
+func (s *server) watchAuditGap() *stateFile {
+	log := s.node.Audit.Archive
+	file := s.openStateFile("audit_gap", log.RestoreGapMark, log.ExportGapMark)
+	log.OnGapMarkChange(func() { file.scheduleSave(0) })
+	return file
+}
+
 func (s *server) newRecordingVolume() *archive.DiskVolume {
 	return archive.NewDiskVolume(archive.DiskConfig{
 		Directory:    cmp.Or(s.config.RecordingDirectory, filepath.Join(s.config.DataDirectory, "recordings")),

@@ -18,15 +18,26 @@ import (
 )
 
 func TestAuditEntriesSurviveARestartOfServersWhoseAuditStoresHaveFailed(t *testing.T) {
+	requireAuditEntryAfterFailedStores(t, audit.Filter{Target: "truck-9"}, "alarm.acknowledge", "audit")
+}
+
+func TestAuditLogMarksTheEntriesThatARestartLosesWhileBothStoresHaveFailed(t *testing.T) {
+	requireAuditEntryAfterFailedStores(t, audit.Filter{}, "audit.gap", "audit", "audit-overflow")
+}
+
+// requireAuditEntryAfterFailedStores acknowledges an alarm while stores have failed on all servers, and then restarts those.
+func requireAuditEntryAfterFailedStores(t *testing.T, filter audit.Filter, expectedAction string, stores ...string) {
 	cluster, ctx := startClusterWithGroup(t, localcluster.Config{}), newContext(t)
 	restartServers := func(prepareStore func(path string)) {
 		for _, server := range cluster.Servers() {
 			require.NoError(t, server.Stop(ctx))
 		}
 		for _, server := range cluster.Servers() {
-			path := filepath.Join(server.DataDirectory, "audit")
-			require.NoError(t, os.RemoveAll(path))
-			prepareStore(path)
+			for _, store := range stores {
+				path := filepath.Join(server.DataDirectory, store)
+				require.NoError(t, os.RemoveAll(path))
+				prepareStore(path)
+			}
 			require.NoError(t, server.Start())
 		}
 		for _, server := range cluster.Servers() {
@@ -40,9 +51,9 @@ func TestAuditEntriesSurviveARestartOfServersWhoseAuditStoresHaveFailed(t *testi
 	_, err := first.Admin.AcknowledgeAlarm(ctx, admin.AlarmReference{Handset: "truck-9", ID: "1", Sequence: 1})
 	require.NoError(t, err)
 	restartServers(func(string) {})
-	waitUntil(t, "the audit log has the acknowledgement", func() bool {
-		entries, _ := first.Admin.ListAudit(ctx, audit.Filter{Target: "truck-9"})
-		return slices.ContainsFunc(entries, func(entry audit.Entry) bool { return entry.Action == "alarm.acknowledge" })
+	waitUntil(t, "the audit log has "+expectedAction, func() bool {
+		entries, _ := first.Admin.ListAudit(ctx, filter)
+		return slices.ContainsFunc(entries, func(entry audit.Entry) bool { return entry.Action == expectedAction })
 	})
 }
 

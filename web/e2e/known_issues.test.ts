@@ -111,24 +111,6 @@ test("a console on a slow link has a surge of alarms within 1 s", async () => {
   expectFailure("fix-60", () => expect(completedAt - connectedAt).toBeLessThanOrEqual(1000));
 });
 
-test("a caller is told that a console has not answered", async () => {
-  await cluster.runCommand("group", "create", "Depot", "Truck 6", "Dispatch 2");
-  const [caller, dispatcher] = await Promise.all([
-    fixture.signIn("Truck 6"),
-    fixture.signIn("Dispatch 2", { role: "dispatcher" }),
-  ]);
-  await cluster.runCommand("handset", "profile", "Truck 6", "--dispatcher=Dispatch 2");
-  await caller.clickButton("Call your dispatcher");
-  await caller.waitForText(".display h1", "Call with Dispatch 2");
-  await caller.talkAndStore(25);
-  await dispatcher.page
-    .locator(".notice", { hasText: "issed call from Truck 6" })
-    .waitFor({ timeout: 60_000 });
-  await caller.waitForText(".display h1", "Depot");
-  const notices = (await caller.page.locator(".notice").allTextContents()).join();
-  expectFailure("screen-5", () => expect(notices).toContain("Dispatch 2"));
-});
-
 test("a notice leaves the group's name and the floor's state visible at 640x280", async () => {
   await cluster.runCommand("group", "create", "Quarry", "Truck 7");
   const user = await fixture.signIn("Truck 7");

@@ -30,6 +30,7 @@ const (
 	ReasonAccessExpired Reason = "access_expired"
 	ReasonRevoked       Reason = "revoked"
 	ReasonAwaitsRestore Reason = "awaits_restore"
+	ReasonGroupUnknown  Reason = "group_unknown"
 	ReasonRecordingLost Reason = "recording_lost"
 )
 

@@ -537,8 +537,10 @@ type GroupRecord struct {
 	FormerRetentions  []*FormerRetention `protobuf:"bytes,24,rep,name=former_retentions,json=formerRetentions,proto3" json:"former_retentions,omitempty"` // Only in snapshots.
 	RetentionS        *int64             `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"`            // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
 	IsBroadcast       *bool              `protobuf:"varint,40,opt,name=is_broadcast,json=isBroadcast,proto3,oneof" json:"is_broadcast,omitempty"`         // From protocol version 4. Absent keeps it.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in an answer with members: concatenated IDs of the handsets whose assignments are still in the outbox.
+	UndeliveredMembers []byte `protobuf:"bytes,41,opt,name=undelivered_members,json=undeliveredMembers,proto3" json:"undelivered_members,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -702,6 +704,13 @@ func (x *GroupRecord) GetIsBroadcast() bool {
 		return *x.IsBroadcast
 	}
 	return false
+}
+
+func (x *GroupRecord) GetUndeliveredMembers() []byte {
+	if x != nil {
+		return x.UndeliveredMembers
+	}
+	return nil
 }
 
 // The copy of one membership that is kept in the handset's record. The highest version wins.
@@ -4493,8 +4502,10 @@ type PresenceRequest struct {
 	FirstRange       uint32 `protobuf:"varint,45,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
 	EndRange         uint32 `protobuf:"varint,46,opt,name=end_range,json=endRange,proto3" json:"end_range,omitempty"`
 	RequestsEvidence bool   `protobuf:"varint,47,opt,name=requests_evidence,json=requestsEvidence,proto3" json:"requests_evidence,omitempty"` // Requests the evidence about the members of group instead of handset_ids.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With requests_evidence: concatenated IDs of members whose records may lack the membership. Version 4 ignores it.
+	UndeliveredMembers []byte `protobuf:"bytes,48,opt,name=undelivered_members,json=undeliveredMembers,proto3" json:"undelivered_members,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PresenceRequest) Reset() {
@@ -4567,6 +4578,13 @@ func (x *PresenceRequest) GetRequestsEvidence() bool {
 		return x.RequestsEvidence
 	}
 	return false
+}
+
+func (x *PresenceRequest) GetUndeliveredMembers() []byte {
+	if x != nil {
+		return x.UndeliveredMembers
+	}
+	return nil
 }
 
 type PresenceResponse struct {
@@ -5265,7 +5283,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fFormerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\radded_version\x18\x02 \x01(\x04R\faddedVersion\x12'\n" +
-	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xd2\x06\n" +
+	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\x83\a\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -5291,7 +5309,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x11former_retentions\x18\x18 \x03(\v2\x19.ringtalk.FormerRetentionR\x10formerRetentions\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
 	"retentionS\x88\x01\x01\x12&\n" +
-	"\fis_broadcast\x18( \x01(\bH\x01R\visBroadcast\x88\x01\x01B\x0e\n" +
+	"\fis_broadcast\x18( \x01(\bH\x01R\visBroadcast\x88\x01\x01\x12/\n" +
+	"\x13undelivered_members\x18) \x01(\fR\x12undeliveredMembersB\x0e\n" +
 	"\f_retention_sB\x0f\n" +
 	"\r_is_broadcast\"\xf6\x02\n" +
 	"\n" +
@@ -5711,7 +5730,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\x12;\n" +
 	"\vsite_server\x18\x14 \x01(\v2\x1a.ringtalk.RegistrarAddressR\n" +
 	"siteServer\x12\"\n" +
-	"\routage_age_ms\x18\x15 \x01(\rR\voutageAgeMs\"\xde\x01\n" +
+	"\routage_age_ms\x18\x15 \x01(\rR\voutageAgeMs\"\x8f\x02\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -5720,7 +5739,8 @@ const file_directory_proto_rawDesc = "" +
 	"\vfirst_range\x18- \x01(\rR\n" +
 	"firstRange\x12\x1b\n" +
 	"\tend_range\x18. \x01(\rR\bendRange\x12+\n" +
-	"\x11requests_evidence\x18/ \x01(\bR\x10requestsEvidence\"\x8a\x01\n" +
+	"\x11requests_evidence\x18/ \x01(\bR\x10requestsEvidence\x12/\n" +
+	"\x13undelivered_members\x180 \x01(\fR\x12undeliveredMembers\"\x8a\x01\n" +
 	"\x10PresenceResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +

@@ -55,10 +55,10 @@ const (
 	//   - the history_digest of AlarmUpdate and AlarmReceipt, which version 4 ignores, and the method "alarm_history" that it triggers.
 	//   - FloorCommand.expired_spans, and the times of a RecordedSpan's last token.
 	//   - holder_versions of CallRecord and BurstInfo, and is_selected_by_name of MemberInputs and MemberRecord.
-	//   - FloorRequest.is_receive_only, which version 4 ignores.
 	//   - OverlayPing.alert_remaining_ms, and sparse heartbeats.
 	//   - KindSubscriptionRenewal and KindSubscriptionRenewalReply, and the renewal_tag and floor_report of SubscribeReply.
 	//   - FloorStatus.needs_larger_batches, which version 4 ignores.
+	//   - FloorRequest.is_receive_only, and undelivered_members of GroupRecord and PresenceRequest. Version 4 ignores them.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

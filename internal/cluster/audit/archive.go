@@ -71,6 +71,7 @@ type Archive struct {
 	notifyArrival   func()
 
 	overflow *overflow
+	gapMark  gapMark
 	buffered []*wire.AuditRecord
 	// unwrittenBytes covers the buffered records and those that are being written.
 	unwrittenBytes int
@@ -107,6 +108,7 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 		env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival,
 		completeness: opened.getCompleteness(), overflow: overflow,
 	}
+	overflow.onWritten = func(hasChanges bool) { a.gapMark.noteWrite(env.Scheduler.Now(), hasChanges && !a.IsFlushed()) }
 	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
 	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
 	for _, record := range unwritten {
@@ -145,6 +147,7 @@ func (a *Archive) Append(record *wire.AuditRecord) {
 		record = a.newGapRecord("a server began to drop its copy of new entries, because its disk took no writes")
 	}
 	a.overflow.addRecord(record)
+	a.gapMark.noteUnstored(a.env.Scheduler.Now())
 	a.bufferRecord(record)
 }
 
@@ -175,6 +178,7 @@ func (a *Archive) flushRecords() {
 			a.unwrittenBytes -= measureRecord(record)
 			a.overflow.removeRecord(record)
 		}
+		a.gapMark.noteWrite(a.env.Scheduler.Now(), !a.IsFlushed())
 		if count := a.droppedCount; count > 0 {
 			a.droppedCount = 0
 			a.Append(a.newGapRecord(fmt.Sprintf("a server dropped its copy of %d entries while its disk took no writes", count)))

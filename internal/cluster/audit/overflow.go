@@ -32,6 +32,8 @@ type overflow struct {
 	written   map[string]bool
 	timer     *clock.Timer
 	isWriting bool
+	// onWritten follows each successful write.
+	onWritten func(hasChanges bool)
 }
 
 // openOverflow also returns the records that an earlier run has left. With a nil disk, the overflow keeps nothing.
@@ -106,6 +108,7 @@ func (o *overflow) writeChanges() {
 	o.disk.Write(batch, func(err error) {
 		if o.isWriting = false; err == nil {
 			o.scheduleWrite(overflowDelay)
+			o.onWritten(len(o.changes) > 0)
 			return
 		}
 		maps.Copy(changes, o.changes)

@@ -87,3 +87,39 @@ func TestEntriesExpireByTheExpiryTimeAndNotByTheWallClock(t *testing.T) {
 	advanceArchive(archive, 2*expiryInterval)
 	require.Zero(t, countStoredEntries(t, archive))
 }
+
+func TestRestartLeavesAGapEntryIfAndOnlyIfItLosesRecords(t *testing.T) {
+	for seed := range uint64(200) {
+		random, now := rand.New(rand.NewPCG(seed, 0)), time.Now()
+		table, overflow := storage.NewMemoryDisk(), storage.NewMemoryDisk()
+		config := Config{Table: table, Overflow: overflow}
+		var archive *Archive
+		var savedMark []byte
+		restart := func() {
+			archive = restartArchive(t, config, now)
+			require.NoError(t, archive.RestoreGapMark(savedMark))
+			archive.OnGapMarkChange(func() { savedMark = archive.ExportGapMark() })
+		}
+		restart()
+		const appendedCount = 4
+		for index := range appendedCount {
+			table.SetFull(random.IntN(3) > 0)
+			overflow.SetFull(random.IntN(3) > 0)
+			archive.Append(Entry{Time: now, Action: "group.create", Target: fmt.Sprint(index)}.Encode())
+			if advanceArchive(archive, 3*flushRetryDelay); random.IntN(2) == 0 {
+				restart()
+			}
+		}
+		table.SetFull(false)
+		overflow.SetFull(false)
+		advanceArchive(archive, 3*flushRetryDelay)
+		countByAction := map[string]int{}
+		page, err := archive.table.readPage(Filter{Limit: 1000})
+		require.NoError(t, err)
+		for _, entry := range page.Entries {
+			countByAction[entry.Action]++
+		}
+		require.Equal(t, countByAction["group.create"] < appendedCount, countByAction["audit.gap"] > 0, "seed %d", seed)
+		require.Empty(t, savedMark, "seed %d", seed)
+	}
+}

@@ -29,6 +29,8 @@ type GroupInfo struct {
 	Selections map[string]*wire.MemberSelection `json:"-"`
 	// IsSelectedByName has the other members of an incident that follow their standing groups.
 	IsSelectedByName map[string]bool `json:"-"`
+	// UndeliveredMembers is that of wire.GroupRecord.
+	UndeliveredMembers []byte `json:"-"`
 	// Restrictions omits NoRestriction.
 	Restrictions map[string]Restriction `json:"-"`
 }
@@ -81,21 +83,22 @@ func DescribeGroup(record *wire.GroupRecord) GroupInfo {
 		}
 	}
 	return GroupInfo{
-		Name:             record.Name,
-		Version:          record.Version,
-		IsIncident:       record.IsIncident,
-		IsBroadcast:      record.GetIsBroadcast(),
-		MaxBurstMillis:   int(record.MaxBurstMs),
-		QueueLimit:       int(record.QueueLimit),
-		Retention:        Retention(record.GetRetentionS()),
-		CreatedAt:        time.UnixMilli(record.CreatedAtMs).UTC(),
-		CreatedBy:        record.CreatedBy,
-		MemberCount:      int(record.MemberCount),
-		Members:          sliceutil.ConvertAll(record.Members, DescribeMember),
-		ExcludedMembers:  record.ExcludedMembers,
-		Selections:       selections,
-		Restrictions:     restrictions,
-		IsSelectedByName: isSelectedByName,
+		Name:               record.Name,
+		Version:            record.Version,
+		IsIncident:         record.IsIncident,
+		IsBroadcast:        record.GetIsBroadcast(),
+		MaxBurstMillis:     int(record.MaxBurstMs),
+		QueueLimit:         int(record.QueueLimit),
+		Retention:          Retention(record.GetRetentionS()),
+		CreatedAt:          time.UnixMilli(record.CreatedAtMs).UTC(),
+		CreatedBy:          record.CreatedBy,
+		MemberCount:        int(record.MemberCount),
+		Members:            sliceutil.ConvertAll(record.Members, DescribeMember),
+		ExcludedMembers:    record.ExcludedMembers,
+		Selections:         selections,
+		Restrictions:       restrictions,
+		IsSelectedByName:   isSelectedByName,
+		UndeliveredMembers: record.UndeliveredMembers,
 	}
 }
 

@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -37,7 +38,36 @@ type detour struct {
 	searchCount       int
 	// searchStartedAt is when the peer was last declared down. firstReplyAt is the first answer to a probe since, or zero.
 	searchStartedAt, firstReplyAt clock.Time
+	// forwardedAt has the time of the peer's latest datagram for each other server. It is kept only while this one drains.
+	forwardedAt map[wire.ID]clock.Time
 	detourSplitter
+}
+
+// CarriesOnlyMajority reports whether this draining server is the intermediary of two voters whose range has no
+// majority without their link.
+func (o *Overlay) CarriesOnlyMajority() bool {
+	isCarried := map[[2]wire.ID]bool{}
+	for _, source := range o.linkList {
+		for target, forwardedAt := range source.detour.forwardedAt {
+			if o.env.Scheduler.Since(forwardedAt) < detourSilenceLimit {
+				isCarried[[2]wire.ID{source.id, target}] = true
+			}
+		}
+	}
+	for rangeID := 0; rangeID < o.RangeCount() && len(isCarried) > 0; rangeID++ {
+		voters := slices.DeleteFunc(slices.Clone(o.LocateRange(wire.RangeID(rangeID)).ListVoters()), func(voter wire.ID) bool { return !o.IsAlive(voter) })
+		if len(voters) == 2 && (isCarried[[2]wire.ID{voters[0], voters[1]}] || isCarried[[2]wire.ID{voters[1], voters[0]}]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *detour) noteForwarding(target wire.ID, now clock.Time) {
+	if d.forwardedAt == nil {
+		d.forwardedAt = map[wire.ID]clock.Time{}
+	}
+	d.forwardedAt[target] = now
 }
 
 // DisableDetours lets a test fail one link as if no intermediary existed.
@@ -103,6 +133,9 @@ func (o *Overlay) handleDetourMessage(session *transport.Session, payload []byte
 		// A datagram keeps its leg dialed and in use. A probe must not, or else every server would come to probe a failed one.
 		if message.data != nil {
 			o.routeMessage(message.target)
+			if o.self.State.IsLeaving() && sender != nil && o.links[message.target] != nil {
+				sender.detour.noteForwarding(message.target, o.env.Scheduler.Now())
+			}
 		}
 		o.sendThrough(o.links[message.target], payload)
 		return

@@ -52,7 +52,7 @@ func (o *Overlay) mergeDrainRequest(entry *memberEntry, request DrainRequest) bo
 	if !request.isAfter(entry.DrainRequest) {
 		return false
 	}
-	if entry == o.self && !o.hasEarlierRun && request.IsDraining != entry.DrainRequest.IsDraining {
+	if isNew := !o.hasEarlierRun || !o.hasStoredPeer; entry == o.self && isNew && request.IsDraining != entry.DrainRequest.IsDraining {
 		// A new disk has every request of its own, so this one is for an earlier server whose wall clock was ahead.
 		entry.DrainRequest.Version = request.Version
 		o.RequestDrain(entry.DrainRequest.IsDraining)

@@ -227,3 +227,23 @@ func TestEmptyDiskWithAnEarlyClockDoesNotInheritADrain(t *testing.T) {
 		assert.False(t, member.DrainRequest.IsDraining)
 	}
 }
+
+func TestEmptyDiskThatRestartsBeforeItReachesAPeerDoesNotInheritADrain(t *testing.T) {
+	ring := startRing(t, newTestNetwork(), 4, 1)
+	server := ring.servers[3]
+	server.host.Call(func() { server.enterState(StateLeft) })
+	ring.network.RunFor(2 * time.Second)
+	server.host.Crash()
+	server.host.StepWallClock(-time.Minute)
+	ring.joinServer(server)
+	server.config.Members = server.ListMembersToStore()
+	server.host.Crash()
+	ring.bootServer(server)
+	require.True(t, server.HasEarlierRun())
+	ring.network.RunFor(5 * time.Second)
+	for _, observer := range ring.servers {
+		member, _ := observer.GetMember(server.SelfID())
+		assert.Equal(t, StateActive, member.State)
+		assert.False(t, member.DrainRequest.IsDraining)
+	}
+}

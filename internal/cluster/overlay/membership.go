@@ -43,6 +43,8 @@ type membership struct {
 	conflictingVersion   uint64
 	isRefutationRequired bool
 	hasEarlierRun        bool
+	// hasStoredPeer means that an earlier run has reached another server.
+	hasStoredPeer bool
 	// isMassFailure caches IsMassFailure, or is nil.
 	isMassFailure *bool
 }
@@ -69,6 +71,7 @@ func (o *Overlay) initializeMembership() {
 			o.self.RepairedLossNumber, o.self.AwaitsCopies = member.RepairedLossNumber, member.AwaitsCopies
 		} else if o.members[member.ID] == nil {
 			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)
+			o.hasStoredPeer = o.hasStoredPeer || member.BootID != 0
 		}
 	}
 	self := o.self.Member

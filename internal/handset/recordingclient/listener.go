@@ -39,7 +39,8 @@ type listener struct {
 	// unjoinedPeriods has those two instants for the joins that have ended, oldest first.
 	unjoinedPeriods []unjoinedPeriod
 	// discardedUntil is the end of the latest period that unjoinedPeriods has discarded, or zero.
-	discardedUntil clock.Time
+	// reasonsLostUntil is that of the latest one that may have had a burst.
+	discardedUntil, reasonsLostUntil clock.Time
 	// isRefused says that the group has been closed, or the handset removed from it.
 	isRefused bool
 	// The holds up to earlierToken may have begun before firstTokenAt, when a server first named a token in this run:
@@ -170,7 +171,9 @@ func (g *groupState) addUnjoinedPeriod() {
 	}
 	index := slices.IndexFunc(g.unjoinedPeriods, func(period unjoinedPeriod) bool { return period.isSilent })
 	if index >= 0 || len(g.unjoinedPeriods) > maxUnreportedRangeCount {
-		index = max(index, 0)
+		if index < 0 {
+			index, g.reasonsLostUntil = 0, g.unjoinedPeriods[0].end
+		}
 		g.discardedUntil = max(g.discardedUntil, g.unjoinedPeriods[index].end)
 		g.unjoinedPeriods = slices.Delete(g.unjoinedPeriods, index, index+1)
 	}

@@ -47,6 +47,9 @@ var missedReceiptTypes = map[Reason]wire.ReceiptType{
 	ReasonSuspended:  wire.ReceiptType_RECEIPT_TYPE_SUSPENDED,
 }
 
+// ReasonUnknown is ReasonOffline or ReasonOtherGroup, for a burst that precedes the joins that the handset remembers.
+const ReasonUnknown Reason = "unknown"
+
 // tokenRange has the tokens with afterToken < token <= lastToken whose outcome is open.
 type tokenRange struct {
 	group                 *groupState
@@ -78,6 +81,8 @@ type burstOutcome struct {
 	// isReasonUncertain says that the burst began before listener.discardedUntil, or that its reason depends on the
 	// wall clock. Its count is then sent as a lower bound, for which the servers take the reason from the stored joins.
 	isReasonUncertain bool
+	// isReasonLost says that the burst began before listener.reasonsLostUntil.
+	isReasonLost bool
 	// deliveredCount includes the frames that ReportUnheard has counted in unheardCount.
 	deliveredCount, unheardCount uint32
 	hasPlayoutReport             bool
@@ -374,7 +379,7 @@ func (r *tokenRange) applyUnjoinedPeriods(info *wire.BurstInfo) {
 			r.reason = ReasonOtherGroup
 		}
 	case g.discardedUntil != 0 && min(agedAt, datedAt) < g.discardedUntil:
-		r.isReasonUncertain = true
+		r.isReasonUncertain, r.isReasonLost = true, g.reasonsLostUntil != 0 && min(agedAt, datedAt) < g.reasonsLostUntil
 	}
 }
 
@@ -486,6 +491,10 @@ func (r *tokenRange) reportMissed(info *wire.BurstInfo) {
 		if r.group.reportedTokens = append(r.group.reportedTokens, info.Token); len(r.group.reportedTokens) > maxTokenRangeCount {
 			r.group.reportedTokens = r.group.reportedTokens[1:]
 		}
-		r.group.client.config.OnMissed(info, int(r.getPlayedCount()), r.getReason())
+		reason := r.getReason()
+		if reason == ReasonOffline && r.isReasonLost {
+			reason = ReasonUnknown
+		}
+		r.group.client.config.OnMissed(info, int(r.getPlayedCount()), reason)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
 )
 
@@ -18,6 +19,8 @@ const (
 	// maxListedMemberCount bounds OrderStatusReply.members, and maxAnswerPageSize its answers, in bytes.
 	maxListedMemberCount = 24
 	maxAnswerPageSize    = 32 << 10
+	// maxResolvedMemberCount bounds the members whose states one status reads.
+	maxResolvedMemberCount = 2 * maxListedMemberCount
 	// A status takes up to 3 µs of the event loop per member that has reported. It is reused for statusLifetimePerMember,
 	// which is a second at 40,000 members.
 	statusLifetimePerMember = 25 * time.Microsecond
@@ -172,32 +175,41 @@ func (s *Service) readStatus(info *wire.BurstInfo, done func(*wire.OrderStatusRe
 	}
 	e := s.newEvidence(info)
 	s.addMembers(e, func() {
-		s.addOrderReceipts(e, func(err error) {
+		s.addReceipts(e, nil, false, func(err error) {
 			if err != nil {
 				finish(&wire.OrderStatusReply{Refusal: unavailable})
 				return
 			}
 			summary := &orderSummary{evidence: e}
-			s.visitInSlices(e.listHandsets(), summary.addHandset, func() { finish(summary.describe()) })
+			s.visitInSlices(e.listHandsets(), summary.addHandset, func() {
+				status := summary.describe()
+				s.resolveLowerBounds(e, slices.Concat(status.Members, status.Answers), func() { finish(status) })
+			})
 		})
 	})
 }
 
-// addOrderReceipts reads the states only if they can make a count exact. Those of a large group far exceed its other
-// receipts, and say only why a member has not heard the burst.
-func (s *Service) addOrderReceipts(e *evidence, done func(error)) {
-	s.addReceipts(e, nil, false, func(err error) {
-		hasLowerBound := false
-		for _, receipts := range e.receipts {
-			hasLowerBound = hasLowerBound || slices.ContainsFunc(receipts, (*wire.Receipt).GetIsLowerBound)
+// resolveLowerBounds reads the states of the first members whose outcome is unknown without them, because they can make a
+// count exact. Those of a whole group far exceed its other receipts, and say only why a member has not heard the burst.
+func (s *Service) resolveLowerBounds(e *evidence, members []*wire.OrderStatusReply_Member, done func()) {
+	var unresolved []*wire.OrderStatusReply_Member
+	for _, member := range members {
+		if member.Outcome == string(OutcomeUnknown) && !e.isRecent() && len(unresolved) < maxResolvedMemberCount &&
+			slices.ContainsFunc(e.receipts[wire.HandsetID(member.Handset)], (*wire.Receipt).GetIsLowerBound) && !slices.Contains(unresolved, member) {
+			unresolved = append(unresolved, member)
 		}
-		if err != nil || !hasLowerBound || e.isRecent() || len(e.members) > sliceSize {
-			done(err)
-			return
-		}
-		clear(e.receipts)
-		s.addReceipts(e, nil, true, done)
-	})
+	}
+	rpc.VisitAll(unresolved, func(member *wire.OrderStatusReply_Member, finish func()) {
+		own := s.newEvidence(e.info)
+		own.members, own.isMembershipUnknown = e.members, e.isMembershipUnknown
+		s.addReceipts(own, wire.HandsetID(member.Handset).Bytes(), true, func(err error) {
+			// A member that has heard the order meanwhile would contradict the totals.
+			if delivery := own.judge(member.Handset); err == nil && !delivery.IsHeard() {
+				member.Outcome = string(delivery.Outcome)
+			}
+			finish()
+		})
+	}, done)
 }
 
 // orderSummary collects the status of an order from its handsets, in the order of their names.

@@ -112,7 +112,7 @@ func awaitBurst[T any](
 	return awaitAudited(r, entry, func(service *recording.Service, done func(T, error)) {
 		start(service, func(result T, err error) {
 			if err != nil {
-				done(result, err)
+				r.addUnknownGroupReason(entry.Target, err, func(err error) { done(result, err) })
 				return
 			}
 			burst := getBurst(result)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"time"
 
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/rpc"
@@ -16,6 +17,20 @@ import (
 func (r *request) fetchSubstitutes(name string) (directory.Substitutes, error) {
 	service := r.handler.config.Directory
 	return awaitValue(r, func(done func(directory.Substitutes)) { service.FetchSubstitutes(name, done) })
+}
+
+// addUnknownGroupReason tells a client that a missing burst may be that of a substitute, if no group has had the name.
+func (r *request) addUnknownGroupReason(group string, err error, done func(error)) {
+	if !apierror.HasCode(err, apierror.CodeNotFound) {
+		done(err)
+		return
+	}
+	r.handler.config.Directory.FetchAccessHistory(wire.GroupID(group), nil, func(access directory.RecordingAccess, _ error) {
+		if access.IsUnknownGroup {
+			err = &apierror.Error{Code: apierror.CodeNotFound, Message: err.Error(), Reason: apierror.ReasonGroupUnknown}
+		}
+		done(err)
+	})
 }
 
 // groupProbe is the result of probeGroups.

@@ -1,6 +1,6 @@
 // Package datadirectory defines the content of a server's data directory: the replicas' store, and
 // a copy of the membership table from which the server restarts. Package server adds the files
-// sessions, revocations and link_limit.
+// sessions, revocations, link_limit and audit_gap.
 package datadirectory
 
 import (

@@ -113,7 +113,7 @@ func (s *Service) pollHandover() {
 		s.finalArrival = s.Audit.Archive.LastArrival()
 	}
 	switch {
-	case !isEmpty, s.isLeaving() && !s.Audit.IsHandedOver(s.finalArrival):
+	case !isEmpty, s.isLeaving() && !s.Audit.IsHandedOver(s.finalArrival), s.isLastIntermediary():
 		s.emptySince = 0
 	case s.emptySince == 0:
 		s.emptySince = s.env.Scheduler.Now()
@@ -123,6 +123,11 @@ func (s *Service) pollHandover() {
 	if s.Overlay.Self().State == overlay.StateLeft {
 		s.confirmDeparture()
 	}
+}
+
+// isLastIntermediary reports whether a range may lose its majority with this server's detours. No stop waits for that.
+func (s *Service) isLastIntermediary() bool {
+	return s.Overlay.Self().State == overlay.StateDraining && !s.hasBegunStop && s.Overlay.CarriesOnlyMajority()
 }
 
 // hasRemainingServer reports whether any member neither drains nor has left. Drains that start at the same time

@@ -16,6 +16,8 @@ func (s *Service) describeWait() string {
 		condition = "its subscribers and pages have moved"
 	case !s.areFramesHandedOver:
 		condition = "other servers have its unstored frames"
+	case s.isLastIntermediary():
+		condition = "the two remaining voters of a range reach each other without it, or the third returns"
 	case s.emptySince == 0:
 		condition = "the archivists have its audit entries"
 	case s.Alarms.CountUncopied() > 0:

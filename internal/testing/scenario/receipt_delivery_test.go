@@ -414,7 +414,21 @@ func TestClosedHandsetWasOfflineForABurstDuringARollingRestart(t *testing.T) {
 }
 
 func TestOrderStatusAgreesWithHeardForAMemberThatStartedDuringTheOrder(t *testing.T) {
+	startRecordedGroup(t, sim.Config{ServerCount: 3}).requireOrderStatusOfLateMember()
+}
+
+func TestOrderStatusOfALargeGroupAgreesWithHeardForAMemberThatStartedDuringTheOrder(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	var absent []directory.MemberSpec
+	for index := range 1100 {
+		absent = append(absent, directory.MemberSpec{Name: fmt.Sprint("zone-", index)})
+	}
+	f.changeGroup(directory.GroupChange{Members: absent})
+	f.requireOrderStatusOfLateMember()
+}
+
+func (f *recordingFixture) requireOrderStatusOfLateMember() {
+	t := f.t
 	listener := f.members[1]
 	closure := f.InjectHandsetFault(workload.ActionDrain, listener)
 	f.RunFor(20 * time.Second)

@@ -24,6 +24,20 @@ export function listCallNotices(session: Session, { reportOutcome }: NoticeHandl
   ];
 }
 
+function listNoAnswerNotices(session: Session, { reportOutcome }: NoticeHandlers): Notice[] {
+  const { calls } = session.membership;
+  if (!calls.withoutAnswer) return [];
+  const { peer } = calls.withoutAnswer;
+  return [{
+    id: "no answer",
+    kind: "warning",
+    Icon: PhoneMissed,
+    text: `${session.names.lookUp(peer)} has not answered your call`,
+    action: { label: "OK", run: () => (calls.withoutAnswer = undefined) },
+    secondaryAction: { label: "Call again", run: () => reportOutcome(session.startCall(peer)) },
+  }];
+}
+
 /** Ending a call ends the press too, so it is not offered during a press in another group. */
 function selectCallAction(session: Session): NoticeAction | undefined {
   const { privateCalls, membership, talkGroup } = session;
@@ -32,8 +46,9 @@ function selectCallAction(session: Session): NoticeAction | undefined {
   return isTalkInCall ? { label: "End call", run: () => session.endCall() } : undefined;
 }
 
-/** Returns one notice for each caller, the latest first. */
-export function listMissedCallNotices(session: Session, { reportOutcome }: NoticeHandlers): Notice[] {
+/** Returns one notice for each caller, the latest first, and then that of the user's own unanswered call. */
+export function listMissedCallNotices(session: Session, handlers: NoticeHandlers): Notice[] {
+  const { reportOutcome } = handlers;
   const { catchUp } = session.reception;
   const missed = catchUp.missedBursts.filter(
     (burst) => isCallGroup(burst.group) && !burst.isOrder && !burst.wasReplayed,
@@ -73,5 +88,6 @@ export function listMissedCallNotices(session: Session, { reportOutcome }: Notic
       action: { label: "OK", run: () => membership.setUnansweredCall(group) },
       secondaryAction: { label: "Call back", run: () => reportOutcome(session.startCall(talker)) },
     })),
+    ...listNoAnswerNotices(session, handlers),
   ];
 }

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,12 +16,16 @@ const (
 	simultaneousStartWindow = 15 * time.Second
 	// After maxOutageAge, every handset has repeated its states anyway.
 	maxOutageAge = time.Hour
+	// Within reregistrationTime of a server's restart, each of its handsets has sent a refresh and registered again.
+	reregistrationTime = 30 * time.Second
 )
 
 // outageMonitor finds the end of a period in which two servers were down. A handset that has joined no group has no
 // session to most stores, so only its registrar can tell it that they need its states again.
 type outageMonitor struct {
 	bootIDs map[wire.ID]uint64
+	// restartTimes has the recent restarts of all servers.
+	restartTimes map[wire.ID]clock.Time
 	// restartedServer is the latest that was seen to restart, at restartedAt.
 	restartedServer wire.ID
 	restartedAt     clock.Time
@@ -29,7 +34,10 @@ type outageMonitor struct {
 }
 
 func (r *Registrar) startOutageMonitor() {
-	r.outage.bootIDs = map[wire.ID]uint64{}
+	r.outage.bootIDs, r.outage.restartTimes = map[wire.ID]uint64{}, map[wire.ID]clock.Time{}
+	if r.Overlay.HasEarlierRun() {
+		r.outage.restartTimes[r.Overlay.SelfID()] = r.Env.Scheduler.Now()
+	}
 	for _, member := range r.Overlay.ListCurrentMembers() {
 		r.outage.bootIDs[member.ID] = member.BootID
 	}
@@ -48,7 +56,15 @@ func (r *Registrar) observeRestart(server wire.ID) {
 	if followsRestart || slices.ContainsFunc(r.Overlay.ListCurrentMembers(), isDown) {
 		m.endedAt = now
 	}
-	m.restartedServer, m.restartedAt = server, now
+	if m.restartedServer, m.restartedAt = server, now; previous != 0 { // A founder has none before its first start.
+		m.restartTimes[server] = now
+	}
+}
+
+// listRestartedServers returns the servers that may lack the registration of a connected handset since their restart.
+func (r *Registrar) listRestartedServers() []wire.ID {
+	maps.DeleteFunc(r.outage.restartTimes, func(_ wire.ID, at clock.Time) bool { return r.Env.Scheduler.Since(at) > reregistrationTime })
+	return wire.SortedIDs(r.outage.restartTimes)
 }
 
 // getOutageAgeMillis returns the outage_age_ms of a response on session.

@@ -58,7 +58,7 @@ func (r *Registrar) answerPresence(request *wire.PresenceRequest) *wire.Presence
 	response := &wire.PresenceResponse{}
 	switch {
 	case request.RequestsEvidence:
-		evidence := append(r.listListeners(wire.GroupID(request.Group)), r.listRegisteredMembers(request.Group)...)
+		evidence := append(r.listListeners(wire.GroupID(request.Group)), r.listRegisteredMembers(request)...)
 		response.Evidence = presence.EncodeEvidence(evidence)
 	case request.SelectsListeners:
 		for _, listener := range r.listListeners(wire.GroupID(request.Group)) {
@@ -99,6 +99,7 @@ func (r *Registrar) askServers(request *wire.PresenceRequest, visit func(*wire.P
 		call := rpc.Call[*wire.PresenceRequest, *wire.PresenceResponse]{
 			Server: server, Request: proto.CloneOf(request), Timeout: presenceTimeout,
 		}
+		call.Request.UndeliveredMembers = r.selectReplicatedHandsets(request.UndeliveredMembers, server)
 		r.presenceCalls.Start(call, func(response *wire.PresenceResponse, err error) {
 			if err == nil {
 				visit(response)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"ringtalk/internal/base/apierror"
@@ -134,6 +135,19 @@ func (o outbox) ListReceipts() (receipts []*wire.OutboxReceipt) {
 	}
 	slices.SortFunc(receipts, func(a, b *wire.OutboxReceipt) int { return cmp.Compare(a.Destination, b.Destination) })
 	return receipts
+}
+
+// listUndeliveredMembers returns wire.GroupRecord.UndeliveredMembers.
+func (o outbox) listUndeliveredMembers(group string) (ids []byte) {
+	for _, destination := range slices.Sorted(maps.Keys(o)) {
+		queue := o[destination]
+		for _, entry := range queue.entries {
+			if entry.assignment.GetGroup() == group && entry.assignment.RemovedAtMs == 0 && entry.getVersion() > queue.DeliveredVersion {
+				ids = append(ids, wire.HandsetID(entry.handset).Bytes()...)
+			}
+		}
+	}
+	return ids
 }
 
 // HasUndeliveredEntries accepts a nil queue.

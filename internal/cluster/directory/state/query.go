@@ -67,7 +67,11 @@ func (s *State) selectGroups(query *wire.DirectoryQuery_Groups) []*wire.GroupRec
 	}
 	groups := slices.DeleteFunc(selectByName(s.Groups, query.Names, wire.GroupID),
 		func(group *Group) bool { return query.SelectsIncidents && !group.IsIncident })
-	return sliceutil.ConvertAll(groups, func(group *Group) *wire.GroupRecord { return group.encode(query.WithMembers) })
+	records := sliceutil.ConvertAll(groups, func(group *Group) *wire.GroupRecord { return group.encode(query.WithMembers) })
+	if query.WithMembers && len(query.Names) == 1 && len(records) == 1 {
+		records[0].UndeliveredMembers = s.Outbox.listUndeliveredMembers(records[0].Name)
+	}
+	return records
 }
 
 // selectMemberships returns the groups that have one of the handsets, with no other members.

@@ -27,6 +27,10 @@ export class CallGroups {
   recent: PrivateCall[] = [];
   /** The heard calls that have not moved Talk. */
   unanswered: OpenCall[] = [];
+  /** The latest call that the user has started and talked in, if it timed out before the peer said anything. */
+  withoutAnswer: Omit<OpenCall, "endsAt"> | undefined;
+  /** The call that the user has started, until the peer talks. Each transmission moves endsAt. */
+  private awaitingAnswer: (OpenCall & { hasTalked?: boolean }) | undefined;
   private readonly heardTokens = new Map<string, bigint>();
   private latest: Omit<OpenCall, "endsAt"> | undefined;
 
@@ -52,8 +56,11 @@ export class CallGroups {
   }
 
   startCall(call: Omit<OpenCall, "endsAt">): void {
+    const isAnswer = this.unanswered.some(({ group }) => group === call.group);
     this.talk.startCall(readClock(), call.group);
     this.noteAnswer(call);
+    this.awaitingAnswer = isAnswer ? undefined : this.current;
+    this.withoutAnswer = undefined;
   }
 
   /** Call it repeatedly while a burst of a call plays. A second caller does not take Talk, even with mayMoveTalk. */
@@ -62,6 +69,8 @@ export class CallGroups {
     const index = this.unanswered.findIndex((other) => other.group === group);
     const { current } = this;
     this.heardTokens.set(group, token);
+    if (this.awaitingAnswer?.group === group) this.awaitingAnswer = undefined;
+    if (this.withoutAnswer?.group === group) this.withoutAnswer = undefined;
     if (isNewBurst && index < 0 && current?.group !== group) this.playTone("privateCall");
     if (current ? current.group === group : isNewBurst && mayMoveTalk) {
       this.talk.hearCall(readClock(), { group, token: String(token) });
@@ -74,6 +83,7 @@ export class CallGroups {
   }
 
   checkTimeouts(): void {
+    this.checkAnswer();
     this.unanswered = this.unanswered.filter(({ endsAt }) => readClock() < endsAt);
     if (!this.current && this.unanswered.length === 0 && this.activeGroups.length === 0)
       this.heardTokens.clear();
@@ -82,6 +92,18 @@ export class CallGroups {
   endCall(): void {
     if (this.current) this.playTone("callEnded");
     this.talk.endCall();
+  }
+
+  private checkAnswer(): void {
+    const { awaitingAnswer: awaited, current } = this;
+    if (!awaited) return;
+    if (current?.group === awaited.group) {
+      awaited.hasTalked ||= current.endsAt !== awaited.endsAt;
+      awaited.endsAt = current.endsAt;
+      return;
+    }
+    if (awaited.hasTalked && readClock() >= awaited.endsAt) this.withoutAnswer = awaited;
+    this.awaitingAnswer = undefined;
   }
 
   private noteAnswer(call: Omit<OpenCall, "endsAt">): void {
