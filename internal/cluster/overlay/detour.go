@@ -21,6 +21,8 @@ const (
 	detourSilenceLimit = time.Second
 	// returnAllowance is how long the handshake with a server that has returned may take.
 	returnAllowance = handshakeTimeout
+	// forwardingTimeout exceeds the interval between two servers' heartbeats, so a detour that is in use never has it.
+	forwardingTimeout = 5 * time.Second
 	// detourDrainTime is how long after the end of a detour the peer may still use it.
 	detourDrainTime = time.Second
 )
@@ -38,18 +40,18 @@ type detour struct {
 	searchCount       int
 	// searchStartedAt is when the peer was last declared down. firstReplyAt is the first answer to a probe since, or zero.
 	searchStartedAt, firstReplyAt clock.Time
-	// forwardedAt has the time of the peer's latest datagram for each other server. It is kept only while this one drains.
+	// forwardedAt has the time of the peer's latest datagram for each other server.
 	forwardedAt map[wire.ID]clock.Time
 	detourSplitter
 }
 
-// CarriesOnlyMajority reports whether this draining server is the intermediary of two voters whose range has no
+// CarriesOnlyMajority reports whether this server is the intermediary of two voters whose range has no
 // majority without their link.
 func (o *Overlay) CarriesOnlyMajority() bool {
 	isCarried := map[[2]wire.ID]bool{}
 	for _, source := range o.linkList {
 		for target, forwardedAt := range source.detour.forwardedAt {
-			if o.env.Scheduler.Since(forwardedAt) < detourSilenceLimit {
+			if o.env.Scheduler.Since(forwardedAt) < forwardingTimeout {
 				isCarried[[2]wire.ID{source.id, target}] = true
 			}
 		}
@@ -133,7 +135,7 @@ func (o *Overlay) handleDetourMessage(session *transport.Session, payload []byte
 		// A datagram keeps its leg dialed and in use. A probe must not, or else every server would come to probe a failed one.
 		if message.data != nil {
 			o.routeMessage(message.target)
-			if o.self.State.IsLeaving() && sender != nil && o.links[message.target] != nil {
+			if sender != nil && o.links[message.target] != nil {
 				sender.detour.noteForwarding(message.target, o.env.Scheduler.Now())
 			}
 		}
