@@ -21,7 +21,7 @@ const (
 	detourSilenceLimit = time.Second
 	// returnAllowance is how long the handshake with a server that has returned may take.
 	returnAllowance = handshakeTimeout
-	// forwardingTimeout exceeds the interval between two servers' heartbeats, so a detour that is in use never has it.
+	// forwardingTimeout is how long after its latest datagram a detour counts as in use. It spans several heartbeats.
 	forwardingTimeout = 5 * time.Second
 	// detourDrainTime is how long after the end of a detour the peer may still use it.
 	detourDrainTime = time.Second

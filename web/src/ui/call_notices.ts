@@ -28,14 +28,16 @@ function listNoAnswerNotices(session: Session, { reportOutcome }: NoticeHandlers
   const { calls } = session.membership;
   if (!calls.withoutAnswer) return [];
   const { peer } = calls.withoutAnswer;
-  return [{
-    id: "no answer",
-    kind: "warning",
-    Icon: PhoneMissed,
-    text: `${session.names.lookUp(peer)} has not answered your call`,
-    action: { label: "OK", run: () => (calls.withoutAnswer = undefined) },
-    secondaryAction: { label: "Call again", run: () => reportOutcome(session.startCall(peer)) },
-  }];
+  return [
+    {
+      id: "no answer",
+      kind: "warning",
+      Icon: PhoneMissed,
+      text: `${session.names.lookUp(peer)} has not answered your call`,
+      action: { label: "OK", run: () => (calls.withoutAnswer = undefined) },
+      secondaryAction: { label: "Call again", run: () => reportOutcome(session.startCall(peer)) },
+    },
+  ];
 }
 
 /** Ending a call ends the press too, so it is not offered during a press in another group. */
