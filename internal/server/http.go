@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"time"
 
+	"ringtalk/internal/base/pacing"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/network/tunnel"
@@ -26,7 +27,11 @@ const (
 	idleTimeout        = time.Minute
 	// probeTimeout is how long the event loop may take to answer a health or readiness request.
 	probeTimeout = 2 * time.Second
+	// After maxTLSWait a handshake proceeds regardless of tlsPace, because it may be that of an alarm or an operator.
+	maxTLSWait = 1500 * time.Millisecond
 )
+
+var tlsPace = pacing.Pace{Priority: pacing.PriorityService, MinInterval: 250 * time.Microsecond, MaxInterval: 50 * time.Millisecond}
 
 func (s *server) buildHTTPHandler() http.Handler {
 	adminHandler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -95,7 +100,14 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler h
 	}
 	listener = wsconn.NewListener(listener, maxHTTPConnections)
 	if s.config.HTTP.UsesTLS() {
+		// A hello does not show its purpose, but a probe or a page with an alarm is newer than the backlog of a mass connection.
+		gate := pacing.NewGate(tlsPace, pacing.NewestFirst, s.port.GetContentionDelay)
 		listener = tls.NewListener(listener, &tls.Config{
+			// It runs between the client's hello and the key agreement, so a silent client delays no other.
+			GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+				gate.Wait(hello.Context(), maxTLSWait)
+				return nil, nil
+			},
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 				return s.keys.tlsCertificate.Load(), nil
 			},

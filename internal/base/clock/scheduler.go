@@ -19,6 +19,7 @@ type Scheduler struct {
 	stalledUntil Time
 	resumedAt    Time
 	lateness     Peak
+	contention   contentionMeter
 }
 
 // NewScheduler returns a Scheduler whose current time is now.
@@ -60,6 +61,9 @@ func (s *Scheduler) HasStalled(period time.Duration) bool {
 // by the order of arming. A callback observes now, not its own deadline.
 func (s *Scheduler) Advance(now Time) {
 	s.SetTime(now)
+	if s.NextDeadline() <= s.now {
+		s.contention.observe(s.now, s.now.Sub(s.timers[0].timer.dueAt))
+	}
 	for len(s.timers) > 0 && s.timers[0].deadline <= s.now {
 		timer := s.timers[0].timer
 		timer.Stop()
@@ -92,6 +96,8 @@ type Timer struct {
 	scheduler *Scheduler
 	callback  func()
 	deadline  Time
+	// dueAt is deadline, or the time of the arming if that was later.
+	dueAt     Time
 	heapIndex int
 }
 
@@ -101,7 +107,7 @@ func (t *Timer) IsArmed() bool { return t.heapIndex >= 0 }
 // ResetAt arms the timer for deadline, replacing any earlier setting.
 func (t *Timer) ResetAt(deadline Time) {
 	t.scheduler.armCount++
-	t.deadline = deadline
+	t.deadline, t.dueAt = deadline, max(deadline, t.scheduler.now)
 	if !t.IsArmed() {
 		t.heapIndex, t.scheduler.timers = len(t.scheduler.timers), append(t.scheduler.timers, heapEntry{})
 	}

@@ -61,7 +61,9 @@ type Host struct {
 	sweepTimer      *clock.Timer
 	startedAt       clock.Time
 	nextHandoffAt   clock.Time
-	stats           Stats
+	// optionalStepAt is when a range last entered a joint configuration or began a transfer.
+	optionalStepAt clock.Time
+	stats          Stats
 	// replacementGeneration is the Unix time at which this overlay replaced another, or zero.
 	replacementGeneration uint64
 	rebuildQueues         map[wire.ID]*rebuildQueue

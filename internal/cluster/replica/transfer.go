@@ -58,7 +58,9 @@ func (r *Range) transferToFirstReady(candidates []member, minWarmUp time.Duratio
 		// Behind a slow link, no follower ever seems to keep up.
 		isOwnLinkSlow := r.host.overlay.IsLinkSlow(r.host.selfID) && !r.host.overlay.IsLinkSlow(candidate.server)
 		if isOwnLinkSlow || isReplicating && r.hasBeenCaughtUp(candidate, minWarmUp) {
-			r.startTransfer(candidate.id)
+			if !r.canKeepLeading() || r.host.writer.isStalled || r.isStepDue(leadershipReturnPace) {
+				r.startTransfer(candidate.id)
+			}
 			return
 		}
 		r.scheduleHandoffStep(handoffPollInterval)
@@ -102,6 +104,7 @@ func (r *Range) canKeepLeading() bool {
 func (r *Range) startTransfer(target uint64) {
 	r.leadership.transferTarget = target
 	r.leadership.transferDeadline = r.host.env.Scheduler.Now().Add(transferTimeout + 3*r.estimateRoundTrip())
+	r.host.optionalStepAt = r.host.env.Scheduler.Now()
 	r.host.stats.LeadershipTransfers++
 	r.callRaft(func(node *raft.RawNode) { node.TransferLeader(target) })
 	r.host.notifyObservers(r.id)

@@ -92,6 +92,7 @@ type Gateway struct {
 	loops  loopPool
 	floors floorMonitor
 	alarms alarmBoard
+	gates  connectionGates
 	// downloads has a prepared *http.Request of the admin API for each download ID, one per page at most.
 	downloads  sync.Map
 	servers    atomic.Pointer[[]Server]
@@ -118,6 +119,7 @@ func New(config Config) *Gateway {
 		consoles: map[*session]*console{}, actions: map[alarmAction]actionOrigin{},
 	}
 	g.loops.config, g.host.procDirectory = &g.config, "/proc"
+	g.gates = newConnectionGates(config.Port.GetContentionDelay, g.Utilization)
 	g.servers.Store(new([]Server))
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.routes.HandleFunc("GET /{$}", serveBundle)
@@ -200,8 +202,8 @@ func serveBundle(w http.ResponseWriter, r *http.Request) {
 	http.ServeFileFS(w, r, web.Bundle, path.Join("dist", r.URL.Path))
 }
 
-// serveSocket accepts a page that has no other gateway up to the limit of sockets, whatever the load, because
-// it may have an alarm to send. A "placed" page has only chosen this server for its group, and dials again if it must.
+// serveSocket accepts a page with an alarm or a press up to the limit of sockets, whatever the load. A "placed"
+// page has only chosen this server for its group, and dials again if it must.
 func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	acceptor, query := g.config.Acceptor, r.URL.Query()
 	isSpare, isMoving, isPlaced := query.Has("spare"), query.Has("moving"), query.Has("placed")
@@ -212,6 +214,10 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
 	case (isSpare || isPlaced) && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)
+	case !g.gates.waitForAdmission(r):
+		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
+	case g.isDraining.Load(): // The drain began during that wait.
+		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
 	default:
 		if socket, err := acceptor.Accept(w, r, wsconn.KindPage); err == nil {
 			g.startOnce.Do(g.startTasks)

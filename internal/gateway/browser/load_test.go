@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/wsconn"
 )
 
 func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 	acceptor := wsconn.NewAcceptor(100)
-	gateway := New(Config{Acceptor: acceptor})
+	gateway := New(Config{Port: &eventloop.Port{}, Acceptor: acceptor})
 	isRefused := func(query string) bool {
 		response := httptest.NewRecorder()
 		gateway.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/browser/socket"+query, nil))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/wsconn"
 )
 
@@ -25,7 +26,7 @@ func TestPageIsPlacedByTheGroupInWhichItsUserWorks(t *testing.T) {
 }
 
 func TestGatewayThatShedsOrStallsRefusesOnlyPagesThatCanTryOthers(t *testing.T) {
-	gateway := New(Config{Acceptor: wsconn.NewAcceptor(100)})
+	gateway := New(Config{Port: &eventloop.Port{}, Acceptor: wsconn.NewAcceptor(100)})
 	isRefused := func(query string) bool {
 		response := httptest.NewRecorder()
 		gateway.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/browser/socket"+query, nil))

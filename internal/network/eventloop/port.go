@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -56,6 +57,9 @@ type Port struct {
 	timer    *clock.Timer
 	deadline clock.Time
 
+	idleMeter       idleMeter
+	contentionDelay atomic.Int64
+
 	// shortcuts are those of a server's port. shortcutClient identifies any other port in that of its loop, or is zero.
 	shortcuts      []*shortcut
 	shortcutClient uint32
@@ -88,7 +92,7 @@ func (l *Loop) Listen(config PortConfig) (*Port, error) {
 		Random:     rand.New(rand.NewChaCha8(seed)),
 		Entropy:    cryptorand.Reader,
 		WallClock:  time.Now,
-		SampleLoad: l.sampleLoad,
+		SampleLoad: p.sampleLoad,
 		Logger:     config.Logger,
 	}
 	p.timer = l.scheduler.NewTimer(p.markPending)
@@ -255,6 +259,7 @@ func (p *Port) advance() {
 	p.isExecuting = true
 	p.machine.Advance(Now())
 	p.isExecuting = false
+	p.contentionDelay.Store(int64(p.env.Scheduler.ContentionDelay()))
 	switch deadline := p.machine.NextDeadline(); {
 	case deadline == clock.Never:
 		p.timer.Stop()

@@ -33,7 +33,7 @@ type Stats struct {
 
 // NewServer returns the machine to attach to port. getAddress returns the address at which pages reach port.
 func NewServer(port *eventloop.Port, node machine.Machine, getAddress func() netip.AddrPort) (*Server, error) {
-	endpoint, err := rtpconn.NewEndpoint(port, port.Loop().PostAsync)
+	endpoint, err := rtpconn.NewEndpoint(port, port.Loop().PostAsync, port.GetContentionDelay)
 	return &Server{Machine: node, port: port, getAddress: getAddress, endpoint: endpoint}, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"github.com/pion/logging"
 	"github.com/pion/srtp/v3"
 	"github.com/pion/transport/v5/packetio"
+
+	"ringtalk/internal/base/pacing"
 )
 
 const (
@@ -43,6 +46,8 @@ type HandshakeConfig struct {
 	IsClient        bool
 	Certificate     *Certificate
 	PeerFingerprint string
+	// Gate delays the start, unless it is nil.
+	Gate *pacing.Gate
 	// Send takes ownership of datagram.
 	Send func(datagram []byte)
 	// Done is called once.
@@ -54,6 +59,7 @@ type HandshakeConfig struct {
 type Handshake struct {
 	*packetio.Buffer
 	config   HandshakeConfig
+	cancel   context.CancelFunc
 	isSilent atomic.Bool
 }
 
@@ -61,8 +67,16 @@ type Handshake struct {
 func StartHandshake(config HandshakeConfig) *Handshake {
 	h := &Handshake{Buffer: packetio.NewBuffer(), config: config}
 	h.SetLimitSize(maxWaitingBytes)
-	go h.run()
+	var ctx context.Context
+	ctx, h.cancel = context.WithCancel(context.Background())
+	go h.run(ctx)
 	return h
+}
+
+// Close cancels the handshake. It always succeeds.
+func (h *Handshake) Close() error {
+	h.cancel()
+	return h.Buffer.Close()
 }
 
 // HandleDatagram passes on a datagram for which IsHandshake holds.
@@ -70,13 +84,18 @@ func (h *Handshake) HandleDatagram(datagram []byte) {
 	_, _ = h.Write(datagram, nil) // A full or closed buffer loses it.
 }
 
-func (h *Handshake) run() {
+func (h *Handshake) run(ctx context.Context) {
+	defer h.cancel()
+	if gate := h.config.Gate; gate != nil && !gate.Wait(ctx, math.MaxInt64) {
+		h.config.Done(nil, ctx.Err())
+		return
+	}
 	connection, err := h.openConnection()
 	if err != nil {
 		h.config.Done(nil, err)
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err = connection.HandshakeContext(ctx); err != nil {
 		h.config.Done(nil, err)

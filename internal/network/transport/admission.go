@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/pacing"
 )
 
 const (
@@ -35,6 +36,9 @@ const (
 	// backlogShare is the share of cookieThreshold from which a queue counts as a backlog.
 	backlogShare = 0.25
 )
+
+// ordinaryPace applies to the handshakes that are not urgent, and so to the subscriptions that follow them.
+var ordinaryPace = pacing.Pace{Priority: pacing.PriorityService, MinInterval: admissionInterval, MaxInterval: 100 * time.Millisecond}
 
 // handleInitiation queues an initiation for admission, without any public-key operation.
 func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
@@ -94,6 +98,11 @@ func (e *Endpoint) SetHandshakeRate(rate float64) {
 	e.ordinaryInterval = max(time.Duration(float64(time.Second)/rate), admissionInterval)
 }
 
+// getOrdinaryInterval returns the interval of SetHandshakeRate, or a longer one while calls need the processors.
+func (e *Endpoint) getOrdinaryInterval() time.Duration {
+	return max(e.ordinaryInterval, ordinaryPace.ComputeInterval(e.env.Scheduler.ContentionDelay()))
+}
+
 // HasHandshakeBacklog reports whether a further handshake that is not urgent would wait for more than about 60 ms.
 func (e *Endpoint) HasHandshakeBacklog() bool { return e.hasHandshakeBacklog(backlogShare) }
 
@@ -105,7 +114,7 @@ func (e *Endpoint) HasWaitingPeers() bool {
 // hasHandshakeBacklog reports whether the ordinary queue has reached that share of its cookie threshold.
 func (e *Endpoint) hasHandshakeBacklog(share float64) bool {
 	return e.acceptor != nil &&
-		float64(e.acceptor.countOrdinary())*float64(e.ordinaryInterval) >= share*float64(cookieThreshold*admissionInterval)
+		float64(e.acceptor.countOrdinary())*float64(e.getOrdinaryInterval()) >= share*float64(cookieThreshold*admissionInterval)
 }
 
 // countOrdinary returns the number of queued initiations that share the rate of SetHandshakeRate.
@@ -143,7 +152,7 @@ func (e *Endpoint) tryInviteHandshake() bool {
 	if now < a.nextInvitationAt {
 		return false
 	}
-	a.nextInvitationAt = now.Add(e.ordinaryInterval)
+	a.nextInvitationAt = now.Add(e.getOrdinaryInterval())
 	return true
 }
 
@@ -164,9 +173,10 @@ func (a *acceptor) getAdmissionTime() clock.Time {
 
 // admitInitiations answers as many queued initiations as the rate limits permit, the urgent ones first.
 func (a *acceptor) admitInitiations() {
-	now, ordinaryInterval := a.endpoint.now(), a.endpoint.ordinaryInterval
+	now, ordinaryInterval := a.endpoint.now(), a.endpoint.getOrdinaryInterval()
+	burstCount := (admissionBurst - 1) * a.endpoint.ordinaryInterval / ordinaryInterval // Contention also shortens the burst.
 	a.nextAdmissionAt = max(a.nextAdmissionAt, now.Add(-(admissionBurst-1)*admissionInterval))
-	a.nextOrdinaryAt = max(a.nextOrdinaryAt, now.Add(-(admissionBurst-1)*ordinaryInterval))
+	a.nextOrdinaryAt = max(a.nextOrdinaryAt, now.Add(-burstCount*a.endpoint.ordinaryInterval))
 	a.nextInProcessAt = max(a.nextInProcessAt, now.Add(-(admissionBurst-1)*inProcessInterval))
 	for a.getAdmissionTime() <= now {
 		queue, nextAt, interval := &a.queued, &a.nextOrdinaryAt, ordinaryInterval

@@ -124,13 +124,14 @@ func (h *Host) Boot() machine.Environment {
 	h.Crash()
 	random := h.network.random
 	h.clockOrigin = clock.Time(time.Second) + clock.Time(random.Int64N(int64(1000*time.Hour)))
+	scheduler := clock.NewScheduler(h.Now())
 	environment := machine.Environment{
-		Scheduler:  clock.NewScheduler(h.Now()),
+		Scheduler:  scheduler,
 		Sender:     socket{h, h.crashCount},
 		Random:     rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
 		Entropy:    h.network.NewEntropy(),
 		WallClock:  h.WallClock,
-		SampleLoad: h.sampleLoad,
+		SampleLoad: func() machine.Load { return h.sampleLoad(scheduler) },
 		Logger:     h.network.logger.With("host", h.Name()),
 	}
 	if h.network.StubsCryptography {

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 )
 
 const (
 	// datagramOverheadBytes is about what Linux charges a socket per datagram, besides its content.
 	datagramOverheadBytes = 768
+	// A host has spare time below these shares of its own time and of its cores, like an event loop.
+	maxSpareUtilization, maxSpareCoreUtilization = 0.7, 0.8
 )
 
 // processor models an event loop that takes time. An iteration runs at one instant, and the host
@@ -25,6 +28,8 @@ type processor struct {
 	cpu      *CPU
 	task     *task
 	waitTime time.Duration
+	// sampledCoreTime is the busy time of cpu at sampledAt.
+	sampledCoreTime time.Duration
 	// calls are those that arrived while the host was busy.
 	calls []func()
 }
@@ -131,10 +136,16 @@ func (h *Host) runIteration() {
 
 // sampleLoad implements machine.Environment.SampleLoad. An iteration is charged at its start, so one
 // sample can exceed 1.
-func (h *Host) sampleLoad() machine.Load {
+func (h *Host) sampleLoad(scheduler *clock.Scheduler) machine.Load {
 	load := machine.Load{NominalDatagramRate: h.NominalDatagramRate}
 	if p := h.processor; p != nil {
 		load.Utilization = float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))
+		coreUtilization := load.Utilization
+		if p.cpu != nil {
+			coreUtilization = float64(p.cpu.busyTime-p.sampledCoreTime) / float64(p.cpu.coreCount) / float64(max(h.shard.now-p.sampledAt, 1))
+			p.sampledCoreTime = p.cpu.busyTime
+		}
+		scheduler.SampleAmbientLateness(load.Utilization < maxSpareUtilization && coreUtilization < maxSpareCoreUtilization)
 		p.workTime, p.waitTime, p.sampledAt = 0, 0, h.shard.now
 	}
 	return load

@@ -56,6 +56,7 @@ type connection struct {
 	cancel       context.CancelFunc
 	link         *link
 	hasSentHello bool
+	isUrgent     bool
 	// heldDelegation is that of the hello, from "locate" until the pool calls sendHello.
 	heldDelegation message
 	mode           string

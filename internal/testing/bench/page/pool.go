@@ -67,6 +67,7 @@ func (p *pool) maintainConnections() {
 	p.tickedAt = now
 	var availableCount, usableCount int
 	var surplus *connection
+	needsUrgentDial := p.isUserWaiting()
 	p.settleHeldConnections(now)
 	for _, c := range p.connections {
 		p.checkConnection(c, now, elapsedTime)
@@ -76,13 +77,14 @@ func (p *pool) maintainConnections() {
 		if availableCount++; c.isUsable() {
 			usableCount++
 		}
+		needsUrgentDial = needsUrgentDial && !c.isUsable() && !c.isUrgent
 		if c != p.primary && !p.carriesPress(c) {
 			surplus = c
 		}
 	}
 	p.connections = slices.DeleteFunc(p.connections, (*connection).isClosed)
 	switch {
-	case availableCount < connectionCount:
+	case availableCount < connectionCount || needsUrgentDial:
 		p.dialServer(now)
 	case usableCount == availableCount:
 		p.completeAt, p.backoff = now, minBackoff
@@ -327,7 +329,10 @@ func (p *pool) wasDialedRecently(server browser.Server, now client.Time) bool {
 
 func (p *pool) openConnection(server browser.Server, isSpare bool, now client.Time) {
 	var flags []string
-	if isSpare {
+	isUrgent := p.isUserWaiting() && !isSpare
+	if isUrgent {
+		flags = append(flags, "urgent")
+	} else if isSpare {
 		flags = append(flags, "spare")
 		if len(p.listConnections((*connection).isStaying)) >= connectionCount {
 			flags = append(flags, "moving")
@@ -337,6 +342,7 @@ func (p *pool) openConnection(server browser.Server, isSpare bool, now client.Ti
 		flags = append(flags, "placed")
 	}
 	opened := dialGateway(p.page, server, "?"+strings.Join(flags, "&"))
+	opened.isUrgent = isUrgent
 	p.connections, p.dialedAt[server.URL] = append(p.connections, opened), now
 }
 

@@ -1,4 +1,5 @@
 import { expect, onTestFinished, test, vi } from "vitest";
+import { Link } from "../link/link";
 import { Connection, type ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
 import { sendProbe } from "./server_probe";
@@ -136,4 +137,25 @@ test("a page whose gateways both drain dials another at once", () => {
   for (const connection of [near, far]) Object.assign(connection, { isDraining: true, isLeaving: true });
   pool.maintainConnections(undefined);
   expect(pool.connections.map(({ server }) => server.name)).toEqual(["near", "far", "other"]);
+});
+
+test("a user who waits for a connection gets one urgent attempt beside those that a gateway may delay", () => {
+  vi.useFakeTimers({ toFake: ["Date", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  vi.mocked(Link).mockClear();
+  const servers = ["a", "b", "c", "d"].map((name) => createConnection(name, 35).server);
+  const listener = { isUserWaiting: false };
+  const pool = new ConnectionPool(createConnection("a", 35).server, servers, listener as ConnectionListener);
+  const listUrgencies = () => {
+    for (let count = 0; count < 5; count++) {
+      vi.advanceTimersByTime(100);
+      pool.maintainConnections(undefined);
+    }
+    return vi.mocked(Link).mock.calls.map(([url]) => url.includes("urgent"));
+  };
+  const ordinary = listUrgencies();
+  expect(new Set(ordinary)).toEqual(new Set([false]));
+  listener.isUserWaiting = true;
+  expect(listUrgencies().slice(ordinary.length)).toContain(true);
+  expect(pool.connections.length).toBeLessThanOrEqual(3);
 });

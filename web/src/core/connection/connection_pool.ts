@@ -67,6 +67,7 @@ export class ConnectionPool {
   primary: Connection | undefined;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly formerPrimaries = new WeakSet<Connection>();
+  private readonly urgentConnections = new WeakSet<Connection>();
   private hasChangedPrimary = false;
   /** The time for which the primary connection has been slow, and another fast. */
   private slowPrimaryTime = 0;
@@ -142,7 +143,10 @@ export class ConnectionPool {
       !connection.isOverdue &&
       (connection.isResponsive || !connection.isAttached);
     const available = this.connections.filter(isAvailable);
-    if (available.length < CONNECTION_COUNT) {
+    // A busy gateway delays the attempts that began before the user waited.
+    const isPrompt = (connection: Connection) =>
+      connection.isUsable || this.urgentConnections.has(connection);
+    if (available.length < CONNECTION_COUNT || (this.isUserWaiting && !available.some(isPrompt))) {
       this.dialServer(now);
     } else if (available.every((connection) => connection.isUsable)) {
       this.backoff = MIN_BACKOFF_MS;
@@ -431,7 +435,9 @@ export class ConnectionPool {
     const stayingCount = this.connections.filter(
       ({ isUsable, isDraining }) => isUsable && !isDraining,
     ).length;
+    const isUrgent = this.isUserWaiting && !isSpare;
     const flags = Object.entries({
+      urgent: isUrgent,
       spare: isSpare,
       moving: isSpare && stayingCount >= CONNECTION_COUNT,
       placed: this.placement.includes(server) && !this.wasDialedRecently(server, now) && !this.isUserWaiting,
@@ -442,6 +448,7 @@ export class ConnectionPool {
     const hasLongTimeout = !this.connections.some((other) => other.hasLongTimeout && !other.roundTripTime);
     const connection = new Connection(server, this.listener, query, hasLongTimeout, tryLocate);
     this.lastDialedAt.set(server.url, now);
+    if (isUrgent) this.urgentConnections.add(connection);
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
   }

@@ -1,0 +1,51 @@
+package clock
+
+import "time"
+
+const (
+	// latenessWindow is the time constant of the mean lateness.
+	latenessWindow = 200 * time.Millisecond
+	// maxLatenessSample bounds the weight of one stall, so that the mean forgets a pause within a few windows.
+	maxLatenessSample = 100 * time.Millisecond
+	// The ambient lateness averages about ambientSampleCount samples.
+	ambientSampleCount = 8
+)
+
+// contentionMeter averages the age of the oldest due timer over time. That is how long a datagram which arrives at a
+// random instant waits for the driver, whether that is busy itself or preempted by other threads or processes.
+type contentionMeter struct {
+	// mean is the moving average at updatedAt. ambient is the part of it that occurs while the processors have spare
+	// time, as on a virtual machine that its host stalls.
+	mean, ambient time.Duration
+	updatedAt     Time
+}
+
+// observe adds a period that ended at now, in which that age rose from zero to lateness.
+func (m *contentionMeter) observe(now Time, lateness time.Duration) {
+	if lateness > 0 || m.mean > 0 {
+		increase := min(lateness, latenessWindow) * min(lateness, maxLatenessSample) / (2 * latenessWindow)
+		m.mean, m.updatedAt = m.getMean(now)+increase, now
+	}
+}
+
+func (m *contentionMeter) getMean(now Time) time.Duration {
+	return m.mean * (latenessWindow - min(now.Sub(m.updatedAt), latenessWindow)) / latenessWindow
+}
+
+// MeanLateness returns for how long an event at a random instant of the last few hundred milliseconds waited for the driver.
+func (s *Scheduler) MeanLateness() time.Duration { return s.contention.getMean(s.now) }
+
+// ContentionDelay returns the part of MeanLateness that a shortage of processor time causes, and that less work would remove.
+func (s *Scheduler) ContentionDelay() time.Duration {
+	return max(s.MeanLateness()-s.contention.ambient*3/2, 0) // The margin covers the variation of stalls.
+}
+
+// SampleAmbientLateness takes whether the driver and its cores had spare time since the previous call, so that no
+// shortage explains MeanLateness. A server's driver calls it a few times per second.
+func (s *Scheduler) SampleAmbientLateness(hadSpareTime bool) {
+	var sample time.Duration
+	if hadSpareTime {
+		sample = s.MeanLateness()
+	}
+	s.contention.ambient += (sample - s.contention.ambient) / ambientSampleCount
+}
