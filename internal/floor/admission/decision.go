@@ -36,6 +36,8 @@ type Demand struct {
 	Replicas []Cost
 	// FanoutServers each carry a part of the burst.
 	FanoutServers []Cost
+	// LiveReplicas has all those of a small group.
+	LiveReplicas []wire.ID
 }
 
 // Advice tells the talker of an admitted burst how to spare the servers.
@@ -54,6 +56,9 @@ func (s *Service) TryStartBurst(burst Burst) (advice Advice, isAdmitted bool) {
 	costs := s.selectServers(demand, canFit)
 	lacking := listBlockingServers(costs, canFit)
 	mayShed := class == ClassPreferred && s.canRedistribute(demand, costs, lacking)
+	if !mayShed {
+		lacking = s.excludeOutliers(demand, lacking)
+	}
 	if len(lacking) > 0 && !mayShed {
 		for _, cost := range slices.Concat(lacking, slices.DeleteFunc(demand.Replicas, canFit)) {
 			s.refusedAt[cost.Server] = s.env.Scheduler.Now()
@@ -100,7 +105,10 @@ func (s *Service) CanQueue(burst Burst) bool {
 	demand := s.topology.EstimateDemand(burst)
 	costs := s.selectServers(demand, isOpen)
 	lacking := listBlockingServers(costs, isOpen)
-	if len(lacking) == 0 || class == ClassPreferred && s.canRedistribute(demand, costs, lacking) {
+	if class == ClassPreferred && s.canRedistribute(demand, costs, lacking) {
+		return true
+	}
+	if lacking = s.excludeOutliers(demand, lacking); len(lacking) == 0 {
 		return true
 	}
 	s.logRefusal(burst, demand, lacking, true)
@@ -115,6 +123,31 @@ func listBlockingServers(costs []Cost, hasRoom func(Cost) bool) []Cost {
 		return lacking
 	}
 	return slices.DeleteFunc(lacking, func(cost Cost) bool { return cost.IsGateway })
+}
+
+// excludeOutliers removes the servers from lacking that may take a burst because most servers of demand have ample room.
+// A slow host is then no reason to refuse a group, and the margins for a general overload are not needed.
+func (s *Service) excludeOutliers(demand Demand, lacking []Cost) []Cost {
+	if len(lacking) == 0 {
+		return nil
+	}
+	hasSpareLoad := map[wire.ID]bool{}
+	for _, server := range demand.LiveReplicas {
+		hasSpareLoad[server] = s.getLoadEstimate(server).getPeakLoad() < spareLoad
+	}
+	for _, cost := range demand.FanoutServers {
+		hasSpareLoad[cost.Server] = s.getLoadEstimate(cost.Server).getPeakLoad() < spareLoad
+	}
+	spareCount := 0
+	for server, isSpare := range hasSpareLoad {
+		if isSpare && !slices.ContainsFunc(lacking, func(cost Cost) bool { return cost.Server == server }) {
+			spareCount++
+		}
+	}
+	if 2*spareCount <= len(hasSpareLoad) {
+		return lacking
+	}
+	return slices.DeleteFunc(lacking, func(cost Cost) bool { return s.getLoadEstimate(cost.Server).canFitAsOutlier(cost.DatagramRate) })
 }
 
 func sumRates(costs []Cost) (datagramRate float64) {

@@ -42,6 +42,9 @@ func (s *Service) EstimateDemand(burst admission.Burst) (demand admission.Demand
 			rate += datagramsPerListener
 		}
 	}
+	for _, replica := range t.layout.replicas[:t.layout.liveCount] {
+		demand.LiveReplicas = append(demand.LiveReplicas, replica.ID)
+	}
 	for _, replica := range t.listUsableReplicas(burst) {
 		cost := admission.Cost{Server: replica, DatagramRate: rate + t.estimateFanoutRate(listenerCounts[replica])}
 		demand.Replicas = append(demand.Replicas, cost)
