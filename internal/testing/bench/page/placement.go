@@ -31,7 +31,7 @@ type placementState struct {
 	isLocating bool
 	// answeredAt is when a gateway last served the page, or the search for one last advanced.
 	answeredAt client.Time
-	// moveAt is when the page replaces a gateway outside its placement. It is zero if there is none.
+	// moveAt is when the page replaces a gateway whose rank is above 0. It is zero if there is none.
 	moveAt client.Time
 }
 
@@ -97,9 +97,27 @@ func (p *pool) needsOrigin(now client.Time) bool {
 		!slices.ContainsFunc(p.connections, (*connection).hasAnswered) && p.isPlacementOverdue(now)
 }
 
-// findMisplaced returns the last of gateways that is outside the placement, and without which they and addedSites
-// still have a second site.
-func (p *pool) findMisplaced(gateways []*connection, addedSites ...string) *connection {
+// listPreferredServers returns those to which the page returns, so that a site which has failed gets its share again.
+func (p *pool) listPreferredServers() []browser.Server {
+	servers := p.page.config.Placement.servers
+	return servers[:min(len(servers), connectionCount)]
+}
+
+// rankConnection returns 0 for a preferred server, 1 for another of the placement, and 2 for any other.
+func (p *pool) rankConnection(c *connection) int {
+	isUsed := func(server browser.Server) bool { return server.URL == c.server.URL }
+	switch {
+	case p.isOutsidePlacement(c):
+		return 2
+	case slices.IndexFunc(p.page.config.Placement.servers, isUsed) >= connectionCount:
+		return 1
+	}
+	return 0
+}
+
+// findMisplaced returns the worst of gateways that has a rank above 0, and without which they and addedSites still
+// have a second site.
+func (p *pool) findMisplaced(gateways []*connection, addedSites ...string) (worst *connection) {
 	countSites := func(excluded *connection) int {
 		sites := slices.Clone(addedSites)
 		for _, c := range gateways {
@@ -110,21 +128,22 @@ func (p *pool) findMisplaced(gateways []*connection, addedSites ...string) *conn
 		slices.Sort(sites)
 		return min(len(slices.Compact(sites)), connectionCount)
 	}
-	for _, c := range slices.Backward(gateways) {
-		if p.isOutsidePlacement(c) && countSites(c) == countSites(nil) {
-			return c
+	worstRank := 1
+	for _, c := range gateways {
+		if rank := p.rankConnection(c); rank >= worstRank && countSites(c) == countSites(nil) {
+			worst, worstRank = c, rank
 		}
 	}
-	return nil
+	return worst
 }
 
 func (p *pool) listGateways() []*connection {
 	return p.listConnections(func(c *connection) bool { return c.isUsable() && !c.isLeaving() })
 }
 
-// dialPlacedServer adds a third gateway if one of the two has been outside the placement for long enough.
+// dialPlacedServer adds a third gateway if one of the two has had a rank above 0 for long enough.
 func (p *pool) dialPlacedServer(now client.Time) {
-	if !slices.ContainsFunc(p.connections, p.isOutsidePlacement) {
+	if !slices.ContainsFunc(p.connections, func(c *connection) bool { return p.rankConnection(c) > 0 }) {
 		p.moveAt = 0
 		return
 	}
@@ -132,7 +151,7 @@ func (p *pool) dialPlacedServer(now client.Time) {
 		if len(p.connections) > connectionCount || slices.ContainsFunc(p.connections, p.carriesPress) {
 			return
 		}
-		for _, server := range p.page.config.Placement.servers {
+		for _, server := range p.listPreferredServers() {
 			isUsed := slices.ContainsFunc(p.connections, func(c *connection) bool { return c.server.URL == server.URL })
 			if !isUsed && !p.wasDialedRecently(server, now) && p.findMisplaced(p.connections, server.Site) != nil {
 				p.openConnection(server, true, now)

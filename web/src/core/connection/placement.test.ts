@@ -146,12 +146,15 @@ test("a page connects although all servers are full", async () => {
   expect(await new TestPage(STORED).runTicks(10_000)).not.toEqual([]);
 });
 
-test("a page replaces a failed gateway within its placement, in the third site", async () => {
+test("a page replaces a failed gateway within its placement, and returns to it after minutes", async () => {
   const page = new TestPage(STORED);
   await page.runTicks(1000);
   states = { a2: "refusing" };
   page.pool.primary?.close();
   expect((await page.runTicks(8000)).sort()).toEqual(["b2", "c2"]);
+  states = {};
+  expect((await page.runTicks(100_000, 100)).sort()).toEqual(["b2", "c2"]);
+  expect((await page.runTicks(510_000, 100)).sort()).toEqual(["a2", "b2"]);
 });
 
 test("a page follows a changed placement after minutes, and always has gateways in two sites", async () => {

@@ -14,13 +14,17 @@ export function hasAnswered({ roundTripTime, isClosed }: Connection): boolean {
   return roundTripTime > 0 && !isClosed;
 }
 
+function isSameServer(a: Server, b: Server): boolean {
+  return a.name === b.name || a.url === b.url;
+}
+
 /** The servers that carry the page's group anyway. The page dials them first, but depends on none of them. */
 export class Placement {
   /** Lasts from a load without a stored placement until the first placement or hello. */
   private isLocating: boolean;
   /** When a gateway last served the page, or the search for one last advanced. */
   private answeredAt = readClock();
-  /** When the page replaces a gateway outside its placement. Undefined if there is none. */
+  /** When the page replaces a gateway whose rank is above 0. Undefined if there is none. */
   private moveAt: number | undefined;
 
   constructor(private stored: StoredPlacement | undefined) {
@@ -36,8 +40,8 @@ export class Placement {
     return readClock() - this.answeredAt > PLACEMENT_TIMEOUT_MS;
   }
 
-  includes({ name, url }: Server): boolean {
-    return this.servers.some((server) => server.name === name || server.url === url);
+  includes(server: Server): boolean {
+    return this.servers.some((placed) => isSameServer(placed, server));
   }
 
   excludes(server: Server): boolean {
@@ -90,23 +94,33 @@ export class Placement {
     return this.isLocating;
   }
 
-  /** Returns the last of gateways outside the placement without which they and addedSites keep a second site. */
+  /**
+   * Returns 0 for the first two servers, 1 for another of the placement, and 2 for any other. A page returns to the
+   * first two, so that a site which has failed gets its share again.
+   */
+  private rankServer(server: Server): number {
+    if (this.excludes(server)) return 2;
+    return Number(this.servers.findIndex((placed) => isSameServer(placed, server)) >= 2);
+  }
+
+  /** Returns the worst of gateways that has a rank above 0, and without which they and addedSites keep a second site. */
   findMisplaced(gateways: Connection[], ...addedSites: string[]): Connection | undefined {
     const countSites = (excluded?: Connection) => {
       const sites = gateways.filter((gateway) => gateway !== excluded).map(({ server }) => server.site);
       return Math.min(new Set([...sites, ...addedSites]).size, 2);
     };
-    return gateways.findLast(
-      (gateway) => this.excludes(gateway.server) && countSites(gateway) === countSites(),
-    );
+    return gateways
+      .filter((gateway) => this.rankServer(gateway.server) > 0 && countSites(gateway) === countSites())
+      .sort((a, b) => this.rankServer(a.server) - this.rankServer(b.server))
+      .at(-1);
   }
 
   /** Returns the server that should now replace one of gateways, if mayDial accepts any. */
   selectMoveTarget(gateways: Connection[], mayDial: (server: Server) => boolean): Server | undefined {
-    if (!gateways.some(({ server }) => this.excludes(server))) return (this.moveAt = undefined);
+    if (!gateways.some(({ server }) => this.rankServer(server) > 0)) return (this.moveAt = undefined);
     if (readClock() < (this.moveAt ?? 0)) return undefined;
     const isTarget = (server: Server) => mayDial(server) && this.findMisplaced(gateways, server.site);
-    const target = this.moveAt === undefined ? undefined : this.servers.find(isTarget);
+    const target = this.moveAt === undefined ? undefined : this.servers.slice(0, 2).find(isTarget);
     if (!target) this.moveAt = readClock() + MIN_MOVE_DELAY_MS + MOVE_DELAY_SPREAD_MS * Math.random();
     return target;
   }
