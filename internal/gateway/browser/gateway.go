@@ -210,7 +210,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.isDraining.Load():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
-	case isSpare && g.Utilization() >= fullUtilization, isMoving && g.getExcessLoad() >= 0, isPlaced && g.refusesPlacedPages():
+	case isSpare && g.Utilization() >= fullUtilization, isMoving && g.getExcessLoad() >= 0, isPlaced && g.refusesPlacedPages(isSpare && !isMoving):
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
 	case (isSpare || isPlaced) && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)

@@ -170,7 +170,8 @@ func (g *Gateway) updatePlacements() {
 	}
 }
 
-// refusesPlacedPages reports whether a page that has other servers to try should use one of those.
-func (g *Gateway) refusesPlacedPages() bool {
-	return g.load.isShedding.Load() || g.load.stalls.isStalling.Load()
+// refusesPlacedPages reports whether a page that has other servers to try should use one of those. Stalls
+// hardly affect a standby.
+func (g *Gateway) refusesPlacedPages(isStandby bool) bool {
+	return g.load.isShedding.Load() || g.load.stalls.isStalling.Load() && !isStandby
 }

@@ -36,6 +36,7 @@ func TestGatewayThatShedsOrStallsRefusesOnlyPagesThatCanTryOthers(t *testing.T) 
 		require.False(t, isRefused("?placed"))
 		condition.Store(true)
 		require.True(t, isRefused("?placed"))
+		require.Equal(t, condition == &gateway.load.isShedding, isRefused("?spare&placed"))
 		require.False(t, isRefused(""))
 		condition.Store(false)
 	}
