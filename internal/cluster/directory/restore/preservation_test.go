@@ -22,6 +22,7 @@ var replacedFields = regexp.MustCompile(strings.Join([]string{
 	`^\.rollback\.`,                         // It describes the import itself.
 	`^\.handsets\.min_renewed_issued_at_s$`, // It counts only the renewals of the target.
 	`\.member_count$`,                       // It follows from the members.
+	`\.undelivered_members$`,                // Only the answer to a query has it.
 	`\.members\.(is_inherited|is_named|keeps_receive_only|restriction)$`, // Only changes and audit records have them.
 	// A restriction has only a name and the two permissions of a member.
 	`\.restrictions\.(is_inherited|is_named|keeps_receive_only|restriction|is_restricted|is_self_added|is_selected_by_name|selection|version_age)$`,
