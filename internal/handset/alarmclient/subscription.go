@@ -42,6 +42,8 @@ type watchedServer struct {
 	answeredAt clock.Time
 	status     *wire.AlarmWatchStatus
 	isStandby  bool
+	// refreshedAt is when the latest watch was sent. A status may be unsolicited, and then has renewed nothing.
+	refreshedAt clock.Time
 	// unansweredSince is when the first watch after the latest status was sent, or zero.
 	unansweredSince clock.Time
 }
@@ -70,7 +72,8 @@ func (c *Console) addServer(id wire.ID, address netip.AddrPort, site string) {
 func (c *Console) refreshSubscriptions() {
 	c.replaceServers()
 	for _, server := range c.servers {
-		if !server.isStandby || c.env.Scheduler.Since(server.answeredAt) > standbyInterval-refreshInterval/2 {
+		if !server.isStandby || c.env.Scheduler.Since(server.refreshedAt) > standbyInterval-refreshInterval/2 {
+			server.refreshedAt = c.env.Scheduler.Now()
 			server.unansweredSince = cmp.Or(server.unansweredSince, c.env.Scheduler.Now())
 			c.sendWatch(c.pool.GetSession(server.id))
 		}

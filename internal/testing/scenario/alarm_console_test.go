@@ -42,6 +42,27 @@ func TestConsoleSeesTheAlarmOfAHubThatIsCutOffFromItsPeers(t *testing.T) {
 	}
 }
 
+// A server that is cut off sends its changing sample of unreachable peers unasked, which renews no watch.
+func TestConsoleKeepsWatchingAServerThatSendsUnsolicitedStatuses(t *testing.T) {
+	for index := range 6 {
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			f := startCluster(t, 6)
+			console, isolated := f.addConsole(0), f.Servers[index]
+			for _, peer := range slices.Delete(slices.Clone(f.Servers), index, index+1) {
+				f.Block(isolated.Host, peer.Host)
+			}
+			f.RunFor(5 * time.Second)
+			for alarmCount := 1; alarmCount <= 50; alarmCount++ {
+				isolated.Call(func() {
+					isolated.Node.Alarms.RaiseForRequest(wire.GroupID("north"), &wire.FloorEntry{Handset: "crew-" + strconv.Itoa(alarmCount)})
+				})
+				f.requireOpenCount(time.Second, console, alarmCount)
+				f.RunFor(700 * time.Millisecond)
+			}
+		})
+	}
+}
+
 func TestConsoleWatchesAServerThatIsNoHubOnceItsPeersHaveLostIt(t *testing.T) {
 	for index := range 15 {
 		t.Run(strconv.Itoa(index), func(t *testing.T) {
