@@ -2,6 +2,9 @@ package floorproxy
 
 import "slices"
 
+// maxProvisionalRefusals, one per RetryDelay, outlast the delay of a handset's record after an outage.
+const maxProvisionalRefusals = 60
+
 // MarkProvisional says that the group of the open request was chosen without a server's profile, and not by the user.
 // Its speech outlasts refusals of that group until a profile can name another.
 func (p *Proxy) MarkProvisional() {
@@ -18,7 +21,7 @@ func (b *queuedBurst) awaitsReplacementGroup() bool {
 	if b.IsProvisional && b.hasProfile {
 		b.refusalCount++
 	}
-	return b.IsProvisional && b.refusalCount <= maxUnexplainedRefusals
+	return b.IsProvisional && b.refusalCount <= maxProvisionalRefusals
 }
 
 // SettleProvisionalBursts follows each profile from a server. It removes the provisional bursts for which findGroup
@@ -33,10 +36,10 @@ func (p *Proxy) SettleProvisionalBursts(findGroup func(Burst) string) map[string
 			continue
 		}
 		group := findGroup(queued.Burst)
-		if queued.IsProvisional, queued.hasProfile = group != "" && group == p.Group, true; group == "" {
-			continue
-		}
-		if group != p.Group && queued != p.request {
+		// The owner ends the open request at the profile's event, which can follow this call.
+		isKept := group == p.Group || queued == p.request
+		queued.IsProvisional, queued.hasProfile = group != "" && isKept, true
+		if group != "" && !isKept {
 			if p.input.burst == queued {
 				p.setInput(nil)
 			}
