@@ -4,6 +4,27 @@ import path from "node:path";
 import { chromium, type Browser, type LaunchOptions } from "playwright-core";
 import type { Cluster } from "./cluster";
 
+const DISABLED_FEATURES = [
+  // Each window, and so each context, would load these two pages, at 1.5 s of CPU time just as its test begins.
+  "WebUIOmniboxPopup",
+  "WebUIOmniboxAimPopup",
+  // Chromium reads only the last list, so this one repeats Playwright's.
+  "AimEnabled",
+  "AvoidCorsURLLoaderRestartOnRedirect",
+  "AvoidUnnecessaryBeforeUnloadCheckSync",
+  "DestroyProfileOnBrowserClose",
+  "HttpsFirstBalancedModeAutoEnable",
+  "HttpsUpgrades",
+  "LensOverlay",
+  "MediaRouter",
+  "NetworkTimeServiceQuerying",
+  "OptimizationHints",
+  "PaintHolding",
+  "PreconnectToSearch",
+  "SuppressFullscreenFromUnfocusedView",
+  "ThirdPartyStoragePartitioning",
+];
+
 export function findProgram(variable: string, name: string): string {
   return process.env[variable] ?? execFileSync("which", [name], { encoding: "utf8" }).trim();
 }
@@ -32,6 +53,7 @@ export function getChromiumOptions(cluster: Cluster, speechPath: string): Launch
       "--use-fake-ui-for-media-stream",
       // The test host may have no other network.
       "--allow-loopback-in-peer-connection",
+      `--disable-features=${DISABLED_FEATURES.join()}`,
       "--disable-gpu",
       "--disable-quic",
     ],
