@@ -1,4 +1,5 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
+import { TONES } from "../src/audio/tones";
 import { Fixture } from "./fixture";
 import type { User } from "./user";
 
@@ -52,6 +53,24 @@ test("a burst that reaches the time limit on a slow link is stored", async () =>
   await expect
     .poll(() => talker.page.locator(".notice").allTextContents())
     .toContainEqual(expect.stringMatching(/say it again\. The start.* is stored/));
+});
+
+test("a button that stays down after the time limit delays neither the upload nor an alarm's tone", async () => {
+  await cluster.runCommand("group", "create", "Pedal", "Dispatch 1", "--max-burst=5s");
+  const talker = await fixture.signIn("Dispatch 1", { role: "dispatcher" });
+  const primary = await talker.findPrimaryServer();
+  await talker.pressTalkKey();
+  await talker.keepTalking(25);
+  // The next gateway lacks the first frames, so only an upload completes the recording.
+  await cluster.stopServer(primary, "SIGKILL");
+  onTestFinished(() => cluster.startServers(primary));
+  await expect
+    .poll(() => talker.page.locator(".notice").allTextContents())
+    .toContainEqual(expect.stringMatching(/say it again\. The start.* is stored/));
+  await talker.resetProbe();
+  const alarm = { handset: "Truck 9", id: "1", sequence: 1, received_at: new Date() };
+  await cluster.callApi("POST", "/v1/alarms/import", [alarm]);
+  await expect.poll(async () => (await talker.readProbe()).notes).toContain(TONES.emergency.frequencies[0]);
 });
 
 test("a holder without coverage loses the floor after about one lease", async () => {

@@ -158,12 +158,13 @@ export class Session implements ConnectionListener, MembershipListener {
     return readClock() - this.startedAt < STARTUP_TIMEOUT_MS;
   }
 
-  get isButtonDown(): boolean {
-    return this.transmitter.isButtonDown;
+  get isTransmitting(): boolean {
+    return this.transmitter.isTransmitting;
   }
 
   get isUserWaiting(): boolean {
-    return this.isButtonDown || this.alarms.own.activeAlarms.some(({ state }) => state === "not_sent");
+    const { activeAlarms } = this.alarms.own;
+    return this.transmitter.isButtonDown || activeAlarms.some(({ state }) => state === "not_sent");
   }
 
   private get hasLostAccess(): boolean {
@@ -484,21 +485,21 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   private handleTick(): void {
-    const { press, isButtonDown } = this.transmitter;
+    const { press, isButtonDown, isTransmitting } = this.transmitter;
     this.pool.maintainConnections(press);
     this.updatePrimary();
     this.transmitter.checkDeadlines();
     this.updateStatus();
     if (this.status !== "online") this.transmitter.handleOffline();
     this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
-    this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, this.hasLostAccess);
+    this.alarms.handleTick(isTransmitting, this.membership.isDispatcher, this.hasLostAccess);
     const { messages } = this.transmitter.recorder;
     messages.withholdEmergencies((group) => this.alarms.own.isWithdrawnIn(group));
     const fallback = this.membership.fallback.state;
     if (this.status === "online")
       messages.sendMessages(this.pool, fallback.isActive ? fallback.group : undefined);
     for (const uploads of [this.transmitter.bursts, messages.uploads]) {
-      const isUplinkBusy = isButtonDown || this.pool.connections.some(({ unsentUpload }) => unsentUpload);
+      const isUplinkBusy = isTransmitting || this.pool.connections.some(({ unsentUpload }) => unsentUpload);
       uploads.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
     }
     this.speaker.replay.advance(isButtonDown);

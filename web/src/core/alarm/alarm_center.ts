@@ -68,7 +68,7 @@ export class AlarmCenter {
   }
 
   /** Runs on the worker's tick, which a background tab does not throttle. */
-  handleTick(isButtonDown: boolean, isDispatcher: boolean, hasLostAccess: boolean): void {
+  handleTick(isTransmitting: boolean, isDispatcher: boolean, hasLostAccess: boolean): void {
     const connections = this.pool.alarmConnections;
     if (isDispatcher) connections.forEach((connection) => connection.watchAlarms());
     connections.forEach((connection) => this.queryUnlistedAlarms(connection));
@@ -81,13 +81,13 @@ export class AlarmCenter {
       );
       this.knownConnections = new Set(connections);
     }
-    this.locator.followAlarm(this.own.activeAlarms.length > 0, isButtonDown);
+    this.locator.followAlarm(this.own.activeAlarms.length > 0, isTransmitting);
     // A page that has lost its role or access can neither acknowledge an alarm nor learn that another has.
     const hasAccess = isDispatcher && !hasLostAccess;
     if (!hasAccess) this.board.discardAcknowledgements();
     const openCount = hasAccess ? this.board.openCount : 0;
     updateTitle(openCount);
-    if (openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
+    if (openCount === 0 || isTransmitting || readClock() < this.nextToneAt) return;
     this.nextToneAt = readClock() + ALARM_TONE_INTERVAL_MS;
     this.listener.playTone("emergency");
   }

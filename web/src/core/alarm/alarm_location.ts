@@ -25,10 +25,10 @@ export class AlarmLocator {
   }
 
   /** A permission prompt takes the focus, which would end a press, so it waits until the button is up. */
-  followAlarm(hasAlarm: boolean, isButtonDown: boolean): void {
+  followAlarm(hasAlarm: boolean, isTransmitting: boolean): void {
     if (!hasAlarm) {
       this.stop();
-    } else if (this.watchId === undefined && (this.isPermitted || !isButtonDown)) {
+    } else if (this.watchId === undefined && (this.isPermitted || !isTransmitting)) {
       // Without a permission or a fix, the alarm has no location.
       this.watchId = navigator.geolocation.watchPosition((position) => this.handleFix(position), null, {
         enableHighAccuracy: true,

@@ -60,7 +60,7 @@ export interface ConnectionListener {
   /** Paces the datagrams. Without it, a connection uses only its WebSocket. */
   readonly audioContext?: AudioContext;
   /** An upload leaves the link to the user's live speech. */
-  readonly isButtonDown: boolean;
+  readonly isTransmitting: boolean;
   /** A press or an alarm needs a gateway, so any will do. */
   readonly isUserWaiting?: boolean;
   /** Why the servers refuse this page, if they do. */
@@ -337,7 +337,7 @@ export class Connection {
     this.unsentUpload = message;
     const sizer = new FragmentSizer(() => this.probeRoundTrip(), this.probedRoundTrip);
     for (let remainder = formatMessage(message); remainder !== "" && !this.isClosed;) {
-      if (this.listener.isButtonDown) {
+      if (this.listener.isTransmitting) {
         await new Promise((resolve) => setTimeout(resolve, UPLOAD_PAUSE_MS));
         continue;
       }

@@ -37,7 +37,7 @@ export class CutOffServers {
 
   constructor(page: ConnectionListener) {
     this.listener = {
-      isButtonDown: false,
+      isTransmitting: false,
       rejection: undefined,
       get outputState() {
         return page.outputState;

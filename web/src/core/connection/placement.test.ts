@@ -53,7 +53,7 @@ afterEach(() => void vi.useRealTimers());
 
 class TestPage implements ConnectionListener {
   readonly pool: ConnectionPool;
-  readonly isButtonDown = false;
+  readonly isTransmitting = false;
   readonly rejection = undefined;
   readonly outputState = undefined;
   isUserWaiting = false;

@@ -60,6 +60,11 @@ export class Transmitter {
     return this.press?.isOpen === true || this.recorder.isRecording;
   }
 
+  /** Whether the user talks or waits to. A button that stays down after the end of its press does not count. */
+  get isTransmitting(): boolean {
+    return this.isButtonDown && (this.isPressInUse || this.waitingPress !== undefined);
+  }
+
   /** Why the latest press failed, while the user should see it. */
   get recentFailure(): string | undefined {
     if (this.waitingPress) return undefined;
