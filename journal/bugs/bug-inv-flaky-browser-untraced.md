@@ -11,3 +11,12 @@
 
 - **Cause.** Not traced. Both passed in one later run alone, and both fit a page that lacks processor time (K120). Neither test was changed.
 - **inv-flaky-stall.** By reading, the stall moves the hold, and the upload that completes its recording waits while the next press is down. It was not reproduced.
+
+## Causes found later
+
+- **Chromium's own pages.** Each context is a window, which loaded two pages of the omnibox. Three empty contexts took 6.0 s of CPU time, and 1.4 s without those.
+  That work began with each sign-in, and so coincided with the first burst. The tests now disable the two features.
+- **The scan test asserted speed:** that the selected group's audio had arrived 25 frames after its grant. It now waits for that group's first frame.
+- **Five tests assumed that a burst plays whole**, which one stall of about 0.3 s prevents. They now read the audio thread's own count, and then replay the burst (three),
+  repeat it (one), or expect the matching answer (one).
+- **Not fixed.** With four to seven files at once on four cores at 25% steal, microphones deliver nothing for over 0.5 s and holds end. The page reports that, and any test that talks then fails.

@@ -90,12 +90,12 @@ test("the recordings' filters offer only names that have existed, and outlast a 
 test("a console says what it cannot know while two of three servers are down", async () => {
   const absentNames = Array.from({ length: 9 }, (_, index) => `Absent ${index}`);
   await cluster.runCommand("group", "create", "West", "Dispatch 4", "Truck 4", ...absentNames);
-  const [dispatcher] = await Promise.all([
+  const [dispatcher, listener] = await Promise.all([
     fixture.signIn("Dispatch 4", { role: "dispatcher" }),
     fixture.signIn("Truck 4"),
   ]);
   const { page } = dispatcher;
-  await dispatcher.talkAndStore(15);
+  await fixture.talkAndHear(dispatcher, listener, "West", 15);
   await dispatcher.selectTab("Incidents");
   await dispatcher.waitForText("[aria-label=Incidents]", "As of ");
   await dispatcher.selectTab("Recordings");

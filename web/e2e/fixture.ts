@@ -82,6 +82,23 @@ export class Fixture {
     return Promise.all([this.signIn(first, options), this.signIn(second, options)]);
   }
 
+  /** Returns whether listener has played all of the latest stored burst of group. A stall of the host prevents that. */
+  async hasPlayedWhole(listener: User, group: string): Promise<boolean> {
+    type Listing = { recordings: { token: number; frame_count: number }[] };
+    const { recordings } = await this.cluster.runCommand<Listing>("recording", "list", "--group", group);
+    const [latest] = recordings;
+    if (!latest) throw new Error(`${group} has no recording`);
+    return (await listener.countPlayedFrames(group, latest.token)) === latest.frame_count;
+  }
+
+  /** Ends with a stored burst in group that listener has heard, by a replay if its speaker has lost a frame. */
+  async talkAndHear(talker: User, listener: User, group: string, frameCount: number): Promise<void> {
+    await talker.talkAndStore(frameCount);
+    if (await this.hasPlayedWhole(listener, group)) return;
+    await listener.clickButton("Play oldest");
+    await listener.page.locator(".notice", { hasText: "You missed" }).waitFor({ state: "detached" });
+  }
+
   private async loadPage(context: BrowserContext, url: string): Promise<User> {
     const page = await context.newPage();
     page.on("pageerror", (error) => this.pageErrors.push(error));

@@ -152,7 +152,7 @@ test("scan plays another group only while the selected group is silent", async (
   await listener.clickButton("Scan Tree crews");
   expect(await listener.listAudibleGroups()).toEqual(["Tree crews"]);
   await selected.pressTalkKey();
-  await selected.keepTalking(25);
+  await expect.poll(async () => (await listener.readProbe()).frames.at(-1)?.group).toBe("North district");
   expect(await listener.listAudibleGroups()).toEqual(["North district"]);
   await checkLayout(listener.page, "handset");
   await checkLayout(selected.page, "handset-talking");

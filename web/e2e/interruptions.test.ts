@@ -7,6 +7,7 @@ const { cluster } = fixture;
 
 /** A report travels with the next refresh of its group. */
 const REPORT_POLLING = { timeout: 40_000, interval: 500 };
+const MAX_BURST_COUNT = 10;
 
 async function fetchOutcome(group: string, token: number, handset: string): Promise<string | undefined> {
   const output = await cluster.runCommand("recording", "heard", group, String(token), handset);
@@ -41,8 +42,12 @@ test.each([
     expect((await listener.readProbe()).frames.length).toBeLessThan(25);
 
     await listener.waitForText(".display", "Floor is free");
-    await talker.talkAndStore(25);
-    await expect.poll(() => fetchOutcome(group, 2, `${group} listener`), REPORT_POLLING).toBe("live");
+    let token = 1;
+    do {
+      expect(++token, "no burst has played whole").toBeLessThanOrEqual(MAX_BURST_COUNT);
+      await talker.talkAndStore(25);
+    } while (!(await fixture.hasPlayedWhole(listener, group)));
+    await expect.poll(() => fetchOutcome(group, token, `${group} listener`), REPORT_POLLING).toBe("live");
     await expect
       .poll(() => fetchOutcome(group, 1, `${group} listener`), REPORT_POLLING)
       .toMatch(expectedOutcome);

@@ -1,6 +1,7 @@
 // Each test asserts the right result of an open bug, and fails the suite once it passes.
 import fs from "node:fs";
 import path from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { describe, expect, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
@@ -48,10 +49,15 @@ test("without WebRTC, the frames behind a lost packet still play", async () => {
   await talker.pressTalkKey();
   await listener.listAudibleGroups();
   await listener.page.evaluate(() => window.setSocketsStalled(true));
-  await talker.keepTalking(STALL_MS / FRAME_DURATION_MS);
+  // A talker whose main thread is behind counts its frames faster than real time.
+  await Promise.all([talker.keepTalking(STALL_MS / FRAME_DURATION_MS), setTimeout(STALL_MS)]);
   await listener.page.evaluate(() => window.setSocketsStalled(false));
   await talker.keepTalking(100);
-  const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
+  const { encodedFrameCount } = await talker.readProbe();
+  const listSequences = async () => (await listener.readProbe()).frames.map(({ sequence }) => sequence);
+  // A gap counts only once a frame has followed it.
+  await expect.poll(async () => Math.max(...(await listSequences()))).toBeGreaterThan(encodedFrameCount);
+  const sequences = await listSequences();
   const lostMs = (Math.max(...sequences) - Math.min(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
   expectFailure("K85", () => expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS));
 });
@@ -62,6 +68,7 @@ test("speech goes out live although the page's main thread stalls in its first b
 
   const [talker, listener] = await fixture.signInPair("West", "Truck 4", "Truck 5");
   await talker.pressTalkKey();
+  await talker.keepTalking(1); // A stall before the first sample loses nothing.
   await talker.page.evaluate((durationMs) => {
     const endMs = performance.now() + durationMs;
     while (performance.now() < endMs);

@@ -62,7 +62,7 @@ test("an incident whose name is used again does not list the heard bursts of the
     for (const user of [talker, listener]) await user.waitForText(".display", "FloodIncidentFloor is free");
   };
   await openIncident();
-  for (let count = 0; count < 2; count++) await talker.talkAndStore(25);
+  for (let count = 0; count < 2; count++) await fixture.talkAndHear(talker, listener, "Flood", 25);
   await cluster.runCommand("incident", "close", "Flood");
   for (const user of [talker, listener]) await user.waitForText(".display", "East");
   await listener.page.reload();

@@ -6,6 +6,8 @@ export interface Probe {
   replayLevels: number[];
   /** The frames that reached the jitter buffer. */
   frames: { group: string; token: string; sequence: number }[];
+  /** Those of them that the audio thread has rendered before their expiry. */
+  playedFrames: { group: string; token: string }[];
   encodedFrameCount: number;
   /** Date.now() at the last sample of each of those frames. */
   captureTimes: number[];
@@ -43,6 +45,7 @@ export function installProbe(): void {
       outputLevels: [],
       replayLevels: [],
       frames: [],
+      playedFrames: [],
       encodedFrameCount: 0,
       captureTimes: [],
       notes: [],
@@ -102,6 +105,10 @@ export function installProbe(): void {
       }
       if ("MediaStreamTrackProcessor" in window) recordOutput(this);
       else sampleOutput(this);
+      this.port.addEventListener("message", ({ data }: MessageEvent<{ group: string; token: bigint }[]>) => {
+        if (!Array.isArray(data)) return;
+        window.probe.playedFrames.push(...data.map(({ group, token }) => ({ group, token: String(token) })));
+      });
       const postMessage = this.port.postMessage.bind(this.port);
       this.port.postMessage = (frame: { group: string; token: bigint; sequence?: number }) => {
         const { group, token, sequence } = frame;

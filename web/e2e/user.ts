@@ -175,6 +175,14 @@ export class User {
     return this.readProbe();
   }
 
+  /** Waits until every frame that has been captured so far is played or has expired, and counts those of one burst. */
+  async countPlayedFrames(group: string, token: number): Promise<number> {
+    const countWindows = () => this.page.evaluate(() => window.probe.outputLevels.length);
+    await expect.poll(countWindows).toBeGreaterThan((await countWindows()) + 2 * END_OF_BURST_WINDOWS);
+    const { playedFrames } = await this.readProbe();
+    return playedFrames.filter((frame) => frame.group === group && frame.token === String(token)).length;
+  }
+
   /** Returns the groups of the next frameCount frames that the page plays. */
   async listAudibleGroups(frameCount = 25): Promise<string[]> {
     await this.resetProbe();
