@@ -55,6 +55,10 @@ type Environment struct {
 	CryptographyStub CryptographyStub
 }
 
+// RecoverableStealShare is the part of a virtual core's steal time that counts as idle. Most steal time is the wait of an
+// idle core for its wake-up, which ends as the load rises (journal/larger-batches.md).
+const RecoverableStealShare = 0.5
+
 // Load is what a driver knows of the processors on which its machine runs.
 type Load struct {
 	// Utilization is the share of the time, from 0 to 1, for which the scarcest of them was busy.

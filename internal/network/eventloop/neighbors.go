@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"ringtalk/internal/base/machine"
 )
 
 const (
@@ -23,8 +25,8 @@ const (
 // hardly grows until the cores have no idle time left.
 type neighborMeter struct {
 	root fs.FS
-	// idleTime is the previous result of readIdleTime, or zero.
-	idleTime             time.Duration
+	// idleTime and stealTime are the previous results of readCoreTimes, or zero.
+	idleTime, stealTime  time.Duration
 	exclusiveSampleCount int
 	// sharesOnlyCore is machine.Load.SharesOnlyCore at the latest sample.
 	sharesOnlyCore bool
@@ -36,30 +38,38 @@ func (m *neighborMeter) hasExclusiveCore() bool {
 }
 
 // readIdleTime returns the total time for which cores were idle, or ran threads of low priority.
-func (m *neighborMeter) readIdleTime(cores []int) (total time.Duration) {
+func (m *neighborMeter) readIdleTime(cores []int) time.Duration {
+	idleTime, _ := m.readCoreTimes(cores)
+	return idleTime
+}
+
+func (m *neighborMeter) readCoreTimes(cores []int) (idleTime, stealTime time.Duration) {
 	content, _ := fs.ReadFile(m.root, "proc/stat")
 	for line := range strings.Lines(string(content)) {
 		if !strings.HasPrefix(line, "cpu") {
 			break
 		}
-		var core, user, nice, system, idle, waiting int
-		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &waiting)
-		if err == nil && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {
-			total += time.Duration(nice+idle+waiting) * statTick
+		var core, user, nice, system, idle, waiting, interrupts, softInterrupts, steal int
+		const minFieldCount = 6
+		fieldCount, _ := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d",
+			&core, &user, &nice, &system, &idle, &waiting, &interrupts, &softInterrupts, &steal)
+		if fieldCount >= minFieldCount && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {
+			idleTime += time.Duration(nice+idle+waiting) * statTick
+			stealTime += time.Duration(steal) * statTick
 		}
 	}
-	return total
+	return idleTime, stealTime
 }
 
 // sampleUtilization returns processTime over the time that the process could have had on cores during
 // elapsed. It is zero unless the neighbors are busier than the process.
 func (m *neighborMeter) sampleUtilization(cores []int, elapsed, processTime time.Duration) float64 {
-	own, previous := processTime.Seconds()/elapsed.Seconds(), m.idleTime
+	own, previous, previousSteal := processTime.Seconds()/elapsed.Seconds(), m.idleTime, m.stealTime
 	if m.idleTime = 0; own >= minFairShare/3 { // An idle process saves the reading.
-		m.idleTime = m.readIdleTime(cores)
+		m.idleTime, m.stealTime = m.readCoreTimes(cores)
 	}
-	idle := (m.idleTime - previous).Seconds() / elapsed.Seconds()
-	isMeasured, neighborShare := previous != 0 && idle >= 0, float64(len(cores))-idle-own
+	idle, steal := (m.idleTime-previous).Seconds()/elapsed.Seconds(), (m.stealTime-previousSteal).Seconds()/elapsed.Seconds()
+	isMeasured, neighborShare := previous != 0 && idle >= 0, float64(len(cores))-idle-steal-own
 	m.sharesOnlyCore = isMeasured && len(cores) == 1 && neighborShare > maxNeighborShare
 	if m.exclusiveSampleCount++; !isMeasured || len(cores) != 1 || m.sharesOnlyCore {
 		m.exclusiveSampleCount = 0
@@ -67,5 +77,6 @@ func (m *neighborMeter) sampleUtilization(cores []int, elapsed, processTime time
 	if !isMeasured || neighborShare < own {
 		return 0
 	}
+	idle += machine.RecoverableStealShare * steal
 	return own / max(own+idle/2, minFairShare) // The neighbors may be servers that want the idle time too.
 }

@@ -53,3 +53,12 @@ func TestOnlyBusierNeighborsOnTheOwnCoresCountAsLoad(t *testing.T) {
 		assert.InDelta(t, expected, meter.sampleUtilization([]int{1}, time.Second, 300*time.Millisecond), 1e-9)
 	}
 }
+
+func TestStealTimeIsNoNeighbor(t *testing.T) {
+	stat := &fstest.MapFile{Data: []byte("cpu1 0 0 0 100 0 0 0 100 0 0\n")}
+	meter := neighborMeter{root: fstest.MapFS{"proc/stat": stat}}
+	meter.sampleUtilization([]int{1}, time.Second, 300*time.Millisecond)
+	stat.Data = []byte("cpu1 30 0 0 125 0 0 0 145 0 0\n")
+	assert.Zero(t, meter.sampleUtilization([]int{1}, time.Second, 300*time.Millisecond))
+	assert.False(t, meter.sharesOnlyCore)
+}
