@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/subscription"
 )
 
 // Observer is the server's recording service, which only observes the live path.
@@ -24,6 +25,19 @@ func (absentObserver) CompleteReply(wire.ID, *wire.SubscribeReply)     {}
 
 // SetObserver sets the only observer.
 func (s *Service) SetObserver(observer Observer) { s.observer = observer }
+
+// advanceEndedToken corrects the token that a server without a replica has from its parents' replies, which are seconds
+// old, by the frames that it has received. A handset that joins would otherwise count earlier bursts as missed.
+func (t *stream) advanceEndedToken(reply *wire.SubscribeReply) {
+	token := t.buffer.Burst().Token
+	if t.isSource() || reply.EndedToken == nil || token <= reply.GetEndedToken() {
+		return
+	}
+	if reply.IsHeld = !t.buffer.HasEnded() || t.getTime().Sub(t.buffer.LastArrival()) <= subscription.PlayoutDeadline; reply.IsHeld {
+		token--
+	}
+	reply.EndedToken = &token
+}
 
 // SendToSubscribers sends message once to each admitted subscriber of group.
 func (s *Service) SendToSubscribers(group wire.ID, kind wire.Kind, message proto.Message) {

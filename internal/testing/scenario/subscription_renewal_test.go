@@ -90,25 +90,31 @@ func TestRemovalReachesEveryGatewayWithinARefreshIntervalWithoutNotices(t *testi
 	})
 }
 
-// A page learns from that token of a burst that it has missed.
-func TestGatewayKeepsTellingPagesTheLatestTokenWhileItOnlyRenews(t *testing.T) {
+// A page takes the bursts after that token for missed, so an old one gives a new page false notices, and none hides a miss.
+func TestGatewayTellsPagesTheLatestTokenWhileItOnlyRenews(t *testing.T) {
 	f, pages := startIdlePages(t, *defaultSeed)
-	f.talkOnce(f.members[0])
-	f.RunFor(2 * time.Minute)
-	token, replyCount := f.FindController(f.group).Node.Controller.GetFloor(wire.GroupID(f.group.Name)).Token, 0
-	f.Filter = func(packet simnet.Packet) bool {
-		transport.VisitMessages(packet.Datagram, func(kind wire.Kind, payload []byte) {
-			isPage := slices.ContainsFunc(pages, func(page *sim.Handset) bool { return page.Host == packet.Destination })
-			if reply := (&wire.SubscribeReply{}); isPage && kind == wire.KindSubscribeReply {
-				require.NoError(t, proto.Unmarshal(payload, reply))
-				require.Equal(t, token, reply.GetEndedToken())
-				replyCount++
-			}
-		})
-		return true
+	for _, silence := range []time.Duration{0, 0, 0, 2 * time.Minute} {
+		f.Filter = nil
+		f.talkOnce(f.members[0])
+		f.RunFor(silence)
+		token, replyCount := f.FindController(f.group).Node.Controller.GetFloor(wire.GroupID(f.group.Name)).Token, 0
+		f.Filter = func(packet simnet.Packet) bool {
+			transport.VisitMessages(packet.Datagram, func(kind wire.Kind, payload []byte) {
+				isPage := slices.ContainsFunc(pages, func(page *sim.Handset) bool { return page.Host == packet.Destination })
+				if reply := (&wire.SubscribeReply{}); isPage && kind == wire.KindSubscribeReply {
+					require.NoError(t, proto.Unmarshal(payload, reply))
+					require.Equal(t, token, reply.GetEndedToken())
+					replyCount++
+				}
+			})
+			return true
+		}
+		for _, page := range pages {
+			page.Call(page.Core.NotifyNetworkChange)
+		}
+		f.RunFor(500 * time.Millisecond)
+		require.GreaterOrEqual(t, replyCount, len(pages))
 	}
-	f.RunFor(2 * subscription.RefreshInterval)
-	require.GreaterOrEqual(t, replyCount, len(pages))
 }
 
 // The model is the latest time at which the floor was free at each token, while a majority of the replicas ran.
