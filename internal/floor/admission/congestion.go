@@ -38,6 +38,13 @@ func hasLoss(start, end *transport.Stats) bool {
 	return isLossy(missing-serverMissing, received-serverReceived) && isLossy(serverMissing, serverReceived)
 }
 
+// continuesLoss applies to the sample after one with hasLoss. It requires no loss from servers, which may send too few
+// datagrams for every sample of a full link to lack minMissingCount of them.
+func continuesLoss(start, end *transport.Stats, carriedRate float64) bool {
+	return carriedRate >= minCongestedRate &&
+		isLossy(end.DatagramsMissing-start.DatagramsMissing, end.DatagramsReceived-start.DatagramsReceived)
+}
+
 // measureLink reports whether most peers had delay or loss at once, and whether they had both, from the counters
 // at the start and at the end of a period of length elapsed. carriedRate is in packets per second, sent plus received.
 // linkRate is machine.Load.LinkPacketRate.
