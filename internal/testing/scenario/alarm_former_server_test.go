@@ -38,10 +38,14 @@ func TestAlarmReachesAServerWhoseSessionWasClosed(t *testing.T) {
 		if !f.WaitUntil(func() bool { return slices.ContainsFunc(members, hasClosedSession) }, time.Minute) {
 			return noClosedSession
 		}
+		sender := members[slices.IndexFunc(members, hasClosedSession)]
 		outage.End()
 		crash := f.InjectServerFault(workload.ActionKill, bootstrapServers...)
 		f.RunFor(5 * time.Second)
-		members[slices.IndexFunc(members, hasClosedSession)].RaiseAlarm(f.group.Name)
+		if index := slices.IndexFunc(members, hasClosedSession); index >= 0 { // Otherwise all have connected again.
+			sender = members[index]
+		}
+		sender.RaiseAlarm(f.group.Name)
 		f.RunFor(2 * time.Second)
 		alarmCount := countOpenAlarms(console)
 
