@@ -45,7 +45,7 @@ Cold starts on four shared cores, with a temporary trace in the emulated page. T
 | 2,400, 18 | 28 | 2.01 | 1.9% |
 | The same, with the host far more contended | Over 50 | 8.9 | Many never attached |
 
-The code before placement collapsed in the last case too, in two of two runs; both versions then lacked the gates for handshakes, and placement also collapsed once with them.
+These runs had the gates for handshakes. Without those, 2,400 pages collapsed in two of two runs, both with and without placement.
 In Chromium, the new page on servers of 7d72c679 and the old page on new servers each passed three failover tests.
 
 The loss of a talker's gateway together with its controller, in the simulator with a model of the page (30 seeds each). The hold always kept its token.
