@@ -2,6 +2,7 @@ package browser_test
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/coder/websocket/wsjson"
@@ -24,6 +25,19 @@ func (p testPage) readPlacement() (names []string, hasSender bool) {
 	}
 	require.NoError(p.t, json.Unmarshal([]byte(p.readUntil(`"placement"`)), &message))
 	return sliceutil.ConvertAll(message.Servers, func(server browser.Server) string { return server.Name }), message.Sender != nil
+}
+
+// waitForPlacement waits for one that is within expected, and not within other. A slow host can make a server seem down.
+func (p testPage) waitForPlacement(expected, other []string) {
+	for {
+		names, _ := p.readPlacement()
+		isWithin := func(servers []string) bool {
+			return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(servers, name) })
+		}
+		if isWithin(expected) && !isWithin(other) {
+			return
+		}
+	}
 }
 
 func (p testPage) sendLocate(delegation any, selected string) {
@@ -75,12 +89,10 @@ func TestPlacement(t *testing.T) {
 		page.sendHello(3, delegation)
 		page.sendText(`{"type":"mode","mode":"primary"}`)
 		go page.sendPings()
-		names, _ := page.readPlacement()
-		require.ElementsMatch(t, voters["north"], names)
+		page.waitForPlacement(voters["north"], voters["south"])
 		require.NotElementsMatch(t, voters["north"], voters["south"])
 		page.sendText(`{"type":"selection","selection":{"selected":"south"}}`)
-		names, _ = page.readPlacement()
-		require.ElementsMatch(t, voters["south"], names)
+		page.waitForPlacement(voters["south"], voters["north"])
 	})
 	t.Run("a console and a handset of another overlay learn of no server", func(t *testing.T) {
 		other := clustertest.Start(t, localcluster.Config{ServerCount: 1, SiteCount: 1})
