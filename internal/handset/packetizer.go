@@ -40,7 +40,8 @@ func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
 	case c.handset.config.FramesPerDatagram != 0:
 		return frameCount
 	case slices.ContainsFunc(c.presses, func(p *press) bool { return p.phase == phaseHolding && p.needsLargerBatches }):
-		return frameCount + 1 // A little less time for repairs costs users less than refused presses.
+		// A little less time for repairs costs users less than refused presses.
+		frameCount, rampSize = frameCount+1, shortRampFirstSize+sentCount/shortRampFrameCount
 	case c.handset.link.IsStalled():
 		return frameCount
 	case c.uplink.NeedsLargeBatches() || c.handset.config.UseHomeServer:

@@ -198,10 +198,17 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 	if capacity == 0 {
 		return loadEstimate{}
 	}
+	startingRate := float64(g.bursts.startingRate) - g.usualStartingRate.median
+	incidentRate := max(g.latest.IncidentRate, g.headroomRate)
+	// The start of one large burst is no surge, and has used the headroom that was kept for it. It only queues briefly,
+	// except on a limited link.
+	if largestRate := float64(g.bursts.maxStartingRate); g.linkCapacity == 0 && largestRate >= reportStep*capacity {
+		startingRate, incidentRate = startingRate-largestRate, max(g.latest.IncidentRate-largestRate, g.headroomRate)
+	}
 	return loadEstimate{
 		load:     g.getCommittedRate() / capacity,
 		capacity: capacity,
-		startup:  startupShare * max(float64(g.bursts.startingRate)-g.usualStartingRate.median, 0) / capacity,
-		headroom: max(g.latest.IncidentRate, g.headroomRate) / capacity,
+		startup:  startupShare * max(startingRate, 0) / capacity,
+		headroom: incidentRate / capacity,
 	}
 }

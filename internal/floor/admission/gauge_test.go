@@ -218,3 +218,12 @@ func TestRepairsAfterAStallRefuseNothingUnlessTheyLast(t *testing.T) {
 		require.Equal(t, admits, busy.admitsOrdinaryPress(), "repairs for %v", duration)
 	}
 }
+
+func TestStartOfAnIncidentsBurstRefusesNoSmallPress(t *testing.T) {
+	const incidentRate = 16_000
+	busy, silent := &gauge{}, buildSample(0.6, 60_000)
+	silent.IncidentRate = incidentRate
+	busy.addSamples(5*time.Second, silent)
+	busy.bursts.reserve(buildGroupID(1000), incidentRate)
+	require.True(t, busy.admitsOrdinaryPress())
+}

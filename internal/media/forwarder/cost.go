@@ -53,7 +53,7 @@ func (s *Service) EstimateDemand(burst admission.Burst) (demand admission.Demand
 }
 
 func (t *stream) estimateFanoutRate(listenerCount int) float64 {
-	if t.layout.usesRelays {
+	if t.layout.usesRelays && !t.lacksRelays {
 		return datagramsPerSource + datagramsPerListenerWithRelays*float64(listenerCount)
 	}
 	return datagramsPerSource + datagramsPerListener*float64(listenerCount)
