@@ -22,6 +22,7 @@ with time for a second attempt. That is 0.2 to 0.25 datagrams per listener-frame
 | One slow host refused its groups | Nearly all of 22 refusals in 30 s came from one host, at a median load of 0.45 | Its limit is 0.95 while most of the group's servers are below 0.6 |
 | The repairs after a stall were load | In `busy_stalls` the other traffic rose from 1,500 to 5,000 datagrams per second for two seconds, and counted for three | The lower quartile replaces the median after a stall |
 | An incident's burst counted as load, as a surge and as its own headroom | 10 of the first 12 records at 1.1 times `pages.json` | It counts once |
+| The handshakes after a crash lowered the capacity | A load of 0.9, two seconds after the crash | They do so only from a utilization of 0.95 |
 | 25 datagrams per second for each page, and each listener of a large group | Batches of four need about 16 | 18, unless relays shorten the batches |
 
 With the first, third and fourth change, three eighths of `target.json` on nine hosts refused 22 presses in its first 30 s, against 772. That run also had placed pages, sparse heartbeats and less steal time

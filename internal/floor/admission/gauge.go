@@ -43,7 +43,8 @@ type sample struct {
 	bulkRate       float64
 	hasLinkBacklog bool
 	// hasStalled says that a timer was late.
-	hasStalled bool
+	hasStalled        bool
+	hasMassHandshakes bool
 	Usage
 }
 
@@ -104,6 +105,10 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 	// The host's utilization contains the neighbors, so it needs no further margin for them.
 	if hostCapacity := g.estimateCapacity(next, next.HostUtilization); next.HostUtilization > next.Utilization && hostCapacity < capacity {
 		capacity, next.Bottleneck = hostCapacity, "host"
+	}
+	// Handshakes take the time that calls leave, so they do not show the capacity for calls unless they saturate the server.
+	if next.hasMassHandshakes && max(next.Utilization, next.HostUtilization) < outlierLimit {
+		capacity = max(capacity, g.processorCapacity.median)
 	}
 	g.bursts.addSample(next.Streams, next.hasLinkBacklog)
 	g.latest, g.recoverySampleCount = next, max(g.recoverySampleCount-1, 0)

@@ -227,3 +227,12 @@ func TestStartOfAnIncidentsBurstRefusesNoSmallPress(t *testing.T) {
 	busy.bursts.reserve(buildGroupID(1000), incidentRate)
 	require.True(t, busy.admitsOrdinaryPress())
 }
+
+func TestHandshakesLowerTheCapacityOnlyOfASaturatedServer(t *testing.T) {
+	for utilization, admits := range map[float64]bool{0.9: true, 1: false} {
+		busy, connecting := buildSettledGauge(0.5, 50_000), buildSample(utilization, 50_000)
+		connecting.hasMassHandshakes = true
+		busy.addSamples(3*time.Second, connecting)
+		require.Equal(t, admits, busy.admitsOrdinaryPress(), "utilization %v", utilization)
+	}
+}
