@@ -62,6 +62,8 @@ export class ClockOffset {
 
   /** Records that the gateway's clock read gatewayTime between the local times sentAt and receivedAt. */
   addSample(sentAt: number, gatewayTime: number, receivedAt: number): void {
+    // A round trip that spans a jump would add the drift of the whole jump to the bounds, even if that was a step.
+    if (hasJumpedSince(sentAt) && Number.isFinite(this.upperBound)) return;
     const margin = RESOLUTION_MS + (receivedAt - sentAt) * MAX_DRIFT_RATE;
     const lowerBound = gatewayTime - receivedAt - margin;
     const upperBound = gatewayTime - sentAt + margin;

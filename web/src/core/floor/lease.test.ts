@@ -2,7 +2,8 @@ import { afterEach, expect, test, vi } from "vitest";
 import { ClockOffset, readClock } from "../base/clock";
 import { Lease } from "./lease";
 
-const JUMP_MS = 60_000;
+/** The drift that two clocks can have in this time is half of a lease. */
+const JUMP_MS = 3_600_000;
 
 afterEach(() => vi.restoreAllMocks());
 
@@ -14,13 +15,14 @@ test.each([
   const wallClock = vi.spyOn(Date, "now").mockReturnValue(0);
   const [startedAt, offset, lease] = [readClock(), new ClockOffset(), new Lease()];
   offset.addSample(startedAt, 0, startedAt);
-  lease.extendExpiry(offset, 3000);
+  lease.extendExpiry(offset, 2500);
   expect(lease.getState()).toBe("valid");
 
   wallClock.mockReturnValue(JUMP_MS);
   expect(lease.getState()).toBe("unknown");
   expect(offset.convertToGateway(readClock())).toBeLessThanOrEqual(0);
   offset.addSample(startedAt, 0, readClock());
+  expect([lease.getState(), offset.estimateDelay()]).toEqual(["unknown", 0]);
   lease.extendExpiry(offset, 3700);
   expect(lease.getState()).toBe("unknown");
 
