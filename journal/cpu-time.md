@@ -39,7 +39,7 @@ Until all of 24 simulated servers have their verdict, six instants each:
 | With alerts | 0.5 to 0.9 s | 0.5 to 0.9 s | 0.5 to 0.9 s |
 
 **Cost.** A cut between just two idle servers is noticed after up to 8 s, or at its first use, as an unanswered append or call starts a probe.
-A stall of 200 ms that a ping meets makes the whole ring use the former rate for 3 s, so a large ring on noisy hosts gains little.
+A stall of 200 ms that a ping meets makes the whole ring use the former rate for 3 s, so a large ring on noisy hosts gains little: in a run of `target.json` the ring stayed alert, with 170 pings per server and second.
 Rings below ten servers, and rings with a server of protocol 4, are unchanged.
 
 Random scenarios mostly have small rings, so they also ran with the threshold set to three servers: 800 seeds without a failure, and 97 of
@@ -50,7 +50,31 @@ then broke the rule for heartbeats that cross, so both ends kept sending.
 
 ## Each change
 
-RESULTS
+Half of `target_density.json` (18 servers, 490 handsets) on four cores, at 5c4f4ab6, which also has the placement of pages and the rarer
+refreshes. **One run each, with 30 to 50% steal time**, so the counts mean more than the CPU times. No run had a violation.
+
+| Variant | µs per listener-frame | Datagrams per listener-frame | Context switches/s | System calls/s | Missed, % |
+|---|---|---|---|---|---|
+| 7d72c679 | 110 | 1.59 | 8,300 | 96,000 | 0.58 |
+| **5c4f4ab6** | **55** | **0.94** | 3,600 | 22,000 | 0.09 |
+| Without sparse heartbeats | 69 | 1.10 | 3,500 | 22,000 | 0.19 |
+| With runtime timers for the gateway's and the keys' tasks, instead of `Loop.RepeatTask` | 64 | 0.98 | 5,000 | 24,000 | 0.10 |
+| With a system call per reading of the clock, and `ppoll` before and after parking | 62 | 0.96 | 3,400 | 43,000 | 0.10 |
+
+The number of pings fell less than the datagrams of the third row did, since 18 servers have only 153 pairs: about half of that difference is noise.
+In the simulator, sparse heartbeats alone take an idle server of `storm_small.json` from 241 to 207 datagrams per second.
+
+| Smaller change | Its share of the profile before | Timed alone |
+|---|---|---|
+| The file of sessions omits pages' handsets, whose sessions end with the process | 2.4%, with the other sessions' writes | No |
+| A deferred queue is muted, not removed from epoll | 1.9% | No |
+| Voters are counted without an allocation | 1.3% | No |
+| Only as many send workers as the output needs | `futex` had 4% on hosts with eight cores | Inconclusive: four cores leave little to save |
+
+The clock that counts suspend time has no fast path in Go. It is now the runtime's monotonic clock plus an offset, which is measured again every
+100 ms and whenever the wall clock moves against the monotonic one, as it does in each suspend.
+
+A fifth of `storm_small.json`, without faults, cost 19.0 and 19.5 µs at 7d72c679, and 20.1 and 18.7 µs now. Steal time was over 60%, so that shows nothing.
 
 ## Tried or considered, and dropped
 
@@ -62,6 +86,6 @@ RESULTS
 
 ## What stands in the way
 
-After all changes a fifth of the time is sleeping and waking, a fifth `sendmmsg`, which on loopback includes waking the receiver, and the rest
+A fifth of the remaining time is sleeping and waking, a fifth `sendmmsg`, which on loopback includes waking the receiver, and the rest
 is protocol code with cold caches. Only fewer wake-ups help. The next ones are those for pages' acknowledgements and for frames between
 servers, and deferring them costs delay. One server per host would share them among three times the traffic.
