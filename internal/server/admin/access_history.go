@@ -60,7 +60,7 @@ func (c *Client) LoadAccessCorrector(
 		a.history.AddHandset(handset.HandsetInfo)
 	}
 	a.options = restore.Import{Time: clusterStatus.Time, IsHistoryComplete: a.auditErr == nil && a.handsetErr == nil}
-	a.options.Ranges = rangeIDs
+	a.options.Ranges, a.options.ClusterVersion = rangeIDs, clusterStatus.ClusterVersion
 	return a
 }
 

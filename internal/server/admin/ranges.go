@@ -177,7 +177,7 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 	options := restore.Import{Time: time.Now()}
 	history, err := awaitValue(r, func(done func(*restore.AccessHistory)) {
 		h.config.Directory.FetchChangeHistory(rangeID, info.Version, func(history *restore.AccessHistory, err error) {
-			options.IsHistoryComplete = err == nil
+			options.IsHistoryComplete, options.ClusterVersion = err == nil, h.config.Node.Overlay.ClusterVersion()
 			done(history)
 		})
 	})

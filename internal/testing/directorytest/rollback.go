@@ -52,6 +52,7 @@ func (s *Simulation) BackUpGroup(group string) (restoreGroup func(hasTypedEntrie
 		}
 		corrected, _, err := history.CorrectSnapshot(snapshot, restore.Import{
 			Time: page.Entries[0].Time.Add(time.Second), IsHistoryComplete: true,
+			ClusterVersion: s.Servers[0].Node.Overlay.ClusterVersion(),
 		})
 		require.NoError(s.T, err)
 		_, err = CallNode(s, func(n *node.Node, done func(bool, error)) {

@@ -72,6 +72,23 @@ func TestSelectionByNameLiftsNoRestrictionOfASelectedGroup(t *testing.T) {
 	require.False(t, s.FetchStormRestrictions()["ann"])
 }
 
+func TestHandsetThatJoinsByNameGetsThePermissionsOfItsSelectedGroup(t *testing.T) {
+	for _, selectedIsReceiveOnly := range []bool{true, false} {
+		s := directorytest.StartStormIncident(t)
+		require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: "dee"}))
+		s.PutGroup("west", directory.NewMembers("ann", "dee")...)
+		s.RemoveGroupMember("storm", "ann")
+		s.PutGroup("north",
+			directory.MemberSpec{Name: "ann", ReceiveOnly: selectedIsReceiveOnly},
+			directory.MemberSpec{Name: "dee", ReceiveOnly: selectedIsReceiveOnly})
+		require.Equal(t, map[string]bool{"bob": false, "cy": false}, s.FetchStormRestrictions())
+		addToStormByName(s, "ann")
+		addToStormByName(s, "dee")
+		expected := map[string]bool{"ann": selectedIsReceiveOnly, "bob": false, "cy": false, "dee": selectedIsReceiveOnly}
+		assert.Equal(t, expected, s.FetchStormRestrictions())
+	}
+}
+
 func TestMemberByNameFollowsItsGroupsInAnIncidentThatInheritsIt(t *testing.T) {
 	s := directorytest.StartStormIncident(t)
 	require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: "dee"}, directory.HandsetChange{Name: "eve"}))

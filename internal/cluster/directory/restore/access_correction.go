@@ -82,8 +82,10 @@ func (c *AccessCorrection) addLostRestrictions(incident directory.GroupInfo, his
 	}
 }
 
-func encodeCorrection(c directory.GroupChange) *wire.DirectoryChange {
-	return c.EncodeForActor(state.RestoreActor)
+func encodeCorrection(c directory.GroupChange, clusterVersion wire.ProtocolVersion) *wire.DirectoryChange {
+	encoded := c.EncodeForActor(state.RestoreActor)
+	encoded.GetGroup().KeepsNamedInputs = clusterVersion >= wire.ProtocolVersion5
+	return encoded
 }
 
 // Merge returns the union of c and an earlier correction of its group, which may be zero.

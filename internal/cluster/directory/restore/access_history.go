@@ -65,6 +65,7 @@ type AccessCorrection struct {
 	IsDeleted bool `json:"is_deleted,omitempty"`
 
 	// lapsed has the selections of the removed and restricted members that only followed their groups and tags.
+	// That of a member that the incident selects by name is nil.
 	lapsed map[string]*wire.MemberSelection
 	// named has the members of lapsed that have been added by name since.
 	named []string
@@ -302,8 +303,8 @@ func (h *AccessHistory) planCorrection(group directory.GroupInfo) (correction Ac
 		if max(change.version, createdVersion) <= group.Version {
 			continue
 		}
-		if selection := group.Selections[member.Name]; selection != nil && createdVersion <= group.Version &&
-			(summary.named.version <= group.Version || summary.named.restriction != directory.Restriction{}) {
+		if selection := group.Selections[member.Name]; (selection != nil || group.IsSelectedByName[member.Name]) &&
+			createdVersion <= group.Version && (summary.named.version <= group.Version || summary.named.restriction != directory.Restriction{}) {
 			if correction.lapsed == nil {
 				correction.lapsed = map[string]*wire.MemberSelection{}
 			}
@@ -365,7 +366,7 @@ func (c AccessCorrection) buildChanges() (changes []directory.GroupChange) {
 	}
 	derived.Restrictions = c.restrictions
 	selectChange := func(handset string) *directory.GroupChange {
-		if c.lapsed[handset] != nil {
+		if _, isLapsed := c.lapsed[handset]; isLapsed {
 			return &derived
 		}
 		return &named

@@ -24,6 +24,8 @@ type Import struct {
 	IsHistoryComplete bool
 	// Ranges lists all ranges of the restore.
 	Ranges []wire.RangeID
+	// ClusterVersion is that of the target, whose replicas must all understand the corrected snapshot.
+	ClusterVersion wire.ProtocolVersion
 }
 
 // decodeExported returns the directory's state in an exported range, and a function that encodes the range again.
@@ -101,7 +103,7 @@ func (h *AccessHistory) CorrectSnapshot(exported []byte, options Import) ([]byte
 		}
 	}
 	h.deleteFormerHolders(restored, completeVersion)
-	corrections, err := correctGroups(t, h, completeVersion)
+	corrections, err := correctGroups(t, h, completeVersion, options.ClusterVersion)
 	correctAssignments(t, h)
 	return encode(), corrections, err
 }
@@ -123,7 +125,7 @@ func encodeRangeIDs(rangeIDs []wire.RangeID) []uint32 {
 }
 
 func correctGroups(t *state.Transaction,
-	history *AccessHistory, completeVersion uint64,
+	history *AccessHistory, completeVersion uint64, clusterVersion wire.ProtocolVersion,
 ) (corrections []AccessCorrection, err error) {
 	for _, group := range state.ListByID(t.Groups) {
 		if !history.mayCorrect(group) {
@@ -131,7 +133,7 @@ func correctGroups(t *state.Transaction,
 		}
 		corrected, err := history.CorrectGroup(group.DescribeAt(completeVersion), func(change directory.GroupChange) error {
 			t.AdvanceVersion()
-			if refusal := t.ApplyCorrection(encodeCorrection(change).GetGroup()); refusal != nil {
+			if refusal := t.ApplyCorrection(encodeCorrection(change, clusterVersion).GetGroup()); refusal != nil {
 				return refusal
 			}
 			return nil

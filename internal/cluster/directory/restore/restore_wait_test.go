@@ -80,6 +80,7 @@ func importCorrected(s *directorytest.Simulation, rangeID wire.RangeID, exported
 	if options.Time.IsZero() {
 		options.Time = s.WallClock()
 	}
+	options.ClusterVersion = s.Servers[0].Node.Overlay.ClusterVersion()
 	corrected, _, err := history.CorrectSnapshot(exported, options)
 	require.NoError(s.T, err)
 	return callServer(s, s.Servers[0], func(n *node.Node, done func(error)) {

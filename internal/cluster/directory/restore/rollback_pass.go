@@ -244,16 +244,15 @@ func (p *repairPass) correctGroups(r *rangeRepair, done func()) {
 			return
 		}
 		command := &wire.DirectoryCommand{
-			Actor:   state.RestoreActor,
-			Changes: sliceutil.ConvertAll(changes, encodeCorrection),
-			Base:    &wire.DirectoryRevision{Generation: r.progress.generation, Version: r.baseVersion},
+			Actor: state.RestoreActor,
+			Base:  &wire.DirectoryRevision{Generation: r.progress.generation, Version: r.baseVersion},
 			Repair: &wire.Rollback{
 				Generation:  r.progress.generation,
 				Corrections: []*wire.Rollback_Correction{correction.encode()},
 			},
 		}
-		for _, change := range command.Changes {
-			change.GetGroup().KeepsNamedInputs = p.repairer.Overlay.ClusterVersion() >= wire.ProtocolVersion5
+		for _, change := range changes {
+			command.Changes = append(command.Changes, encodeCorrection(change, p.repairer.Overlay.ClusterVersion()))
 		}
 		p.storeCommand(r.Replica.ID(), command, func(err error) {
 			r.correctionErr = cmp.Or(r.correctionErr, err)

@@ -48,12 +48,17 @@ func (s *State) keepMembershipHistory(previous *State) {
 func isSameIncarnation(a, b *Group) bool { return a != nil && a.createdAtMillis == b.createdAtMillis }
 
 // keepNamedMembers ends the selections of the members that later has by name. Before AccessMinorVersion, the audit
-// log does not show such an addition.
+// log does not show such an addition. One that later selects by name keeps following its groups.
 func (g *Group) keepNamedMembers(later *Group) {
 	for id := range g.Selections {
 		if _, isMember := later.Members[id]; isMember && later.Selections[id] == nil {
+			name := g.Members[id].Name
+			inputs := addName(g.copyInputs(name), g.Version)
 			delete(g.Selections, id)
-			delete(g.inputs, g.Members[id].Name)
+			delete(g.inputs, name)
+			if inputs != nil && later.inputs[name].GetIsSelectedByName() {
+				inputs.IsSelectedByName, g.inputs[name] = true, inputs
+			}
 		}
 	}
 }

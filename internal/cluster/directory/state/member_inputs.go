@@ -116,7 +116,8 @@ func (g *Group) planSelectionByName(record *wire.MemberRecord, version uint64, i
 		return nil
 	case isUnchanged:
 	case inputs == nil, isCorrection:
-		selection := cmp.Or(inputs.GetSelection(), &wire.MemberSelection{Version: version})
+		// The handset may have one of the incident's groups, which only its record can report.
+		selection := cmp.Or(inputs.GetSelection(), &wire.MemberSelection{Version: version, IsPartial: len(g.sources.GetGroups()) > 0})
 		selection.Granted, inputs = decodeMember(record).encodeForAudit(), newInputs(record.Name, selection)
 	case len(inputs.Selection.Groups) == 0 || inputs.LeftVersion != 0: // Otherwise its other groups do not count.
 		inputs.Selection.Granted = decodeMember(record).encodeForAudit()
