@@ -104,7 +104,7 @@ func TestMovesToTheFallbackGroupAndReturns(t *testing.T) {
 		require.NoError(t, server.Pause())
 	}
 	group := wire.FormatServerFallbackGroup(servers[0].Name)
-	app.waitForChannel(group)
+	app.reactToMove(group)
 	app.waitForTone(floorproxy.ToneFallback)
 	gatewaytest.WaitUntil(t, "crew is in the fallback group", func() bool { return f.crew.Selection().GetTalkGroup() == group })
 	app.transmit(createFrames(1, 50))
@@ -126,7 +126,7 @@ func TestSpeechReturnsFromAFallbackGroupWithoutAMajority(t *testing.T) {
 	for _, server := range servers[1:3] {
 		require.NoError(t, server.Pause())
 	}
-	app.waitForChannel(wire.FormatFallbackGroup(localcluster.FormatSiteName(0)))
+	app.reactToMove(wire.FormatFallbackGroup(localcluster.FormatSiteName(0)))
 	require.NoError(t, servers[3].Pause())
 	app.transmit(frames)
 	for _, server := range servers[1:3] {
@@ -152,7 +152,7 @@ func TestSpeechStaysInTheFallbackGroupIfTheSelectedGroupIsReceiveOnly(t *testing
 		require.NoError(t, server.Pause())
 	}
 	group := wire.FormatFallbackGroup(localcluster.FormatSiteName(0))
-	app.waitForChannel(group)
+	app.reactToMove(group)
 	require.NoError(t, servers[3].Pause())
 	app.transmit(frames)
 	for _, server := range servers[1:3] {

@@ -194,6 +194,14 @@ func (a *testApp) waitForChannel(expected string) {
 	})
 }
 
+// reactToMove waits for a move into expected, and then for a user's reaction time. The gateway dates speech by its
+// arrival, so it may assign speech that starts with the move to either channel.
+func (a *testApp) reactToMove(expected string) {
+	a.Helper()
+	a.waitForChannel(expected)
+	time.Sleep(time.Second)
+}
+
 func (a *testApp) requestChannel(name string) {
 	gatewaytest.WaitUntil(a, "the app lists "+name, func() bool { return slices.Contains(a.listChannels(), name) })
 	a.mutex.Lock()
