@@ -48,7 +48,7 @@ func (c connectionGates) waitForAdmission(r *http.Request) (isAdmitted bool) {
 	switch query := r.URL.Query(); {
 	case query.Has("urgent"):
 		return true
-	case query.Has("spare"):
+	case query.Has("spare"), query.Has("second"): // A page's second attempt probably becomes its standby.
 		return c.spare.Wait(r.Context(), maxConnectionWait)
 	default:
 		return c.first.Wait(r.Context(), maxConnectionWait)

@@ -61,6 +61,7 @@ func TestOnlyAPageWithAWaitingUserPassesASaturatedGatewayAtOnce(t *testing.T) {
 		firstCount, spareCount := massDialCount-countRefusals(gateway, ""), massDialCount-countRefusals(gateway, "?spare")
 		assert.Positive(t, spareCount)
 		assert.Less(t, spareCount, firstCount)
+		assert.Less(t, massDialCount-countRefusals(gateway, "?second"), firstCount/2)
 		assert.Less(t, firstCount, massDialCount/20)
 	})
 }

@@ -183,6 +183,9 @@ func (g *Gateway) addSession(s *session) {
 	g.sessionMutex.Lock()
 	defer g.sessionMutex.Unlock()
 	g.sessions[s] = struct{}{}
+	if g.load.isCongested.Load() {
+		s.reportCongestion(true)
+	}
 }
 
 func (g *Gateway) removeSession(s *session) {

@@ -13,6 +13,8 @@ const recoverableStealShare = 0.5
 
 // hostLoad is the load that all processes put on the server's host. A field is zero if it is unknown.
 type hostLoad struct {
+	// contentionDelay is that of the server's event loop.
+	contentionDelay time.Duration
 	// packetRate is machine.Load.LinkPacketRate.
 	packetRate float64
 	// busyShare is the share of the time for which the server's coreCount cores were not idle. Steal time is no load:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/pacing"
 )
 
 const (
@@ -20,10 +21,12 @@ const (
 	recoveredExcess = 0.05
 	// From fullUtilization on, it accepts only pages that have no other gateway, and its load counts as 1.
 	fullUtilization = 0.9
-	// A gateway is congested for congestionDuration after a sample of saturatedUtilization, or after its pages have
-	// needed more than maxKeepaliveExcess keepalives each beyond a rate of usualKeepaliveRate per second.
+	// A gateway is congested for congestionDuration after a sample of saturatedUtilization, or of late timers at
+	// saturatedHostShare, or after its pages have needed more than maxKeepaliveExcess keepalives each beyond a rate of
+	// usualKeepaliveRate per second.
 	congestionDuration   = 1500 * time.Millisecond
 	saturatedUtilization = 0.85
+	saturatedHostShare   = 0.95
 	maxKeepaliveExcess   = 2
 	usualKeepaliveRate   = 1.5
 	// Fewer WebSockets than minSignificantSocketCount cannot overload a server or its host.
@@ -93,6 +96,7 @@ func (g *Gateway) AddLoad(load machine.Load) machine.Load {
 	var host hostLoad
 	if socketCount >= minSignificantSocketCount {
 		host = g.host.sampleLoad(time.Now())
+		host.contentionDelay = g.config.Port.GetContentionDelay()
 	}
 	return g.load.addLoad(time.Now(), load, host, socketCount, writeCount)
 }
@@ -114,7 +118,9 @@ func (m *loadMeter) addLoad(
 	utilization := max(load.Utilization, m.loopShare)
 	keepaliveCount := float64(m.keepaliveCount.Swap(0)) / float64(max(socketCount, minSignificantSocketCount))
 	excess := m.keepaliveExcess + keepaliveCount - usualKeepaliveRate*elapsedSeconds
-	if excess > maxKeepaliveExcess || utilization >= saturatedUtilization {
+	// On shared cores the server's own utilization stays low, and a stall alone is no congestion.
+	isStarved := host.busyShare >= saturatedHostShare && host.contentionDelay >= time.Duration(pacing.PriorityRedundancy)
+	if excess > maxKeepaliveExcess || utilization >= saturatedUtilization || isStarved {
 		m.congestedUntil = now.Add(congestionDuration)
 	}
 	m.keepaliveExcess = min(max(excess, 0), maxKeepaliveExcess)

@@ -102,3 +102,14 @@ func TestBusyHostCountsOnlyInAdmission(t *testing.T) {
 	load = meter.addLoad(time.Now(), machine.Load{Utilization: 0.2}, host, minSignificantSocketCount, 0)
 	require.InDelta(t, maxHostBusyShare, load.HostUtilization, 0.001, "one thread carries the frames")
 }
+
+func TestGatewayIsCongestedOnlyIfItIsLateOnSaturatedCores(t *testing.T) {
+	for host, isCongested := range map[hostLoad]bool{
+		{busyShare: 1}: false, {busyShare: 0.5, contentionDelay: time.Second}: false, {busyShare: 1, contentionDelay: time.Second}: true,
+	} {
+		var meter loadMeter
+		now := time.Now()
+		meter.addLoad(now, machine.Load{Utilization: 0.2}, host, minSignificantSocketCount, 0)
+		require.Equal(t, isCongested, meter.congestedUntil.After(now), "%+v", host)
+	}
+}

@@ -56,7 +56,8 @@ type connection struct {
 	cancel       context.CancelFunc
 	link         *link
 	hasSentHello bool
-	isUrgent     bool
+	// isUrgent and isSecond are flags of the dial.
+	isUrgent, isSecond bool
 	// heldDelegation is that of the hello, from "locate" until the pool calls sendHello.
 	heldDelegation message
 	mode           string

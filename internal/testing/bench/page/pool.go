@@ -13,26 +13,27 @@ import (
 
 // The constants of web/src/core/connection/connection_pool.ts and standby.ts.
 const (
-	connectionCount      = 2
-	idlePingInterval     = 4 * time.Second
-	standbyPingInterval  = 8 * time.Second
-	activePingInterval   = 500 * time.Millisecond
-	urgentPingInterval   = 80 * time.Millisecond
-	maxTickInterval      = 100 * time.Millisecond
-	degradedTimeout      = 5 * time.Second
-	redialWindow         = 30 * time.Second
-	maxKnownServers      = 32
-	minBackoff           = 50 * time.Millisecond
-	maxBackoff           = 3 * time.Second
-	spareDialSpread      = 3 * time.Second
-	minSpareDialDelay    = 500 * time.Millisecond
-	maxBurstSilence      = 400 * time.Millisecond
-	maxBatchInterval     = 115 * time.Millisecond
-	maxKeepaliveInterval = 60 * time.Millisecond
-	announcementGrace    = 40 * time.Millisecond
-	minDelayGain         = 5 * time.Millisecond
-	stallPenalty         = 50 * time.Millisecond
-	listeningDuration    = 500 * time.Millisecond
+	connectionCount        = 2
+	idlePingInterval       = 4 * time.Second
+	standbyPingInterval    = 8 * time.Second
+	activePingInterval     = 500 * time.Millisecond
+	urgentPingInterval     = 80 * time.Millisecond
+	maxTickInterval        = 100 * time.Millisecond
+	degradedTimeout        = 5 * time.Second
+	redialWindow           = 30 * time.Second
+	maxKnownServers        = 32
+	minBackoff             = 50 * time.Millisecond
+	maxBackoff             = 3 * time.Second
+	spareDialSpread        = 3 * time.Second
+	congestedSpareInterval = 10 * time.Second
+	minSpareDialDelay      = 500 * time.Millisecond
+	maxBurstSilence        = 400 * time.Millisecond
+	maxBatchInterval       = 115 * time.Millisecond
+	maxKeepaliveInterval   = 60 * time.Millisecond
+	announcementGrace      = 40 * time.Millisecond
+	minDelayGain           = 5 * time.Millisecond
+	stallPenalty           = 50 * time.Millisecond
+	listeningDuration      = 500 * time.Millisecond
 )
 
 // pool keeps connections to two gateways, and decides which of them carry presses and audio.
@@ -48,7 +49,7 @@ type pool struct {
 	// formerPrimaries has the connections that have been replaced as the primary one.
 	formerPrimaries []*connection
 	// lateAt is when the primary connection was last late, and completeAt when no connection was missing.
-	tickedAt, nextDialAt, lateAt, completeAt client.Time
+	tickedAt, nextDialAt, nextCongestedDialAt, lateAt, completeAt client.Time
 }
 
 func (p *pool) broadcast(fields message) {
@@ -289,9 +290,13 @@ func (p *pool) dialServer(now client.Time) {
 	if isSpare && now.Sub(p.completeAt) < p.spareDelay {
 		return
 	}
+	isMoving := slices.ContainsFunc(p.connections, (*connection).isLeaving)
+	if isSpare && !isMoving && p.primary != nil && p.primary.isCongested && now < p.nextCongestedDialAt {
+		return
+	}
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
 	candidates, siteRanks := slices.Concat(p.page.config.Placement.servers, p.servers), map[string]int{}
-	if slices.ContainsFunc(p.connections, (*connection).isLeaving) {
+	if isMoving {
 		candidates = slices.Concat(p.page.config.Placement.servers, p.servers[1:], p.servers[:1])
 	}
 	var held *connection
@@ -330,9 +335,14 @@ func (p *pool) wasDialedRecently(server browser.Server, now client.Time) bool {
 func (p *pool) openConnection(server browser.Server, isSpare bool, now client.Time) {
 	var flags []string
 	isUrgent := p.isUserWaiting() && !isSpare
-	if isUrgent {
+	isFirstAttempt := func(c *connection) bool { return !c.isAttached && c.heldDelegation == nil && !c.isSecond }
+	isSecond := !isSpare && !isUrgent && slices.ContainsFunc(p.connections, isFirstAttempt)
+	switch {
+	case isUrgent:
 		flags = append(flags, "urgent")
-	} else if isSpare {
+	case isSecond:
+		flags = append(flags, "second")
+	case isSpare:
 		flags = append(flags, "spare")
 		if len(p.listConnections((*connection).isStaying)) >= connectionCount {
 			flags = append(flags, "moving")
@@ -342,7 +352,8 @@ func (p *pool) openConnection(server browser.Server, isSpare bool, now client.Ti
 		flags = append(flags, "placed")
 	}
 	opened := dialGateway(p.page, server, "?"+strings.Join(flags, "&"))
-	opened.isUrgent = isUrgent
+	opened.isUrgent, opened.isSecond = isUrgent, isSecond
+	p.nextCongestedDialAt = now.Add(congestedSpareInterval/2 + rand.N(congestedSpareInterval))
 	p.connections, p.dialedAt[server.URL] = append(p.connections, opened), now
 }
 

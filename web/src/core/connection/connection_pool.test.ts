@@ -159,3 +159,26 @@ test("a user who waits for a connection gets one urgent attempt beside those tha
   expect(listUrgencies().slice(ordinary.length)).toContain(true);
   expect(pool.connections.length).toBeLessThanOrEqual(3);
 });
+
+test("a page marks its second attempt, and waits with the next one while its gateway is congested", () => {
+  vi.useFakeTimers({ toFake: ["Date", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  vi.mocked(Link).mockClear();
+  const servers = ["a", "b", "c", "d"].map((name) => createConnection(name, 35).server);
+  const primary = createConnection("a", 35);
+  const pool = new ConnectionPool(primary.server, servers, {} as ConnectionListener);
+  const listQueries = (durationMs: number) => {
+    vi.mocked(Link).mockClear();
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      vi.advanceTimersByTime(100);
+      pool.maintainConnections(undefined);
+    }
+    return vi.mocked(Link).mock.calls.map(([url]) => new URL(url).search);
+  };
+  expect(listQueries(1500)).toEqual(["", "?second"]);
+  primary.isCongested = true;
+  [pool.connections, pool.primary] = [[primary], primary];
+  expect(listQueries(3000)).toEqual([]);
+  primary.isCongested = false;
+  expect(listQueries(200)).toEqual(["?spare"]);
+});

@@ -32,6 +32,8 @@ const MAX_KNOWN_SERVERS = 32;
 /** The wait before a standby is replaced. At once, the handshakes of many pages would delay their audio. */
 const MIN_SPARE_DIAL_DELAY_MS = 500;
 const SPARE_DIAL_SPREAD_MS = 3000;
+/** The mean time from any attempt to one for a standby while the primary gateway is congested. Each costs a TLS handshake. */
+const CONGESTED_SPARE_INTERVAL_MS = 10_000;
 /** The mean interval between two searches for a gateway in another site, and the servers that each probes. */
 const SITE_SEARCH_INTERVAL_MS = 4000;
 const MAX_SEARCHED_SERVERS = 3;
@@ -67,6 +69,7 @@ export class ConnectionPool {
   primary: Connection | undefined;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly formerPrimaries = new WeakSet<Connection>();
+  private readonly secondAttempts = new WeakSet<Connection>();
   private readonly urgentConnections = new WeakSet<Connection>();
   private hasChangedPrimary = false;
   /** The time for which the primary connection has been slow, and another fast. */
@@ -82,6 +85,7 @@ export class ConnectionPool {
   private lastTickAt = readClock();
   private nextDialAt = 0;
   private nextSpareDialAt = 0;
+  private nextCongestedDialAt = 0;
   private readonly lastSearchedAt = new Map<string, number>();
   private nextSiteSearchAt = 0;
   /** A gateway may ask the page to return to the same site, so a standby is not replaced again at once. */
@@ -387,6 +391,8 @@ export class ConnectionPool {
     if (this.placement.isAwaited(this.connections) && !this.isUserWaiting) return;
     const isSpare = this.connections.some(({ isUsable, isDraining }) => isUsable && !isDraining);
     if (isSpare && now < this.nextSpareDialAt) return;
+    const isMoving = this.connections.some((connection) => connection.isLeaving);
+    if (isSpare && !isMoving && this.primary?.isCongested && now < this.nextCongestedDialAt) return;
     const isUsed = (server: Server, key: keyof Server) =>
       this.connections.some((connection) => connection.server[key] === server[key] && !connection.isOverdue);
     // The replacement of a gateway that asks the page to move may be in the same site.
@@ -394,7 +400,6 @@ export class ConnectionPool {
       this.connections.some(
         (connection) => connection.server.site === site && !connection.isLeaving && !connection.isHeld,
       );
-    const isMoving = this.connections.some((connection) => connection.isLeaving);
     const getDialTime = (server: Server) =>
       Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
     const others = isMoving ? [...this.servers, this.origin] : [this.origin, ...this.servers];
@@ -436,8 +441,12 @@ export class ConnectionPool {
       ({ isUsable, isDraining }) => isUsable && !isDraining,
     ).length;
     const isUrgent = this.isUserWaiting && !isSpare;
+    const isFirstAttempt = (other: Connection) =>
+      !other.isAttached && !other.isHeld && !other.isOverdue && !this.secondAttempts.has(other);
+    const isSecond = !isSpare && !isUrgent && this.connections.some(isFirstAttempt);
     const flags = Object.entries({
       urgent: isUrgent,
+      second: isSecond,
       spare: isSpare,
       moving: isSpare && stayingCount >= CONNECTION_COUNT,
       placed: this.placement.includes(server) && !this.wasDialedRecently(server, now) && !this.isUserWaiting,
@@ -448,6 +457,8 @@ export class ConnectionPool {
     const hasLongTimeout = !this.connections.some((other) => other.hasLongTimeout && !other.roundTripTime);
     const connection = new Connection(server, this.listener, query, hasLongTimeout, tryLocate);
     this.lastDialedAt.set(server.url, now);
+    this.nextCongestedDialAt = now + CONGESTED_SPARE_INTERVAL_MS * (0.5 + Math.random());
+    if (isSecond) this.secondAttempts.add(connection);
     if (isUrgent) this.urgentConnections.add(connection);
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
