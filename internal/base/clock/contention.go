@@ -1,6 +1,9 @@
 package clock
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// latenessWindow is the time constant of the mean lateness.
@@ -18,13 +21,18 @@ type contentionMeter struct {
 	// time, as on a virtual machine that its host stalls.
 	mean, ambient time.Duration
 	updatedAt     Time
+	// waitingSince is when a timer first became due after the latest Advance, or zero.
+	waitingSince Time
 }
 
-// observe adds a period that ended at now, in which that age rose from zero to lateness.
-func (m *contentionMeter) observe(now Time, lateness time.Duration) {
-	if lateness > 0 || m.mean > 0 {
+func (m *contentionMeter) beginWait(dueAt Time) { m.waitingSince = cmp.Or(m.waitingSince, dueAt) }
+
+// endWait adds the period since waitingSince, in which that age rose from zero.
+func (m *contentionMeter) endWait(now Time) {
+	if m.waitingSince != 0 {
+		lateness := now.Sub(m.waitingSince)
 		increase := min(lateness, latenessWindow) * min(lateness, maxLatenessSample) / (2 * latenessWindow)
-		m.mean, m.updatedAt = m.getMean(now)+increase, now
+		m.mean, m.updatedAt, m.waitingSince = m.getMean(now)+increase, now, 0
 	}
 }
 

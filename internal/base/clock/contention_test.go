@@ -39,6 +39,15 @@ func TestTimerForAPastDeadlineShowsNoContention(t *testing.T) {
 	assert.Zero(t, scheduler.ContentionDelay())
 }
 
+func TestTimerForAPastDeadlineHidesNoContention(t *testing.T) {
+	scheduler := clock.NewScheduler(clock.Time(time.Minute))
+	timer := scheduler.AfterFunc(0, func() {})
+	scheduler.SetTime(scheduler.Now().Add(100 * time.Millisecond))
+	timer.ResetAt(1)
+	scheduler.Advance(scheduler.Now())
+	assert.Equal(t, 25*time.Millisecond, scheduler.ContentionDelay())
+}
+
 func TestLatenessBesideSpareTimeIsNoContention(t *testing.T) {
 	scheduler := clock.NewScheduler(1)
 	runIterations(scheduler, 10*time.Millisecond, 3*time.Second, true)

@@ -35,6 +35,7 @@ func (s *Scheduler) Since(earlier Time) time.Duration { return s.now.Sub(earlier
 func (s *Scheduler) SetTime(now Time) {
 	if dueAt := max(s.now, s.NextDeadline()); now > dueAt {
 		s.lateness.Observe(now, now.Sub(dueAt))
+		s.contention.beginWait(dueAt)
 	}
 	if now.Add(-minStallDuration) >= max(s.now, s.NextDeadline()) {
 		s.stalledUntil = now
@@ -61,9 +62,7 @@ func (s *Scheduler) HasStalled(period time.Duration) bool {
 // by the order of arming. A callback observes now, not its own deadline.
 func (s *Scheduler) Advance(now Time) {
 	s.SetTime(now)
-	if s.NextDeadline() <= s.now {
-		s.contention.observe(s.now, s.now.Sub(s.timers[0].timer.dueAt))
-	}
+	s.contention.endWait(s.now)
 	for len(s.timers) > 0 && s.timers[0].deadline <= s.now {
 		timer := s.timers[0].timer
 		timer.Stop()
@@ -96,8 +95,6 @@ type Timer struct {
 	scheduler *Scheduler
 	callback  func()
 	deadline  Time
-	// dueAt is deadline, or the time of the arming if that was later.
-	dueAt     Time
 	heapIndex int
 }
 
@@ -107,7 +104,7 @@ func (t *Timer) IsArmed() bool { return t.heapIndex >= 0 }
 // ResetAt arms the timer for deadline, replacing any earlier setting.
 func (t *Timer) ResetAt(deadline Time) {
 	t.scheduler.armCount++
-	t.deadline, t.dueAt = deadline, max(deadline, t.scheduler.now)
+	t.deadline = deadline
 	if !t.IsArmed() {
 		t.heapIndex, t.scheduler.timers = len(t.scheduler.timers), append(t.scheduler.timers, heapEntry{})
 	}

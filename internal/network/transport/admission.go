@@ -179,6 +179,8 @@ func (a *acceptor) admitInitiations() {
 	a.nextOrdinaryAt = max(a.nextOrdinaryAt, now.Add(-burstCount*a.endpoint.ordinaryInterval))
 	a.nextInProcessAt = max(a.nextInProcessAt, now.Add(-(admissionBurst-1)*inProcessInterval))
 	for a.getAdmissionTime() <= now {
+		// Only a due timer shows contention, and a server that has just started may have no other.
+		a.admissionTimer.ResetAfter(admissionInterval)
 		queue, nextAt, interval := &a.queued, &a.nextOrdinaryAt, ordinaryInterval
 		switch {
 		case len(a.urgent) > 0:

@@ -25,6 +25,8 @@ type CPU struct {
 	runQueue                 []*task
 	// busyTime is the total of the slices that hosts have started. latestWait is that of the latest task in runQueue.
 	busyTime, latestWait time.Duration
+	// occupiedTime also has the slices of busy loops.
+	occupiedTime time.Duration
 }
 
 // task is the event loop of a host, or else a busy loop.
@@ -89,7 +91,7 @@ func (c *CPU) dispatchTasks() {
 			t.host.runSharedIteration()
 		}
 		slice := min(t.remainingTime, timeSlice)
-		t.remainingTime -= slice
+		t.remainingTime, c.occupiedTime = t.remainingTime-slice, c.occupiedTime+slice
 		if t.host != nil {
 			c.busyTime += slice
 			t.host.processor.waitTime += c.latestWait

@@ -28,7 +28,7 @@ type processor struct {
 	cpu      *CPU
 	task     *task
 	waitTime time.Duration
-	// sampledCoreTime is the busy time of cpu at sampledAt.
+	// sampledCoreTime is the occupiedTime of cpu at sampledAt.
 	sampledCoreTime time.Duration
 	// calls are those that arrived while the host was busy.
 	calls []func()
@@ -142,8 +142,8 @@ func (h *Host) sampleLoad(scheduler *clock.Scheduler) machine.Load {
 		load.Utilization = float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))
 		coreUtilization := load.Utilization
 		if p.cpu != nil {
-			coreUtilization = float64(p.cpu.busyTime-p.sampledCoreTime) / float64(p.cpu.coreCount) / float64(max(h.shard.now-p.sampledAt, 1))
-			p.sampledCoreTime = p.cpu.busyTime
+			coreUtilization = float64(p.cpu.occupiedTime-p.sampledCoreTime) / float64(p.cpu.coreCount) / float64(max(h.shard.now-p.sampledAt, 1))
+			p.sampledCoreTime = p.cpu.occupiedTime
 		}
 		scheduler.SampleAmbientLateness(load.Utilization < maxSpareUtilization && coreUtilization < maxSpareCoreUtilization)
 		p.workTime, p.waitTime, p.sampledAt = 0, 0, h.shard.now
