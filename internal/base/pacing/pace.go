@@ -9,18 +9,18 @@ import (
 	"time"
 )
 
-// MaxFreeDelay is the contention delay up to which no work slows down. An event loop that combines wake-ups stays below it.
-const MaxFreeDelay = 2 * time.Millisecond
+// MaxFreeDelay is the contention delay up to which no work slows down.
+const MaxFreeDelay = 1200 * time.Microsecond
 
 // Priority is the contention delay at which a kind of work is slowest. Work of a higher priority thus displaces that
-// of a lower one. Calls do not slow down, and tolerate several times the highest value at each hop.
+// of a lower one. Calls do not slow down. journal/priority.md compares other values.
 type Priority time.Duration
 
 const (
 	// PriorityRedundancy is for work that only adds a further path, or a better one.
-	PriorityRedundancy = Priority(4 * time.Millisecond)
+	PriorityRedundancy = Priority(2400 * time.Microsecond)
 	// PriorityService is for work without which a handset may have no service.
-	PriorityService = Priority(6 * time.Millisecond)
+	PriorityService = Priority(3600 * time.Microsecond)
 )
 
 // Pace describes one kind of work.

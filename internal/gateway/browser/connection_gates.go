@@ -13,7 +13,7 @@ const (
 	// From maxSpareUtilization on, standbys would raise the load to where presses are refused. They are then paced as
 	// at a contention delay of busySpareDelay, which permits about 30 per second.
 	maxSpareUtilization = 0.7
-	busySpareDelay      = 3 * time.Millisecond
+	busySpareDelay      = (pacing.MaxFreeDelay + time.Duration(pacing.PriorityRedundancy)) / 2
 )
 
 // A connection costs several milliseconds of processor time after its TLS handshake: a delegation, a handset with a

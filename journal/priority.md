@@ -1,0 +1,63 @@
+# Calls before handshakes
+
+Problem: when a site and a third of the handsets returned to servers that share their cores, listeners that had stayed connected lost
+seconds of audio, holds ended, and presses got `no_quorum` (surge-3, [mass-return](mass-return.md)).
+
+## What a return costs
+
+Nine servers on two cores, 1,750 handsets, sampled with `perf`. Calls took 0.8 cores. The return added about 7 core-seconds, in no single place:
+
+| Noise | Pages' hellos, TLS, DTLS | Subscriptions | Raft | Collections, page faults | The servers' starts |
+|---|---|---|---|---|---|
+| 2.2 s | 1.9 s | 1.3 s | 0.8 s | 1.3 s | 0.4 s |
+
+The least time is that work over the spare cores, 6 s there, and it arrives within 1 s. The kernel gave each of about 18 runnable threads its share.
+A main loop needed more, so its iterations took 100 to 200 ms, at each hop of a frame. A priority inside one loop cannot cure that: most of the competition is in other processes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Cryptography on threads of low priority | Not built. A starved thread holds a Go processor or a lock, and delays each stop of the collector. Nice values have no effect between cgroups. And it covers half of the work |
+| A queue of deferred `Subscribe` messages | Not built. A late reply makes the handset repeat and change its parent. Pacing their causes needs no such rules |
+| **Pace each source of the work by the loop's mean lateness** | Chosen. All servers on the same cores see the same signal, so an order of thresholds is an order of precedence between processes |
+
+The signal is the age of the oldest due timer, averaged over time, less the part that also occurs beside idle cores. Without that correction a host with
+25% steal time would connect pages at the least rate, with half of its cores idle.
+
+## Measurements
+
+`target_small.json` cut to 26 s: the site and the handsets fail at 4 s and return at 16 s, and the surge begins at 19 s. `benchmarks/shared_cores.sh` gave
+the nine servers three cores. Four runs shared 32 vCPUs. Seeds 1, 2 and 3; a star marks the round in which the vCPUs waited 5.7 s, against at most 0.8 s.
+Loss is that of the listeners that stayed, in the bursts that ended after the return.
+
+| | Violations of audio loss | Frames lost, % | `no_quorum` | Holds ended | Reconnection p99, s |
+|---|---|---|---|---|---|
+| 7d72c679 | 919*, 732, 738 | 24*, 17, 19 | 26*, 6, 2 | 4*, 0, 1 | 6.1*, 3.5, 2.9 |
+| This round's other changes | 757*, 404, 959 | 22*, 11, 24 | 57*, 34, 16 | 6*, 5, 0 | 7.0*, 5.7, 4.0 |
+| Handshakes, promotions and leadership paced, slowest at 6 and 4 ms | 831*, 55, 181 | 12*, 2.8, 5.1 | 5*, 0, 1 | 0 | 8.0*, 4.1, 6.1 |
+| Also: a page's second dial and its standby yield | 702*, 66, 138 | 10*, 2.0, 3.3 | 4*, 1, 0 | 0 | 6.9*, 3.8, 4.6 |
+| That row, slowest at 3.5 and 2.4 ms | 0, 34, 4 | 0.6, 1.0, 0.3 | 0 | 0 | 2.1, 4.4, 3.1 |
+| That row, with notices paced instead | 21, 16, 3 | 1.7, 0.8, 1.2 | 0 | 0 | 2.8, 3.3, 2.4 |
+
+The last two changes were both kept, but not measured together. On four cores (seed 3) the release had 330 violations, and the others 0 to 2, also without pacing.
+Pacing there raised the reconnection's p99 from 0.8 s to between 1.1 and 2.1 s.
+
+## Wrong guesses
+
+- **The least rates were too high.** With 25 handshakes and 8 pages per second, nine servers still saturated three cores: 327 and 870 pairs lost over 1 s, against 5 and 120 at 40% of those rates.
+- **Thresholds of 12 ms** looked safe beside a deadline of 400 ms. But a server that has just started sees a quarter of the others' lateness, and keeps admitting.
+- **The first meter read the timer at the top of the heap.** An acceptor rearms an overdue timer for each initiation, which erased the lateness. A simulated test showed it; the real runs had not.
+- The simulator, which has no pages, showed no gain from pacing notices. Real servers did.
+
+## Costs
+
+- Under contention, pages wait longer for their standby and their datagram path, and ranges for their third voter, by the least rates of docs/overload.md. A second failure in that time costs more.
+- A page that is refused repeats its TLS handshake. Single handsets took up to 12 s to return; the release had up to 11 s.
+- The cores stay nearly full during a return, so admission still refuses presses then.
+
+## Open
+
+- Single listeners still lose over 1 s on three cores, where the surge alone nearly fills them. In the simulator that loss is many short gaps while repairs are reduced.
+- A page's handset performs a Noise handshake with its own process, about 4% of the return. It was not removed, since the address that marks it is not authenticated.
+- K24, K55, surge-2 and surge-4 are unchanged: their tests still fail.
