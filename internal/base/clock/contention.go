@@ -10,8 +10,10 @@ const (
 	latenessWindow = 200 * time.Millisecond
 	// maxLatenessSample bounds the weight of one stall, so that the mean forgets a pause within a few windows.
 	maxLatenessSample = 100 * time.Millisecond
-	// The ambient lateness averages about ambientSampleCount samples.
+	// The ambient lateness averages about ambientSampleCount samples. It rises faster while it delays work
+	// needlessly, since an idle server has too few timers to know its host's stalls before a mass connection.
 	ambientSampleCount = 8
+	risingSampleCount  = 3
 )
 
 // contentionMeter averages the age of the oldest due timer over time. That is how long a datagram which arrives at a
@@ -23,6 +25,8 @@ type contentionMeter struct {
 	updatedAt     Time
 	// waitingSince is when a timer first became due after the latest Advance, or zero.
 	waitingSince Time
+	// wasDelaying says that the previous sample had spare time and a ContentionDelay. A single stall has one such sample.
+	wasDelaying bool
 }
 
 func (m *contentionMeter) beginWait(dueAt Time) { m.waitingSince = cmp.Or(m.waitingSince, dueAt) }
@@ -55,5 +59,11 @@ func (s *Scheduler) SampleAmbientLateness(hadSpareTime bool) {
 	if hadSpareTime {
 		sample = s.MeanLateness()
 	}
-	s.contention.ambient += (sample - s.contention.ambient) / ambientSampleCount
+	sampleCount := time.Duration(ambientSampleCount)
+	if isDelaying := sample > s.contention.ambient*3/2; isDelaying && s.contention.wasDelaying {
+		sampleCount = risingSampleCount
+	} else {
+		s.contention.wasDelaying = isDelaying
+	}
+	s.contention.ambient += (sample - s.contention.ambient) / sampleCount
 }
