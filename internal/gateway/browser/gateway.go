@@ -217,10 +217,8 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
 	case (isSpare || isPlaced) && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)
-	case !g.gates.waitForAdmission(r):
+	case !g.gates.waitForAdmission(r) || g.isDraining.Load(): // A drain can begin during the wait.
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
-	case g.isDraining.Load(): // The drain began during that wait.
-		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
 	default:
 		if socket, err := acceptor.Accept(w, r, wsconn.KindPage); err == nil {
 			g.startOnce.Do(g.startTasks)
