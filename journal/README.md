@@ -49,6 +49,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [stalling-links](stalling-links.md) | After a stall, repairs and downloads add fewer bytes to the link's queue | |
 | [lateness-and-loss](lateness-and-loss.md) | Repair follows evidence of loss, and one component keeps the state of a link | |
 | [batch-sizes](batch-sizes.md) | A burst starts with single frames, and no frame waits at a large group's talker | |
+| [larger-batches](larger-batches.md) | Batches grow before a press is refused, and neither steal time nor one busy server refuses work that fits | |
 | [playout](playout.md) | The delay follows the link's need, and catching up keeps the pitch | |
 | [relay-nat](relay-nat.md) | The server tells relay and child each other's address, and each opens its own NAT | |
 | [stale-replicas](stale-replicas.md) | A replica that is behind stops vouching for memberships | [removal-stamps](removal-stamps.md), in part |
@@ -100,6 +101,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [reply-source-address](reply-source-address.md) | A server replies from the address that the peer used, learned from `IP_PKTINFO` | |
 | [reachability](reachability.md) | One selector below the protocol chooses IPv4, IPv6 or a WebSocket tunnel | |
 | [wake-up-cost](wake-up-cost.md) | Wake-ups dominate at low load, so the event loop coalesces them and has two ways to wait | |
+| [cpu-time](cpu-time.md) | Sparse heartbeats, and fewer wake-ups and system calls | |
+| [idle-traffic](idle-traffic.md) | One exchange renews all subscriptions at a peer, and confirms the free floors | |
 | [cost-reduction](cost-reduction.md) | Datagrams that can wait go to a second socket, which does not wake the loop | |
 | [cores](cores.md) | Workers seal and send, which at most doubles a server's load; a loop per shard was not built | |
 | [busy-core](busy-core.md) | Early collections and a prioritized loop keep a busy core on time. The send workers stay, and 75 datagrams per burst would cost repair | |
@@ -109,9 +112,10 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | Entry | Outcome | Replaced by |
 |---|---|---|
 | [browser-failover](browser-failover.md) | A page keeps two gateways, numbers its own presses and alone releases the floor | [browser-gateway](browser-gateway.md), in part |
+| [page-placement](page-placement.md) | A page learns its group's servers before its handshakes, which saves a third of all datagrams | |
 | [page-link](page-link.md) | Of five transports, pages use an ordered stream over SRTP with fast repair | |
 | [page-playout](page-playout.md) | A page plays at the delay that its arrivals need | |
-| [browser-gateway](browser-gateway.md) | The gateway is the fan-out server of its own pages, and in a large ring pages move to their group's servers | |
+| [browser-gateway](browser-gateway.md) | The gateway is the fan-out server of its own pages, and in a large ring pages move to their group's servers | [page-placement](page-placement.md), in part |
 | [browser-state](browser-state.md) | One pure function derives what the page claims about a group | [page-visibility-and-notices](page-visibility-and-notices.md), in part |
 | [page-visibility-and-notices](page-visibility-and-notices.md) | An alarm counts as shown only when it is visible; notices store facts, not sentences | |
 | [sip-gateway](sip-gateway.md) | A separate process runs one handset per SIP account | |
@@ -165,3 +169,4 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [measurements](measurements.md) | Every series of runs on one machine, and the defects that each found | |
 | [full-scale](full-scale.md) | Every series of storm runs on separate machines, and what each taught | |
 | [time-breakdown](time-breakdown.md) | Where the time of the target, the storm and the largest ring goes, and what stands in the way | |
+| [target-runs](target-runs.md) | The target with fewer datagrams, on generator hosts that a probe selected | |
