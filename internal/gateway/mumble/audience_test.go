@@ -222,7 +222,7 @@ func (m *audienceModel) selectGroup() {
 
 func (m *audienceModel) expectChannel(group string) {
 	m.channel = group
-	m.app.waitForChannel(group)
+	m.app.reactToMove(group)
 }
 
 func (m *audienceModel) answerCall() {
