@@ -1,6 +1,9 @@
 package floorproxy
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // maxProvisionalRefusals, one per RetryDelay, outlast the delay of a handset's record after an outage.
 const maxProvisionalRefusals = 60
@@ -15,6 +18,15 @@ func (p *Proxy) MarkProvisional() {
 
 // IsRequestProvisional reports whether MarkProvisional applies to the open request.
 func (p *Proxy) IsRequestProvisional() bool { return p.request != nil && p.request.IsProvisional }
+
+// BindProvisionalBursts sets Burst.ReturnGroup in each provisional burst that has none.
+func (p *Proxy) BindProvisionalBursts(returnGroup string) {
+	for _, queued := range p.queue {
+		if queued.IsProvisional {
+			queued.ReturnGroup = cmp.Or(queued.ReturnGroup, returnGroup)
+		}
+	}
+}
 
 // awaitsReplacementGroup counts a refusal of MovesEmergencyAfter. A server's profile can lag behind the group's end.
 func (b *queuedBurst) awaitsReplacementGroup() bool {

@@ -28,7 +28,7 @@ type Burst struct {
 	// IsAlarmExpired means that the handset has dropped that alarm, as it does an hour after the acknowledgement. The
 	// burst then has normal priority. Each Proxy determines it anew.
 	IsAlarmExpired bool `json:"-"`
-	// ReturnGroup is Proxy.ReturnGroup at the request.
+	// ReturnGroup is Proxy.ReturnGroup at the request, or the argument of BindProvisionalBursts.
 	ReturnGroup string `json:"returnGroup,omitempty"`
 	// IsProvisional is true from Proxy.MarkProvisional until the group accepts a press, or a profile rules it out.
 	IsProvisional bool `json:"isProvisional,omitempty"`

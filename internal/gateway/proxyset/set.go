@@ -94,14 +94,33 @@ func (s *Set) selectEmergencyGroup(talkGroups []string) string {
 	return talkGroups[0]
 }
 
-// settleProvisionalSpeech moves speech whose group the profile rules out to the group that the profile has selected.
+// BindProvisionalSpeech precedes the user's selection or emergency, which must not redirect earlier speech. That can then
+// move only to the group that its incident replaced, or else to the home group.
+func (s *Set) BindProvisionalSpeech() {
+	selection := s.handset.Selection()
+	for group, proxy := range s.proxies {
+		returnGroup := ""
+		for _, incident := range selection.Incidents {
+			if incident.Group == group {
+				returnGroup = incident.Previous
+			}
+		}
+		proxy.BindProvisionalBursts(cmp.Or(returnGroup, group))
+	}
+	s.SaveRequests.RequestSave()
+}
+
+// settleProvisionalSpeech moves speech whose group the profile rules out to its ReturnGroup, or else to the group that the
+// profile has selected.
 func (s *Set) settleProvisionalSpeech() {
 	if !s.hasProfile {
 		return
 	}
 	for _, proxy := range slices.Collect(s.ListProxies()) {
 		moved := proxy.SettleProvisionalBursts(func(burst floorproxy.Burst) string {
-			switch talkGroups, selected := s.handset.Profile().ListTalkGroups(), s.handset.Selection().Selected; {
+			selection := s.handset.Selection()
+			selected := cmp.Or(burst.ReturnGroup, selection.Selected)
+			switch talkGroups := s.handset.Profile().ListTalkGroups(); {
 			case len(talkGroups) == 0:
 			case slices.Contains(talkGroups, proxy.Group):
 				return proxy.Group
@@ -109,6 +128,8 @@ func (s *Set) settleProvisionalSpeech() {
 				return s.selectEmergencyGroup(talkGroups)
 			case slices.Contains(talkGroups, selected):
 				return selected
+			case burst.ReturnGroup != "" && slices.Contains(talkGroups, selection.Assigned.HomeGroup):
+				return selection.Assigned.HomeGroup
 			}
 			return ""
 		})

@@ -98,6 +98,7 @@ func (r *radio) handleCommand(line string) {
 
 // requestEmergency raises an alarm, unless the speech continues that of alarmID.
 func (r *radio) requestEmergency(alarmID string) {
+	r.proxies.BindProvisionalSpeech()
 	r.handset.SelectEmergencyGroup()
 	r.followSelection()
 	r.requestFloor(client.PriorityEmergency, alarmID)

@@ -75,6 +75,7 @@ func (r *radio) finishAnnouncement(group string) {
 }
 
 func (r *radio) selectGroup(group string) {
+	r.proxies.BindProvisionalSpeech()
 	if err := r.handset.SelectGroup(group); err != nil {
 		r.logger.Error("cannot select the group", "group", group, "error", err)
 	}

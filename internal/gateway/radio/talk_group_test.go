@@ -130,6 +130,36 @@ func TestSpeechForTheIncidentOfASavedProfileFollowsTheServersProfile(t *testing.
 	}
 }
 
+func TestSpeechForAClosedIncidentStaysOutOfAGroupThatTheUserSelectsLater(t *testing.T) {
+	t.Parallel()
+	for name, isEmergency := range map[string]bool{"selection": false, "emergency": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			console, u, admin := f.startDispatcher(), &radioUser{f}, f.cluster.Servers()[0].Admin
+			f.changeHandset(directory.HandsetChange{Name: "truck", Profile: &directory.Profile{EmergencyGroup: "south"}})
+			_, err := admin.OpenIncident(t.Context(), directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}, 0)
+			require.NoError(t, err)
+			u.start()
+			f.waitForTalkGroup(u, isGroup("storm"))
+			u.stop()
+			require.NoError(t, admin.CloseIncident(t.Context(), "storm"))
+			f.setServersPaused(0, true)
+			u.start()
+			f.waitForTalkGroup(u, isGroup("storm"))
+			u.speak(0, false, nil)
+			if !isEmergency {
+				u.selectGroup("south")
+			}
+			u.speak(1, isEmergency, nil)
+			f.waitForTalkGroup(u, isGroup("south"))
+			f.setServersPaused(0, false)
+			f.waitForMessage(console, "north", 0)
+			f.waitForMessage(console, "south", 1)
+			require.Less(t, countMessageFrames(console.fetchSpeech("south"), 0), minMessageFrameCount)
+		})
+	}
+}
+
 func TestAnswerToAReplayedCallGoesToTheCaller(t *testing.T) {
 	f := startFixture(t)
 	console := f.startDispatcher()

@@ -46,7 +46,7 @@ func encodeGrowth(previous, current map[string][]floorproxy.Burst) (records []by
 			saved := previous[group][index]
 			count := min(len(saved.Frames), len(burst.Frames))
 			if burst.Priority != saved.Priority || burst.AlarmID != saved.AlarmID || burst.IsProvisional != saved.IsProvisional ||
-				!slices.EqualFunc(saved.Frames, burst.Frames[:count], bytes.Equal) {
+				burst.ReturnGroup != saved.ReturnGroup || !slices.EqualFunc(saved.Frames, burst.Frames[:count], bytes.Equal) {
 				return nil
 			}
 			if len(burst.Frames) > count {
