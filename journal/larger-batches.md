@@ -23,6 +23,7 @@ with time for a second attempt. That is 0.2 to 0.25 datagrams per listener-frame
 | The repairs after a stall were load | In `busy_stalls` the other traffic rose from 1,500 to 5,000 datagrams per second for two seconds, and counted for three | The lower quartile replaces the median after a stall |
 | An incident's burst counted as load, as a surge and as its own headroom | 10 of the first 12 records at 1.1 times `pages.json` | It counts once |
 | The handshakes after a crash lowered the capacity | A load of 0.9, two seconds after the crash | They do so only from a utilization of 0.95 |
+| A delay on busy hosts was a full link | In the surge at full size, 47 servers set a limit near 90,000 packets per second at a utilization of 0.63, with about 1% of drops. They refused 45 presses per second for the remaining 27 s | From a utilization of 0.5, a new limit needs loss. That delay was the symptom is an inference |
 | 25 datagrams per second for each page, and each listener of a large group | Batches of four need about 16 | 18, unless relays shorten the batches |
 
 With the first, third and fourth change, three eighths of `target.json` on nine hosts refused 22 presses in its first 30 s, against 772. That run also had placed pages, sparse heartbeats and less steal time
@@ -49,6 +50,24 @@ With the first, third and fourth change, three eighths of `target.json` on nine 
 
 The remaining misses are stalls longer than a failover. The other link models and `conversation.json` did not change beyond their variation between seeds.
 The reported regression of `busy_stalls` against 7d72c679 was not traced: single seeds move by several points with any change of timing.
+
+## `pages.json` on one core per server
+
+Handsets, groups, presses and the incident were scaled together, for 35 s, on 32 EPYC cores. The candidates also have that day's other speed work. Each row is one run.
+
+| Code | Scale, seed | vCPU wait, s | Refusals | Violations | Admitted pairs missed |
+|---|---|---|---|---|---|
+| 7d72c679 | 0.6, 0.7, 0.8; 5 | 0.2, 0.3, 0.6 | 0, 3, 27 | 0 | 1, 9, 14 |
+| Before the rules for an incident's start and for handshakes | 0.65, 0.8, 1.1; 5 | 0.4, 0.6, 1.5 | 0, 6, 20 | 0, 0, 12 of P4 | 20, 26, 108 |
+| With them | 1.05; 6 | 45 | **0** | **1 of P4**, 200.2 ms | 49 |
+| The same; invalid | 1.05; 5, 7 | 164, 30 | 0, 3 | 2,801; 2 | 8,782; 3,835 |
+| The same, with three frames for pages | 1.05; 7 | 4 | 0 | 2 of P4 | 30 |
+| The same; invalid | 1.05; 5, 6 | 193, 149 | 37, 1 | 14,076; 1,246 | Over 8,000 |
+
+The release begins to refuse at about 0.7. At 1.5 times that, the valid runs refuse nothing, but single listeners have gaps just above 200 ms during the drain, with either batch size.
+At equal loads the candidate missed more admitted pairs than the release. That was not attributed to the batches or to the placement of pages.
+
+Without the last rules, `target.json` on 24 hosts refused no press in steady talk, at 1.4 million listener-frames per second. That run was invalid through one generator host.
 
 ## Wrong guesses and failed attempts
 

@@ -54,6 +54,9 @@ func (l *linkLimit) withdrawCongestion() {
 	}
 }
 
+// restartCongestion makes the next sample the first of a congestion, which sets no limit.
+func (l *linkLimit) restartCongestion() { l.congestedCount, l.congestedRate = 0, 0 }
+
 func (l *linkLimit) isConclusive() bool { return l.evidence >= conclusiveEvidence }
 
 func (l *linkLimit) isCongested() bool { return l.congestedCount > 0 }

@@ -6,10 +6,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"ringtalk/internal/base/affinity"
+	"ringtalk/internal/base/machine"
 )
-
-// recoverableStealShare is the part of the steal time that ends as the load rises (journal/larger-batches.md).
-const recoverableStealShare = 0.5
 
 // hostLoad is the load that all processes put on the server's host. A field is zero if it is unknown.
 type hostLoad struct {
@@ -18,7 +16,7 @@ type hostLoad struct {
 	// packetRate is machine.Load.LinkPacketRate.
 	packetRate float64
 	// busyShare is the share of the time for which the server's coreCount cores were not idle. Steal time is no load:
-	// most of it is the wait of an idle virtual core for its wake-up. recoverableStealShare of it counts as idle.
+	// most of it is the wait of an idle virtual core for its wake-up. machine.RecoverableStealShare of it counts as idle.
 	busyShare float64
 	coreCount int
 }
@@ -56,8 +54,8 @@ func (m *hostMeter) sampleLoad(now time.Time) (load hostLoad) {
 		previous, wasListed := m.cores[int64(core)]
 		if latest, isListed := stat.CPU[int64(core)]; wasListed && isListed {
 			stealSeconds := latest.Steal - previous.Steal
-			spareSeconds += sumSpareTime(latest) - sumSpareTime(previous) + recoverableStealShare*stealSeconds
-			usableSeconds += elapsedSeconds - (1-recoverableStealShare)*stealSeconds
+			spareSeconds += sumSpareTime(latest) - sumSpareTime(previous) + machine.RecoverableStealShare*stealSeconds
+			usableSeconds += elapsedSeconds - (1-machine.RecoverableStealShare)*stealSeconds
 			load.coreCount++
 		}
 	}

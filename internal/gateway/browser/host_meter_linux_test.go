@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/affinity"
+	"ringtalk/internal/base/machine"
 )
 
 // writeCounters writes the counters of a host whose link has carried 1,000 packets per second in each direction, and
@@ -40,5 +41,5 @@ func TestHostLoadCountsTheBusiestLinkAndNoStealTime(t *testing.T) {
 	writeCounters(t, meter.procDirectory, 12)
 	load := meter.sampleLoad(start.Add(2 * time.Second))
 	require.InDelta(t, 2000, load.packetRate, 1)
-	require.InDelta(t, 0.5/(1-0.25*(1-recoverableStealShare)), load.busyShare, 0.001)
+	require.InDelta(t, 0.5/(1-0.25*(1-machine.RecoverableStealShare)), load.busyShare, 0.001)
 }

@@ -91,3 +91,27 @@ func TestLimitOfAFaultyLinkEndsWithTheFault(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	assert.False(t, slices.ContainsFunc(f.Servers, isLimited))
 }
+
+// The threads of a busy host wait for each other, which delays every datagram and loses none.
+func TestDelayAtBusyProcessorsSetsNoLinkLimit(t *testing.T) {
+	const packetRate = 100_000
+	f := startRefusalFixture(t, sim.Config{ServerCount: 3, ServerPacketsPerSecond: packetRate, FramesPerDatagram: 1}, 120, 3)
+	for index, talker := range f.talkers {
+		talker.PressButton(f.groups[index], sim.PressConfig{Duration: 20 * time.Second})
+		f.RunFor(5 * time.Millisecond)
+	}
+	f.RunFor(4 * time.Second)
+	for _, server := range f.Servers {
+		server.SetCapacity(int(packetRate * server.Node.Admission.Stats().Utilization / 0.55))
+	}
+	f.RunFor(4 * time.Second)
+	for step := range 3 {
+		for _, server := range f.Servers {
+			server.SetLink(netem.Profile{Delay: time.Duration(step+3) * 15 * time.Millisecond})
+		}
+		f.RunFor(time.Second)
+		for _, server := range f.Servers {
+			require.Zero(t, server.Node.Admission.GetLinkInterval())
+		}
+	}
+}
