@@ -110,12 +110,23 @@ func TestStalledServersDelayGrantsAndRemainTargets(t *testing.T) {
 // Repairs and probes after a stall must not keep busy servers saturated. That causes hundreds of violations.
 func TestBusyServersRecoverFromStalls(t *testing.T) {
 	t.Parallel()
-	definition, err := workload.Load("../../../workloads/busy_stalls.json")
-	require.NoError(t, err)
-	report, err := RunWorkload(definition, WorkloadOptions{Acceleration: Acceleration{StubsCryptography: true}})
-	require.NoError(t, err)
-	assert.Positive(t, report.Refusals["overloaded"])
-	assert.Less(t, report.Violations["P3"], 50, report.FormatSummary())
+	// The workload's own capacity suffices with larger batches. With the lower one the servers are at their limit.
+	for name, isOverloaded := range map[string]bool{"busy": false, "overloaded": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			definition, err := workload.Load("../../../workloads/busy_stalls.json")
+			require.NoError(t, err)
+			if isOverloaded {
+				definition.ServerPacketsPerSecond = 11_000
+			}
+			report, err := RunWorkload(definition, WorkloadOptions{Acceleration: Acceleration{StubsCryptography: true}})
+			require.NoError(t, err)
+			if isOverloaded {
+				assert.Positive(t, report.Refusals["overloaded"])
+			}
+			assert.Less(t, report.Violations["P3"], 50, report.FormatSummary())
+		})
+	}
 }
 
 func TestHostStallsCostFramesButAreNoFault(t *testing.T) {
