@@ -32,7 +32,7 @@ func TestFailedSoundCardKeysNoTransmitterAndLosesNoBurst(t *testing.T) {
 	console := f.startDispatcher()
 	for program, script := range map[string]string{
 		"aplay":   "test -e absent && { sleep 0.2; exit 1; }; echo $$ > aplay.pid; exec cat >> played",
-		"arecord": "exec sleep 600",
+		"arecord": "while kill -0 $PPID; do sleep 0.2; done",
 	} {
 		require.NoError(t, os.WriteFile(f.getPath(program), []byte("#!/bin/sh\n"+script+"\n"), 0o700))
 	}

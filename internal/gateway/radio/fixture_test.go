@@ -3,6 +3,7 @@ package radio
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -22,6 +23,7 @@ import (
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/recording/receipt"
 	"ringtalk/internal/testing/clustertest"
 	"ringtalk/internal/testing/gatewaytest"
 )
@@ -163,7 +165,10 @@ func (f *fixture) speakAsCrew(group string) (token uint64) {
 	token = clustertest.AcquireFloor(f, f.crew, group, f.events).Token
 	codec := audio.NewCodec(opus.BandwidthWideband)
 	playInRealTime(f.speech, func(frame []int16) {
-		_ = f.crew.SendFrame(group, codec.EncodeFrame(frame)) // A refused frame is missing in the comparison.
+		// After a stall, the overdue frames exceed the handset's rate. Any other refusal shows in the comparison.
+		for packet := codec.EncodeFrame(frame); errors.Is(f.crew.SendFrame(group, packet), client.ErrFrameRateTooHigh); {
+			time.Sleep(client.FrameDuration)
+		}
 	})
 	return token
 }
@@ -191,14 +196,32 @@ func (f *fixture) waitForRecordedSpeech(group string, sentenceCount int) {
 	f.waitForVoicedFrames(sentenceCount, 0, func() [][]int16 { return f.fetchSpeech(group) })
 }
 
-// waitForLiveSpeech requires that the radio has played every frame of the sentence with token, and discards that output.
+// requireLiveSpeech requires that the radio plays every frame of crew's sentence in group, and discards that output.
 // Its duration proves little: after a stall of the host, the radio removes up to 15 ms from each frame to catch up.
-func (f *fixture) waitForLiveSpeech(group string, token uint64) {
+// Frames expire in a longer stall, so a sentence that has lost some during a measured one is repeated.
+func (f *fixture) requireLiveSpeech(group string) {
 	f.Helper()
-	gatewaytest.WaitUntil(f.T, "the radio has reported every frame as played live", func() bool {
-		delivery, err := f.cluster.Servers()[0].Admin.FetchDelivery(f.Context(), group, token, "truck")
-		return err == nil && delivery.Outcome == "live" && delivery.PlayedFrameCount == len(f.speech)
-	})
+	const maxAttemptCount, maxHostStall = 5, 100 * time.Millisecond
+	probe := clustertest.StartTimerProbe(f)
+	defer probe.Stop()
+	for attemptCount := 1; ; attemptCount++ {
+		startedAt := time.Now()
+		token := f.speakAsCrew(group)
+		f.crew.Release(group)
+		f.waitForEvent(client.EventBurstStored)
+		stall := probe.SumStalls(startedAt)
+		var delivery receipt.Delivery
+		gatewaytest.WaitUntil(f.T, "the radio has reported its playout", func() bool {
+			delivery, _ = f.cluster.Servers()[0].Admin.FetchDelivery(f.Context(), group, token, "truck")
+			return delivery.Outcome == receipt.OutcomeLive || delivery.Outcome == receipt.OutcomeFramesLost
+		})
+		if delivery.Outcome == receipt.OutcomeLive || stall < maxHostStall || attemptCount == maxAttemptCount {
+			require.Equal(f, receipt.OutcomeLive, delivery.Outcome, "%+v after stalls of %s", delivery, stall)
+			require.Equal(f, len(f.speech), delivery.PlayedFrameCount)
+			break
+		}
+		f.Logf("repeating after stalls of %s: %+v", stall, delivery)
+	}
 	hang := strings.Repeat("\x00", 2*hangFrames*frameSampleCount)
 	gatewaytest.WaitUntil(f.T, "the transmission has ended", func() bool { return strings.HasSuffix(f.played.String(), hang) })
 	played := f.played.String()
@@ -206,7 +229,7 @@ func (f *fixture) waitForLiveSpeech(group string, token uint64) {
 	f.playedOffset = len(played)
 }
 
-// waitForReplayedSpeech reads the output that follows the latest waitForLiveSpeech.
+// waitForReplayedSpeech reads the output that follows the latest requireLiveSpeech.
 func (f *fixture) waitForReplayedSpeech(tones ...floorproxy.Tone) {
 	f.Helper()
 	toneSamples := slices.Concat(tones...).SynthesizeSamples(sampleRate)

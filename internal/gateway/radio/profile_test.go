@@ -20,9 +20,7 @@ func TestFollowsItsProfileAndHearsABroadcast(t *testing.T) {
 	}))
 	f.waitForText(f.log, `"joined","group":"all-call"`)
 	f.waitForEvent(client.EventJoined)
-	token := f.speakAsCrew("all-call")
-	f.crew.Release("all-call")
-	f.waitForLiveSpeech("all-call", token)
+	f.requireLiveSpeech("all-call")
 
 	profile := &directory.Profile{HomeGroup: "south", IsSelectionLocked: true}
 	_, err = admin.ChangeHandset(t.Context(), directory.HandsetChange{Name: "truck", Profile: profile})

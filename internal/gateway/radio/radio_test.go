@@ -25,10 +25,7 @@ const (
 func TestPipeScansReplaysAndEndsWithItsInput(t *testing.T) {
 	f := startFixture(t)
 	f.startRadio(voiceConfig)
-	token := f.speakAsCrew("south")
-	f.crew.Release("south")
-	f.waitForEvent(client.EventBurstStored)
-	f.waitForLiveSpeech("south", token)
+	f.requireLiveSpeech("south")
 	f.writeLine("commands", "replay")
 	f.waitForReplayedSpeech(toneReplay)
 	f.speakIntoRadio(f.speech)
