@@ -50,8 +50,8 @@ var failingSeeds = []struct {
 	violation string
 }{
 	{"handshake-2", 1_012_000_990, "planned_gap"},
-	{"seeds-23", 1_012_000_075, "planned_gap"},
-	{"seeds-23", 1_012_002_049, "audio_loss"},
+	{"seeds-23", 1_012_001_536, "planned_gap"},
+	{"seeds-23", 1_012_001_554, "planned_gap"},
 }
 
 func TestRandomScenariosWithRareCausesPass(t *testing.T) {
