@@ -577,3 +577,37 @@ The link models ran in the simulator with six seeds each (7211, 7212, 7221, 7222
 
 The first two had no violation. **`busy_stalls` misses about a sixth more**, and is worse with five of six seeds. Neither that nor the 25 violations of seed 7221 were traced;
 the seeds 101 to 103 of `lte_trace` had 5, 28 and 6 before, and 6, 25 and 6 after.
+
+## Fewer datagrams
+
+Three workloads ran in turn at each commit, alternately, on 32 EPYC vCPUs that ran nothing else. Cells list the seeds 8101, 8102 and 8103, and all runs are valid.
+The vCPUs waited 1.8, 1.3 and 2.7 s at 7d72c679, and 1.0, 1.0 and 12.1 s at b7f12ff9; 11 s of the last fell into its run with pages.
+
+| | 7d72c679 | b7f12ff9 |
+|---|---|---|
+| `target_density`: datagrams per listener-frame | 1.86, 1.86, 1.93 | **1.03**, 0.99, **1.01** |
+| Server CPU per listener-frame, µs | 105, 103, 103 | 42, 42, 47 |
+| Missed pairs, of about 2,100; no run had a violation | 2, 0, 0 | 0, 0, 0 |
+| Playout p50, ms | 219, 217, 217 | 227, 229, 228 |
+| `conversation`: p50 of playout, ms | 195, 194, 195 | 195, 194, 198 |
+| Press to ear | 204, 205, 204 | 205, 205, 211 |
+| Release to grant | 265, 264, 265 | 265, 265, 268 |
+| Emergency to grant | 398, 393, 409 | 400, 395, 400 |
+| Server CPU per listener-frame, µs; no miss or violation | 14.6, 14.4, 14.0 | 13.5, 14.0, 13.4 |
+| `pages` at 1.05 times its load, one core per server: refusals | 85, 100, 86 | 0, **2**, **1** |
+| Gaps above 200 ms in the drain | 0, 1, 0 | 0, **2**, 0 |
+| Missed pairs of admitted bursts | 38, 16, 29 | **65, 105, 38** |
+| Datagrams; µs per listener-frame | 1.07, 1.10, 1.02; 18.0, 19.1, 18.5 | 0.94, 0.99, 0.91; 16.0, 17.2, 17.9 |
+
+7d72c679 begins to refuse at 0.7 times `pages.json` with one core per server ([larger-batches](larger-batches.md)). `finish_s` was 5 for `conversation` and `pages`.
+
+**The datagrams are at their limit of 1.0, and not below it.** **Admitted bursts of pages are missed two to three times as often**, while a tenth more of them are admitted. Batches of four and five frames are the suspect; we did not separate them from placement.
+
+What stands in the way of 0.75, per listener-frame, from one counted run of seed 8101 on six shared cores (1.12 in all, with more repairs than on a quiet host):
+
+| Frames to listeners | Talkers | Frames between servers | Repairs to UDP handsets | Pages' repairs and acknowledgements | Pages' pings, standbys, STUN and RTCP | Heartbeats | Other traffic between servers | UDP handsets' control |
+|---|---|---|---|---|---|---|---|---|
+| 0.32 | 0.05 | 0.08 | 0.13 | 0.13 | 0.17 | 0.06 | 0.11 | 0.06 |
+
+A lost batch costs a UDP handset about 40 datagrams, because the answer to its first request arrives after the final phase has begun, so nearly every gap gets a train.
+A train of that length is what 0.01% of misses needs if only one round trip fits, so we left it. Acknowledging a page's batches every 800 ms instead of 400 would save 0.012 (calculated), and find a blocked path too late for P3.
