@@ -24,6 +24,7 @@ const minStallDuration = 100 * time.Millisecond
 type bridge struct {
 	audio, control *mediaSocket
 	boundAt        time.Time
+	portHistory    *portHistory
 	portUse        *portUse
 	account        *sharedHandset
 
@@ -57,8 +58,9 @@ func newBridge(config *Config, history *portHistory, group string, account *shar
 	if err != nil {
 		return nil, err
 	}
-	use, foreignStreams := history.beginUse(account.name, audio.socket.GetPort())
-	audio.foreignStreams, audio.onLatch = foreignStreams, func(stream streamID) { history.setStream(use, stream) }
+	use, foreignUses := history.beginUse(account.name, audio.socket.GetPort())
+	audio.foreignUses, control.foreignUses = foreignUses, foreignUses
+	audio.onLatch = func(stream streamID) { history.setStream(use, stream) }
 	downlink := media.NewDownlink(time.Now())
 	proxy := newProxy(group, account, downlink.PlayTone, func(message mcptt.Message) {
 		message.SSRC = downlink.SSRC()
@@ -67,7 +69,10 @@ func newBridge(config *Config, history *portHistory, group string, account *shar
 	if account.settings.VoiceThresholdDBFS != 0 {
 		proxy.EnableVoiceKey(account.settings.VoiceThresholdDBFS)
 	}
-	b := &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy, boundAt: time.Now(), portUse: use}
+	b := &bridge{
+		audio: audio, control: control, account: account, downlink: downlink, proxy: proxy, boundAt: time.Now(),
+		portHistory: history, portUse: use,
+	}
 	go receivePackets(audio, parseAudioPacket, b.handleAudioPacket)
 	go receivePackets(control, parseFloorMessages, b.handleFloorMessages)
 	return b, nil
@@ -184,6 +189,7 @@ func (b *bridge) setHandset(handset *client.Handset, listener *groupListener) {
 func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.portHistory.setOfferedPorts(b.portUse, session.AudioAddress.Port(), session.FloorAddress.Port())
 	b.audio.setKeys(session.CallerKey, session.GatewayKey)
 	b.audio.setRemoteAddress(session.AudioAddress, signalling)
 	b.control.setRemoteAddress(session.FloorAddress, signalling)

@@ -62,8 +62,8 @@ type mediaSocket struct {
 	// awaitsAnswer is true until the caller is told the port. The streams that arrive before belong to earlier calls.
 	awaitsAnswer bool
 	staleStreams []streamID
-	// foreignStreams are those of other accounts' earlier calls on this port. A NAT may since have changed their sources.
-	foreignStreams []streamID
+	// foreignUses are other accounts' earlier calls on this pair of ports. A NAT may since have changed their sources.
+	foreignUses []portUse
 	// onLatch, if not nil, receives each new source or SSRC of the accepted stream.
 	onLatch func(streamID)
 	// audio is the call's RTP socket if this one is for floor control, and otherwise nil.
@@ -223,7 +223,7 @@ func (m *mediaSocket) rateStream(stream streamID) evidence {
 		return evidenceAddress
 	case slices.Contains(m.staleStreams, stream), m.audio != nil && m.audio.isStaleSender(stream):
 		return evidenceNone
-	case slices.ContainsFunc(m.foreignStreams, func(foreign streamID) bool { return foreign.ssrc == stream.ssrc }):
+	case m.mayBeForeign(stream):
 		return evidenceNone
 	case source.Port() == m.offered.Port():
 		return evidencePort
@@ -231,14 +231,27 @@ func (m *mediaSocket) rateStream(stream streamID) evidence {
 	return evidenceHost
 }
 
-// isStaleSender reports whether the floor messages of stream come from the sender of a stale RTP stream.
+// mayBeForeign reports whether stream may belong to one of foreignUses. Two phones can have the same fixed SSRC, and
+// then only a source port that this call has offered, and the earlier one never had, identifies the caller.
+// It requires m.mutex.
+func (m *mediaSocket) mayBeForeign(stream streamID) bool {
+	port := stream.source.Port()
+	return slices.ContainsFunc(m.foreignUses, func(use portUse) bool {
+		return use.SSRC == stream.ssrc && (port != m.offered.Port() || use.hasPhonePort(port))
+	})
+}
+
+// isStaleSender reports whether the floor messages of stream come from the sender of a stale or foreign RTP stream.
 func (m *mediaSocket) isStaleSender(stream streamID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.ContainsFunc(slices.Concat(m.staleStreams, m.foreignStreams), func(stale streamID) bool {
-		isNextPort := stream.source == netip.AddrPortFrom(stale.source.Addr(), stale.source.Port()+1)
-		return stale.source != m.latched && (isNextPort || stale.ssrc == stream.ssrc && stale.ssrc != m.latchedSSRC)
-	})
+	isFromNextPort := func(source netip.AddrPort) bool {
+		return source != m.latched && stream.source == netip.AddrPortFrom(source.Addr(), source.Port()+1)
+	}
+	return slices.ContainsFunc(m.foreignUses, func(use portUse) bool { return isFromNextPort(use.Source) }) ||
+		slices.ContainsFunc(m.staleStreams, func(stale streamID) bool {
+			return isFromNextPort(stale.source) || stale.source != m.latched && stale.ssrc == stream.ssrc && stale.ssrc != m.latchedSSRC
+		})
 }
 
 func (m *mediaSocket) getReceiveTime() time.Time {

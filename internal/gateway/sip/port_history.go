@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -21,9 +22,16 @@ type portUse struct {
 	// Source and SSRC are those of the call's latest RTP stream. Source is invalid before the first packet.
 	Source netip.AddrPort `json:"source"`
 	SSRC   uint32         `json:"ssrc"`
+	// OfferedPorts are the latest ones of the phone's SDP, for audio and for floor control.
+	OfferedPorts [2]uint16 `json:"offered_ports"`
 
 	account  string
 	isActive bool
+}
+
+// hasPhonePort reports whether the call's phone has offered port, or has sent RTP from it.
+func (u portUse) hasPhonePort(port uint16) bool {
+	return port == u.Source.Port() || slices.Contains(u.OfferedPorts[:], port)
 }
 
 // portFile is the stored form of one account's portUses.
@@ -91,15 +99,15 @@ func (h *portHistory) listCandidates(account string) []uint16 {
 	return slices.Concat(byRank[:]...)
 }
 
-// beginUse also returns the streams that the calls of other accounts may still send to port. Those of account are
+// beginUse also returns the calls of other accounts whose streams may still arrive at port. Those of account are
 // omitted, because a phone that dials again may keep its SSRC.
-func (h *portHistory) beginUse(account string, port uint16) (added *portUse, foreign []streamID) {
+func (h *portHistory) beginUse(account string, port uint16) (added *portUse, foreign []portUse) {
 	added = &portUse{Port: port, account: account, isActive: true}
 	h.updateUse(added, func() {
 		endedCount := 0
 		for index, use := range slices.Backward(h.uses) {
 			if use.account != account && use.Port == port && use.Source.IsValid() {
-				foreign = append(foreign, streamID{use.Source, use.SSRC})
+				foreign = append(foreign, *use)
 			} else if use.account == account && !use.isActive {
 				if endedCount++; endedCount > maxEndedUses {
 					h.uses = slices.Delete(h.uses, index, index+1)
@@ -113,6 +121,13 @@ func (h *portHistory) beginUse(account string, port uint16) (added *portUse, for
 
 func (h *portHistory) setStream(use *portUse, stream streamID) {
 	h.updateUse(use, func() { use.Source, use.SSRC = stream.source, stream.ssrc })
+}
+
+// setOfferedPorts keeps the previous port of a stream that is disabled, whose port is zero.
+func (h *portHistory) setOfferedPorts(use *portUse, audioPort, floorPort uint16) {
+	h.updateUse(use, func() {
+		use.OfferedPorts = [2]uint16{cmp.Or(audioPort, use.OfferedPorts[0]), cmp.Or(floorPort, use.OfferedPorts[1])}
+	})
 }
 
 // endUse keeps ended if its phone may still send.
