@@ -1649,7 +1649,7 @@ type GroupChange struct {
 	RejoinedMembers map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined_members,json=rejoinedMembers,proto3" json:"rejoined_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The version that added each again, in a history that was lost.
 	IsDerived       bool                   `protobuf:"varint,5,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`                                                                                             // The permissions and removals follow from an incident's groups and tags.
 	ResentMembers   []string               `protobuf:"bytes,20,rep,name=resent_members,json=resentMembers,proto3" json:"resent_members,omitempty"`                                                                                 // If not empty, the change only sends their assignments again.
-	// From protocol version 5. A member that a derived change or a correction names has MemberInputs afterwards.
+	// From protocol version 5. A member that the change adds by name, or a correction names, has MemberInputs afterwards.
 	KeepsNamedInputs bool `protobuf:"varint,21,opt,name=keeps_named_inputs,json=keepsNamedInputs,proto3" json:"keeps_named_inputs,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -102,3 +102,51 @@ func TestMemberByNameFollowsItsGroupsInAnIncidentThatInheritsIt(t *testing.T) {
 	assert.True(t, isReceiveOnly["dee"])
 	assert.False(t, isReceiveOnly["eve"], "a command has named its permission")
 }
+
+func TestMemberThatACommandAddsFollowsItsGroups(t *testing.T) {
+	for name, selectMember := range map[string]func(*directorytest.Simulation){
+		"no selection": func(*directorytest.Simulation) {},
+		"group":        func(s *directorytest.Simulation) { s.AddStormSources("west") },
+		"name":         func(s *directorytest.Simulation) { addToStormByName(s, "dee") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := directorytest.StartStormIncident(t)
+			require.NoError(t, s.ChangeHandsets(directory.HandsetChange{Name: "dee"}))
+			s.PutGroup("west", directory.MemberSpec{Name: "dee", MaxPriority: 2})
+			s.PutGroup("storm", directory.MemberSpec{Name: "dee", KeepsReceiveOnly: true})
+			selectMember(s)
+			assert.Contains(t, s.FetchMembers("storm"), directory.MemberSpec{Name: "dee", MaxPriority: 2})
+			granted := []directory.MemberSpec{{Name: "dee", ReceiveOnly: true, MaxPriority: 3}, {Name: "dee", MaxPriority: 1}}
+			for _, member := range granted {
+				s.PutGroup("west", member)
+				assert.Contains(t, s.FetchMembers("storm"), member)
+			}
+			s.RemoveGroupMember("west", "dee")
+			assert.Contains(t, s.FetchMembers("storm"), granted[1], "it stays, with its last permissions")
+		})
+	}
+}
+
+func TestMemberThatACommandAddsKeepsOnlyItsNamedPermissions(t *testing.T) {
+	s := directorytest.StartStormIncident(t)
+	s.PutGroup("west", directory.NewMembers("dee", "eve")...)
+	s.PutGroup("storm", directory.MemberSpec{Name: "dee"}, directory.MemberSpec{Name: "eve", KeepsReceiveOnly: true, MaxPriority: 2})
+	s.AddStormSources("west")
+	s.PutGroup("west", directory.MemberSpec{Name: "dee", ReceiveOnly: true, MaxPriority: 1}, directory.MemberSpec{Name: "eve", ReceiveOnly: true, MaxPriority: 1})
+	assert.Subset(t, s.FetchMembers("storm"), []directory.MemberSpec{{Name: "dee", MaxPriority: 1}, {Name: "eve", ReceiveOnly: true, MaxPriority: 2}})
+}
+
+func TestMemberThatACommandKeepsFollowsItsOtherGroupsAfterLeavingTheSelectedOne(t *testing.T) {
+	for _, hasLeftFirst := range []bool{false, true} {
+		s := directorytest.StartStormIncident(t)
+		s.PutGroup("west", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+		if hasLeftFirst {
+			s.RemoveGroupMember("north", "ann")
+		}
+		s.PutGroup("storm", directory.MemberSpec{Name: "ann", KeepsReceiveOnly: true})
+		s.RemoveGroupMember("north", "ann")
+		assert.Contains(t, s.FetchMembers("storm"), directory.MemberSpec{Name: "ann", ReceiveOnly: true, MaxPriority: 3}, "hasLeftFirst: %t", hasLeftFirst)
+		s.PutGroup("west", directory.MemberSpec{Name: "ann"})
+		assert.Contains(t, s.FetchMembers("storm"), directory.MemberSpec{Name: "ann", MaxPriority: 3}, "hasLeftFirst: %t", hasLeftFirst)
+	}
+}

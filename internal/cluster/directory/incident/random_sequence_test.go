@@ -29,8 +29,9 @@ type memberModel struct {
 	// source has the permissions in north, or is nil.
 	source                       *directory.MemberSpec
 	isNamed, isAddedAfterLeaving bool
-	// isDetached means that a removal by name has ended the influence of north.
-	isDetached, isExcluded bool
+	isExcluded, wasExcluded      bool
+	// sourceHistory has every value that source has had.
+	sourceHistory []directory.MemberSpec
 }
 
 const mayListen, mayTalk = 1, 2
@@ -53,13 +54,11 @@ func (m *memberModel) applyCommand(command memberCommand) {
 			ReceiveOnly: spec.ReceiveOnly || spec.KeepsReceiveOnly && previous.ReceiveOnly,
 			MaxPriority: cmp.Or(spec.MaxPriority, previous.MaxPriority),
 		}
-		if !m.isDetached {
-			m.talk.setGranted(encodeTalk(m.source.ReceiveOnly))
-			m.priority.setGranted(m.source.MaxPriority)
-		}
+		m.sourceHistory = append(m.sourceHistory, *m.source)
 	case command.isRemoval:
-		*m = newMemberModel()
-		m.isDetached, m.isExcluded, m.isNamed = true, true, true
+		initial := newMemberModel()
+		m.talk, m.priority = initial.talk, initial.priority
+		m.isExcluded, m.wasExcluded, m.isNamed = true, true, true
 	default:
 		if !spec.KeepsReceiveOnly {
 			m.talk.named, m.talk.isNamedLast = encodeTalk(spec.ReceiveOnly), true
@@ -70,12 +69,21 @@ func (m *memberModel) applyCommand(command memberCommand) {
 		m.isNamed = m.isNamed || !directory.RequestsRestriction(spec.Encode())
 		m.isExcluded, m.isAddedAfterLeaving = false, m.source == nil
 	}
+	if m.source != nil && !m.isExcluded {
+		m.setGranted(*m.source)
+	}
+}
+
+func (m *memberModel) setGranted(granted directory.MemberSpec) {
+	m.talk.setGranted(encodeTalk(granted.ReceiveOnly))
+	m.priority.setGranted(granted.MaxPriority)
 }
 
 func newMemberModel() memberModel {
+	unlimited := directory.MemberSpec{MaxPriority: directory.DefaultMaxPriority}
 	return memberModel{
 		talk: modelPermission{granted: mayTalk}, priority: modelPermission{granted: directory.DefaultMaxPriority},
-		source: &directory.MemberSpec{MaxPriority: directory.DefaultMaxPriority},
+		source: &unlimited, sourceHistory: []directory.MemberSpec{unlimited},
 	}
 }
 
@@ -93,6 +101,21 @@ func (m *memberModel) formatPermissions() string {
 		return "[]"
 	}
 	return text
+}
+
+// listResults returns the permitted results of runCommandSequences. There is one, except for a handset without a group that
+// has returned by name during an outage: its record receives the changes of north and storm in either order.
+func (m memberModel) listResults(hasOutage bool) []string {
+	before := m.formatPermissions()
+	isOrderUnknown := hasOutage && m.wasExcluded && m.source == nil
+	m.applyCommand(memberCommand{group: "north", isRemoval: true})
+	results := []string{before + m.formatPermissions()}
+	for _, granted := range m.sourceHistory {
+		if m.setGranted(granted); isOrderUnknown {
+			results = append(results, m.formatPermissions()+m.formatPermissions())
+		}
+	}
+	return results
 }
 
 func TestRandomCommandSequencesAgreeWithAModel(t *testing.T) {
@@ -113,9 +136,7 @@ func TestRandomCommandSequencesAgreeWithAModel(t *testing.T) {
 			for _, command := range sequences[index] {
 				model.applyCommand(command)
 			}
-			expected := model.formatPermissions()
-			model.applyCommand(memberCommand{group: "north", isRemoval: true})
-			require.Equal(t, expected+model.formatPermissions(), actual, "hasOutage %t: %q", hasOutage, sequences[index])
+			require.Contains(t, model.listResults(hasOutage), actual, "hasOutage %t: %q", hasOutage, sequences[index])
 		}
 	}
 }

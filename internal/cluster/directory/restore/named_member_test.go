@@ -88,3 +88,19 @@ func TestMemberByNameFollowsItsGroupAfterEachKindOfCorrection(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberThatACommandAddedFollowsItsGroupAfterARestore(t *testing.T) {
+	s := directorytest.StartStormIncident(t)
+	s.PutGroup("west", directory.NewMembers("dee")...)
+	s.PutGroup("storm", directory.MemberSpec{Name: "dee", KeepsReceiveOnly: true})
+	restoreRange := s.BackUpRanges()
+	s.RunFor(2 * time.Second)
+	s.PutGroup("west", directory.MemberSpec{Name: "dee", ReceiveOnly: true})
+	restoreRange(directorytest.GetGroupRange("storm"))
+	requireRepaired(s)
+	require.True(t, s.FetchStormRestrictions()["dee"])
+	for _, isReceiveOnly := range []bool{false, true} {
+		s.PutGroup("west", directory.MemberSpec{Name: "dee", ReceiveOnly: isReceiveOnly})
+		require.Equal(t, isReceiveOnly, s.FetchStormRestrictions()["dee"])
+	}
+}

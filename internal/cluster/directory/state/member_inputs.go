@@ -87,9 +87,12 @@ func (t *Transaction) planInputs(
 	case isByName && change.IsDerived:
 		return incident.planSelectionByName(record, t.Version, t.Actor == LapseActor)
 	case isByName && t.Actor == RestoreActor && (stored.GetIsNamed() || !directory.RequestsRestriction(record)):
-		return addName(incident.copyInputs(record.Name), t.Version) // The correction's permissions are a restriction.
+		// The correction's permissions are a restriction.
+		return incident.planCommand(&wire.MemberRecord{Name: record.Name, KeepsReceiveOnly: true}, t.Version)
 	case t.Actor == RestoreActor:
 		return nil
+	case isByName && incident.Version != 0: // The change that creates an incident determines its members.
+		return incident.planCommand(record, t.Version)
 	case !change.IsDerived && (t.MinorVersion >= InputsMinorVersion || stored != nil):
 		return addCommand(incident.copyInputs(record.Name), record, t.Version)
 	case stored.GetCommandVersion() == 0:
@@ -104,6 +107,23 @@ func (t *Transaction) planInputs(
 		return addSelection(inputs, record, t.Version)
 	}
 	return nil
+}
+
+// planCommand returns the inputs of a member that a command names. A command that adds it by name also selects it by
+// name. The result is nil for a member that has no inputs, because the permissions that were named for it are unknown.
+func (g *Group) planCommand(record *wire.MemberRecord, version uint64) *wire.MemberInputs {
+	inputs := g.copyInputs(record.Name)
+	if _, isMember := g.Members[wire.HandsetID(record.Name)]; inputs == nil && !isMember {
+		granted := Member{MaxPriority: directory.DefaultMaxPriority}.encodeForAudit()
+		inputs = newInputs(record.Name, &wire.MemberSelection{Version: version, Granted: granted, IsPartial: true})
+		inputs.IsNamed = true
+	}
+	if inputs = addCommand(inputs, record, version); inputs.GetIsNamed() {
+		// The record of a handset that has left reports what its other groups grant.
+		inputs.Selection.IsPartial = inputs.Selection.IsPartial || inputs.LeftVersion != 0
+		inputs.IsSelectedByName, inputs.LeftVersion = true, 0
+	}
+	return inputs
 }
 
 // planSelectionByName returns the inputs of a member that a derived change names. It is nil for one whose permissions
