@@ -101,6 +101,7 @@ test("a call that a dispatcher does not answer becomes a missed call, which old 
     .toMatch(/issed call from Lee/);
   await kim.page.reload();
   await kim.waitForText(".notice", "issed call from Lee");
+  await lee.waitForText(".display h1", "Hill");
   await lee.waitForText(".notice", "Kim has not answered your call");
 });
 
