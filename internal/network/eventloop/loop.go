@@ -28,6 +28,10 @@ const maxPostedCalls = 4096
 // maxRoundCount lets a frame pass from its link to a handset, to the forwarder and to other links in one iteration.
 const maxRoundCount = 4
 
+// Posted calls get minCallTime of an iteration, or as much as its datagrams took. Each call also runs its machine's due
+// timers, so a long queue of them would keep frames and Raft in the sockets, without any timer being late.
+const minCallTime = DefaultCoalesceInterval
+
 // ErrStopped is returned for a call that cannot run because the loop has stopped.
 var ErrStopped = errors.New("event loop stopped")
 
@@ -60,6 +64,8 @@ type Loop struct {
 	meter     meter
 	// hasBacklog means that a queue had more datagrams than the latest iteration could read.
 	hasBacklog bool
+	// dispatchTime is how long the latest iteration took for its datagrams.
+	dispatchTime time.Duration
 	// pendingPorts are the ports whose machines need Advance in this iteration.
 	pendingPorts []*Port
 	sharedSocket *socket
@@ -110,8 +116,9 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer l.close()
 	defer context.AfterFunc(ctx, l.Stop)()
 	for {
-		for round := 0; round == 0 || round < maxRoundCount && l.shortcut != nil && len(l.posted) > 0; round++ {
-			l.runPostedCalls()
+		callsEndAt := Now().Add(max(l.dispatchTime, minCallTime))
+		for round := 0; round == 0 || round < maxRoundCount && l.shortcut != nil && len(l.posted) > 0 && l.scheduler.Now() < callsEndAt; round++ {
+			l.runPostedCalls(callsEndAt)
 			l.scheduler.Advance(Now())
 			l.advancePendingPorts()
 		}
@@ -156,7 +163,7 @@ func (l *Loop) receiveDatagrams() error {
 	l.isWakePending.Store(true) // The loop looks for calls before it next waits.
 	l.meter.busySince = Now()
 	result := l.poller.dispatchDatagrams(isDeferring)
-	l.hasBacklog = result.hasBacklog
+	l.hasBacklog, l.dispatchTime = result.hasBacklog, Now().Sub(l.meter.busySince)
 	l.deferral.recordPoll(l.meter.busySince, result.deferrableCount)
 	if l.pacer.recordWakeUp(now, result.datagramCount) {
 		l.scaleWorkers() // It may change GOMAXPROCS, on which setLoaded depends.
@@ -165,14 +172,16 @@ func (l *Loop) receiveDatagrams() error {
 	return nil
 }
 
-func (l *Loop) runPostedCalls() {
+// runPostedCalls runs the calls that are queued now, and at least one, until endAt.
+func (l *Loop) runPostedCalls(endAt clock.Time) {
 	l.isCoalescing.Store(false)
-	callCount := len(l.posted)
-	if l.config.CoalescesCalls {
-		l.pacer.eventCount += max(callCount-1, 0) // The wake-up has counted as one.
-	}
-	for range callCount {
-		l.scheduler.SetTime(Now())
+	for index := range len(l.posted) {
+		if l.scheduler.SetTime(Now()); index > 0 && l.scheduler.Now() >= endAt {
+			return
+		}
+		if index > 0 && l.config.CoalescesCalls {
+			l.pacer.eventCount++ // The wake-up has counted as one.
+		}
 		(<-l.posted)()
 	}
 }
