@@ -43,6 +43,22 @@ Loss is that of the listeners that stayed, in the bursts that ended after the re
 The last two changes were both kept, but not measured together. On four cores (seed 3) the release had 330 violations, and the others 0 to 2, also without pacing.
 Pacing there raised the reconnection's p99 from 0.8 s to between 1.1 and 2.1 s.
 
+## Inside the loop
+
+At full size (72 servers, with only the first pacing and its faulty meter) the main loops were busy for 94% of the return, beside idle cores. Their profiles had
+46% in posted calls, mostly in the timers that each such call runs first, and 19% in updates of streams. Rounds of 100 updates, 4 ms apart, can fill a loop, and
+no socket was read until all queued calls had run. No timer is late then, so the pacing did not see it.
+
+| Change | Share of the main loop's time that it concerns |
+|---|---|
+| Posted calls get 4 ms of an iteration, or as long as its datagrams took | 46% |
+| During contention, 2,500 updates of silent streams per second instead of 25,000; a burst expedites its own | 13% |
+| During contention, ring changes other than departures combine for up to 250 ms instead of 20 | 2.6%, and the updates that follow |
+| An offer of relays computes only each listener's primary parent | 5% |
+
+**Their gain is not measured.** Six local runs with 1,800 handsets per server had 25 to 55% steal time, were all invalid, and ranked the variants differently in two seeds.
+A lead: those loops had the processor for only 55% of the profiles' time. They may wait for a Go processor, behind the goroutines that they wake; three more were among those variants.
+
 ## Wrong guesses
 
 - **The least rates were too high.** With 25 handshakes and 8 pages per second, nine servers still saturated three cores: 327 and 870 pairs lost over 1 s, against 5 and 120 at 40% of those rates.

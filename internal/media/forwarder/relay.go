@@ -185,8 +185,13 @@ func (t *stream) offerRelays() {
 
 // isAboutToMove reports whether another server is the preferred parent of child.
 func (t *stream) isAboutToMove(child *subscriber) bool {
-	parents := t.assignParents(child)
-	return len(parents) == 0 || !t.service.isSelf(parents[0])
+	if child.useHomeServer {
+		parents := t.assignParents(child)
+		return len(parents) == 0 || !t.service.isSelf(parents[0])
+	}
+	// Each update asks this for all listeners of a large group, and the standbys would triple its cost.
+	primary, isFound := t.service.selectPrimary(t.layout.fanoutServers, child.id, child.site)
+	return !isFound || !t.service.isSelf(primary)
 }
 
 // sendOffer starts a simultaneous open: each side learns the address at which this server sees the

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/pacing"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
@@ -19,6 +20,9 @@ const (
 	// recovery of its replicas. It is a small part of warmUpDuration.
 	settlingDelay = 250 * time.Millisecond
 )
+
+// ringChangePace combines more changes during contention, unless one is a departure. Each reaction passes over all streams.
+var ringChangePace = pacing.Pace{Priority: pacing.PriorityService, MinInterval: ringChangeDelay, MaxInterval: settlingDelay}
 
 // ringChanges is what a Service must still pass to its streams.
 type ringChanges struct {
@@ -53,7 +57,11 @@ func (s *Service) handleMemberChange(server wire.ID) {
 
 func (s *Service) recordChange(server wire.ID) {
 	s.changedServers[server] = true
-	s.ringChangeTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(ringChangeDelay))
+	delay := ringChangeDelay
+	if !s.hasDeparture {
+		delay = ringChangePace.ComputeInterval(s.env.Scheduler.ContentionDelay())
+	}
+	s.ringChangeTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(delay))
 }
 
 // updateAffectedStreams updates the streams that use a changed server. A layout costs a pass over

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/pacing"
 )
 
 // A gateway in a large ring has thousands of streams. Their periodic updates are due together, and so are those after a
@@ -13,6 +14,11 @@ const (
 	updateRoundSpacing = 4 * time.Millisecond
 )
 
+// updatePace limits the rounds during contention. Its least rate exceeds that of the periodic updates of 4,000 streams.
+var updatePace = pacing.Pace{
+	Priority: pacing.PriorityService, MinInterval: updateRoundSpacing / maxUpdateCount, MaxInterval: 400 * time.Microsecond,
+}
+
 // updateQueue postpones the updates that exceed maxUpdateCount at one instant, and keeps their order.
 type updateQueue struct {
 	scheduler *clock.Scheduler
@@ -21,8 +27,10 @@ type updateQueue struct {
 	// updateCount is the number of updates at countedAt.
 	countedAt   clock.Time
 	updateCount int
-	waiting     []*stream
-	isWaiting   map[*stream]bool
+	// roundAt is when the wait for the next round began.
+	roundAt   clock.Time
+	waiting   []*stream
+	isWaiting map[*stream]bool
 }
 
 func newUpdateQueue(scheduler *clock.Scheduler, update func(*stream)) *updateQueue {
@@ -31,24 +39,36 @@ func newUpdateQueue(scheduler *clock.Scheduler, update func(*stream)) *updateQue
 	return q
 }
 
+// computeRoundSize returns the number of updates that may run at once, elapsed after the previous ones.
+func (q *updateQueue) computeRoundSize(elapsed time.Duration) int {
+	return min(int(elapsed/updatePace.ComputeInterval(q.scheduler.ContentionDelay())), maxUpdateCount)
+}
+
 // submit updates due at once if the limit permits, also while others wait.
 func (q *updateQueue) submit(due *stream) {
 	now := q.scheduler.Now()
 	if now != q.countedAt {
 		q.countedAt, q.updateCount = now, 0
 	}
-	if q.updateCount++; q.updateCount <= maxUpdateCount {
+	if q.updateCount++; q.updateCount <= q.computeRoundSize(updateRoundSpacing) {
 		q.update(due)
 	} else if !q.isWaiting[due] {
 		q.waiting, q.isWaiting[due] = append(q.waiting, due), true
-		q.timer.ResetIfEarlier(now.Add(updateRoundSpacing))
+		if !q.timer.IsArmed() {
+			q.scheduleRound()
+		}
 	}
 }
 
+func (q *updateQueue) scheduleRound() {
+	q.roundAt = q.scheduler.Now()
+	q.timer.ResetAfter(updateRoundSpacing)
+}
+
 func (q *updateQueue) runRound() {
-	round := q.waiting[:min(len(q.waiting), maxUpdateCount)]
+	round := q.waiting[:min(len(q.waiting), q.computeRoundSize(q.scheduler.Since(q.roundAt)))]
 	if q.waiting = q.waiting[len(round):]; len(q.waiting) > 0 {
-		q.timer.ResetAfter(updateRoundSpacing)
+		q.scheduleRound()
 	}
 	for _, due := range round {
 		delete(q.isWaiting, due)
@@ -63,6 +83,13 @@ func (t *stream) handleUpdateTimer() {
 		t.update()
 	} else {
 		t.service.updates.submit(t)
+	}
+}
+
+// expediteUpdate runs a postponed update now, because a burst may depend on it.
+func (t *stream) expediteUpdate() {
+	if t.service.updates.isWaiting[t] {
+		t.scheduleUpdate()
 	}
 }
 

@@ -29,3 +29,27 @@ func TestStreamsThatAreDueTogetherUpdateInRounds(t *testing.T) {
 	scheduler.Advance(scheduler.Now().Add(time.Second))
 	require.Equal(t, []uint64{1000, 2 * maxUpdateCount}, updated[2*maxUpdateCount:])
 }
+
+func TestUpdateRoundsShrinkDuringContentionAndKeepTheirRate(t *testing.T) {
+	const iterationTime, streamCount = 20 * time.Millisecond, 1000
+	scheduler := clock.NewScheduler(clock.Time(time.Second))
+	runLateIteration := func() {
+		scheduler.AfterFunc(0, func() {})
+		scheduler.Advance(scheduler.Now().Add(iterationTime))
+	}
+	for range 20 {
+		runLateIteration()
+	}
+	updateCount := 0
+	queue := newUpdateQueue(scheduler, func(*stream) { updateCount++ })
+	for range streamCount {
+		queue.submit(&stream{})
+	}
+	require.Equal(t, 10, updateCount)
+	runLateIteration()
+	require.Equal(t, 60, updateCount)
+	for range 19 {
+		runLateIteration()
+	}
+	require.Equal(t, streamCount, updateCount)
+}
