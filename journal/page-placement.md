@@ -60,7 +60,7 @@ Chromium with real servers received every frame through a kill and through a pau
 
 ## Costs
 
-- **A gateway that is cut off costs its talkers up to 0.75 s.** As a replica it still acknowledges their frames, so they move when a renewal is 1 s overdue. A UDP talker has the same wait. Before, that took the loss of a whole site.
+- **A gateway that is cut off costs its talkers up to 0.75 s.** As a replica it still acknowledges their frames until it [notices the cut](bugs/bug-cut-off-gateway-confirms-frames.md). A UDP talker has the same wait. Before, that took the loss of a whole site.
 - **Pages are less even.** On 27 servers with 13,000 pages the most sockets were 1.26 times the median, against 1.13. A slow host sheds them as before.
 - A first load takes one more round trip, and a TLS handshake unless its origin is in the placement.
 

@@ -74,7 +74,8 @@ func (h *Handset) registerHandlers() {
 			if mayBeProxied || c.sender.acknowledgedEnd > previousEnd && ack.First > previousEnd {
 				h.recordings.ObserveTalkGap(ack.Group)
 			}
-			if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {
+			// Without a confirmation, the user also sends its frames through another gateway, which may reach the other replicas.
+			if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd && ack.Cause != wire.AckOfIsolatedReplica {
 				h.remoteUser.ConfirmFrames(c.name, ack.Token, c.sender.acknowledgedEnd)
 			}
 		}

@@ -59,11 +59,10 @@ func TestCrashOfAReplicaLosesNoAcknowledgedBatchOfAPage(t *testing.T) {
 	require.Zero(t, pageLosses)
 }
 
-// The constants of web/src/core/floor/press.ts and connection.ts, for a page whose link takes pageLinkDelay each way.
+// The constants of web/src/core/floor/press.ts and connection.ts.
 const (
-	pageLinkDelay           = 35 * time.Millisecond
-	pageResendWindow        = 300 * time.Millisecond
-	pageConfirmationTimeout = 2*pageLinkDelay + 115*time.Millisecond
+	pageResendWindow          = 300 * time.Millisecond
+	pageConfirmationAllowance = 115 * time.Millisecond
 	// pageMoveTimeout is when a page leaves a gateway that answers its pings, but renews no lease.
 	pageMoveTimeout = time.Second
 )
@@ -74,6 +73,8 @@ type placedTalker struct {
 	f                *fixture
 	primary, standby *sim.Handset
 	token            uint64
+	// linkDelay is that of the page's link in each direction.
+	linkDelay time.Duration
 	// captureTimes, leaseExpiry and renewedAt are readings of the fixture's clock.
 	captureTimes                              []time.Duration
 	leaseExpiry, renewedAt                    time.Duration
@@ -84,10 +85,10 @@ type placedTalker struct {
 }
 
 func (p *placedTalker) ConfirmFrames(_ string, _ uint64, end uint32) {
-	p.f.AfterFunc(2*pageLinkDelay, func() { p.forwardedCount, p.confirmedCount = p.confirmedCount, int(end) })
+	p.f.AfterFunc(2*p.linkDelay, func() { p.forwardedCount, p.confirmedCount = p.confirmedCount, int(end) })
 }
 
-func (p *placedTalker) GetLinkDelay() time.Duration { return pageLinkDelay }
+func (p *placedTalker) GetLinkDelay() time.Duration { return p.linkDelay }
 
 func (p *placedTalker) handleEvent(event handset.Event) {
 	if event.Type == handset.EventGranted {
@@ -103,18 +104,18 @@ func (p *placedTalker) handleEvent(event handset.Event) {
 func (p *placedTalker) sendFrame(isSocketClosed bool) {
 	f, now, payload := p.f, p.f.Now(), make([]byte, 60)
 	require.Less(f.t, now, p.leaseExpiry)
-	p.captureTimes = append(p.captureTimes, now-pageLinkDelay)
-	windowStart, _ := slices.BinarySearch(p.captureTimes, now-pageLinkDelay-pageResendWindow)
-	isOverdue := now-pageLinkDelay-p.captureTimes[p.confirmedCount] > pageConfirmationTimeout
+	p.captureTimes = append(p.captureTimes, now-p.linkDelay)
+	windowStart, _ := slices.BinarySearch(p.captureTimes, now-p.linkDelay-pageResendWindow)
+	isOverdue := now-p.linkDelay-p.captureTimes[p.confirmedCount] > 2*p.linkDelay+pageConfirmationAllowance
 	switch {
 	case p.hasMoved:
-	case isSocketClosed || now-p.renewedAt > pageMoveTimeout:
+	case isSocketClosed || now-p.renewedAt > 2*p.linkDelay+pageMoveTimeout:
 		p.hasMoved, p.sentCount, p.heldCount = true, windowStart, windowStart
 		p.standby.Call(func() {
 			require.NoError(f.t, p.standby.Core.Resume(f.group.Name, 1, handset.PriorityNormal, uint32(windowStart)))
 		})
 	case p.primary.IsRunning():
-		p.primary.Call(func() { _ = p.primary.Core.SendFrameCapturedAt(f.group.Name, payload, pageLinkDelay) })
+		p.primary.Call(func() { _ = p.primary.Core.SendFrameCapturedAt(f.group.Name, payload, p.linkDelay) })
 	}
 	if !p.hasMoved {
 		if p.sentCount = max(p.sentCount, p.forwardedCount, windowStart); !isOverdue {
@@ -133,7 +134,7 @@ func (p *placedTalker) sendFrame(isSocketClosed bool) {
 
 // loseGatewayAndController fails the controller, on which the talker's page is placed, at offset into a burst. It returns
 // the largest number of frames that a listener in another site lost.
-func loseGatewayAndController(t *testing.T, seed uint64, action workload.Action, closesSocket bool) (maxLostCount int) {
+func loseGatewayAndController(t *testing.T, seed uint64, action workload.Action, closesSocket bool, linkDelay time.Duration) (maxLostCount int) {
 	const frameCount = 250
 	f := startGroupOfPages(t, seed)
 	replicas, config := f.ListReplicas(f.group), sim.HandsetConfig{Name: "talker", Instance: 7}
@@ -141,7 +142,10 @@ func loseGatewayAndController(t *testing.T, seed uint64, action workload.Action,
 	others := slices.DeleteFunc(slices.Clone(replicas), func(server *sim.Server) bool { return server == controller })
 	listeners := slices.Concat(f.members, f.addPages(others...))
 	listeners = slices.DeleteFunc(listeners, func(listener *sim.Handset) bool { return listener.Site() == controller.Site() })
-	page := &placedTalker{f: f, primary: f.addConfiguredPageHandset(controller, config), standby: f.addConfiguredPageHandset(others[0], config)}
+	page := &placedTalker{
+		f: f, linkDelay: linkDelay,
+		primary: f.addConfiguredPageHandset(controller, config), standby: f.addConfiguredPageHandset(others[0], config),
+	}
 	f.changeGroup(directory.GroupChange{Members: []directory.MemberSpec{{Name: config.Name}}})
 	for _, gateway := range []*sim.Handset{page.primary, page.standby} {
 		gateway.OnEvent = page.handleEvent
@@ -160,7 +164,7 @@ func loseGatewayAndController(t *testing.T, seed uint64, action workload.Action,
 	})
 	f.AfterFunc(failAt-f.Now(), func() { f.InjectServerFault(action, controller) })
 	for range frameCount {
-		page.sendFrame(closesSocket && f.Now() > failAt+2*pageLinkDelay)
+		page.sendFrame(closesSocket && f.Now() > failAt+2*linkDelay)
 		f.RunFor(wire.FrameDuration)
 	}
 	f.RunFor(time.Second)
@@ -174,10 +178,17 @@ func loseGatewayAndController(t *testing.T, seed uint64, action workload.Action,
 func TestPlacedPageKeepsItsHoldWhenItsGatewayAndControllerFail(t *testing.T) {
 	runSeeds(t, 24, func(t *testing.T, seed uint64) {
 		action, closesSocket := []workload.Action{workload.ActionKill, workload.ActionKill, workload.ActionIsolate}[seed%3], seed%3 == 0
-		lostCount := loseGatewayAndController(t, seed, action, closesSocket)
+		lostCount := loseGatewayAndController(t, seed, action, closesSocket, 35*time.Millisecond)
 		if action == workload.ActionKill {
 			require.Zero(t, lostCount)
 		}
+		require.LessOrEqual(t, time.Duration(lostCount)*wire.FrameDuration, time.Second)
+	})
+}
+
+func TestPageOnASlowLinkLosesAtMostOneSecondWhenItsGatewayIsCutOff(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		lostCount := loseGatewayAndController(t, seed, workload.ActionIsolate, false, 110*time.Millisecond)
 		require.LessOrEqual(t, time.Duration(lostCount)*wire.FrameDuration, time.Second)
 	})
 }
