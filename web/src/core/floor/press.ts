@@ -36,6 +36,8 @@ export type PressPhase = "requesting" | "queued" | "holding" | "paused" | "relea
 
 interface Route {
   isGranted: boolean;
+  /** Whether a server has acknowledged frames that took this route. */
+  hasConfirmedFrames: boolean;
   /** Whether the gateway has reported that the frames do not reach the group's servers in time. */
   isLate: boolean;
   firstSequence: number;
@@ -103,10 +105,13 @@ export class Press {
     return [...this.routes.values()].every((route) => route.isLate);
   }
 
+  /** The new gateway of a moved hold forwards its frames while the grant waits for an election. */
   get hasTimelyRoute(): boolean {
     return [...this.routes].some(
       ([connection, route]) =>
-        route.isGranted && connection.isUsable && connection.roundTripTime < MAX_LIVE_ROUND_TRIP_MS,
+        (route.isGranted || (route.hasConfirmedFrames && !this.isStalledAt(connection))) &&
+        connection.isUsable &&
+        connection.roundTripTime < MAX_LIVE_ROUND_TRIP_MS,
     );
   }
 
@@ -213,8 +218,11 @@ export class Press {
     const isOwnToken = event.group === this.group && BigInt(event.token) === this.token;
     if (route && isLiveEvent && isOwnToken) route.isLate = event.type === "live_lost";
     const { frameCount = 0 } = event;
-    if (route && isOwnToken && event.type === "frames_confirmed" && frameCount > this.confirmedCount)
-      [this.forwardedCount, this.confirmedCount] = [this.confirmedCount, frameCount];
+    if (route && isOwnToken && event.type === "frames_confirmed") {
+      route.hasConfirmedFrames = true;
+      if (frameCount > this.confirmedCount)
+        [this.forwardedCount, this.confirmedCount] = [this.confirmedCount, frameCount];
+    }
     if (!route || event.request !== this.request) return;
     if (event.leaseExpiry !== undefined && BigInt(event.token) <= this.declinedToken) return;
     if (connection === this.target) this.answeredAt = readUptime();
@@ -303,6 +311,7 @@ export class Press {
     this.postponeSeal();
     this.routes.set(connection, {
       isGranted: false,
+      hasConfirmedFrames: false,
       isLate: false,
       firstSequence: nextSequence,
       nextSequence,

@@ -297,6 +297,26 @@ test("a talker is told while its gateway is unreachable, but not during a short 
   expect([tones, transmitter.bursts.latest?.wasDelayed]).toEqual([["granted", "notLive"], true]);
 });
 
+test.each([
+  [true, [true, true, false]],
+  [false, [false, false, false]],
+])(
+  "a moved hold is live until its grant is overdue if its frames are confirmed (confirmed: %s)",
+  async (isConfirmed, expectedStates) => {
+    await first.grantFloor();
+    captureFrames(20);
+    first.isUsable = false;
+    press.moveTo(second);
+    if (isConfirmed) await second.emitEvent("frames_confirmed", { request: undefined, frameCount: 1 });
+    const states = [500, 1000, 1500].map((time) => {
+      captureFrames(time);
+      transmitter.checkDeadlines();
+      return transmitter.isLive;
+    });
+    expect(states).toEqual(expectedStates);
+  },
+);
+
 test("a burst counts as stored only with all of its frames", async () => {
   await first.grantFloor();
   captureFrames(20, 40, 60);
