@@ -4,6 +4,9 @@ import { checkLayout, DESKTOP, Fixture } from "./fixture";
 import { computeSimilarity, MIN_SIMILARITY, trimSilence } from "./speech";
 import type { User } from "./user";
 
+const MAX_SCAN_DELAY_FRAMES = 25;
+const MAX_BURST_COUNT = 5;
+
 const fixture = new Fixture(3);
 const { cluster } = fixture;
 
@@ -151,8 +154,18 @@ test("scan plays another group only while the selected group is silent", async (
   await scanned.pressTalkKey();
   await listener.clickButton("Scan Tree crews");
   expect(await listener.listAudibleGroups()).toEqual(["Tree crews"]);
-  await selected.pressTalkKey();
-  await expect.poll(async () => (await listener.readProbe()).frames.at(-1)?.group).toBe("North district");
+  const findFirstSequence = async () =>
+    (await listener.readProbe()).frames.find(({ group }) => group === "North district")?.sequence ?? Infinity;
+  // The selected group takes over within its first frames, unless a stall of the host has expired those.
+  for (let burstCount = 1; ; burstCount++) {
+    await listener.resetProbe();
+    await selected.pressTalkKey();
+    await expect.poll(findFirstSequence).toBeLessThan(Infinity);
+    if ((await findFirstSequence()) <= MAX_SCAN_DELAY_FRAMES) break;
+    expect(burstCount, "the selected group took over late in every burst").toBeLessThan(MAX_BURST_COUNT);
+    await selected.releaseTalkKey();
+    await listener.waitForText(".display", "Tree crewsScanChipper 3is talking");
+  }
   expect(await listener.listAudibleGroups()).toEqual(["North district"]);
   await checkLayout(listener.page, "handset");
   await checkLayout(selected.page, "handset-talking");
