@@ -68,7 +68,8 @@ A lead: those loops had the processor for only 55% of the profiles' time. They m
 
 ## Costs
 
-- Under contention, pages wait longer for their standby and their datagram path, and ranges for their third voter, by the least rates of docs/overload.md. A second failure in that time costs more.
+- Under contention, pages wait longer for their standby and their datagram path, by the least rates of docs/overload.md. A second failure in that time costs more.
+- The measurements above paced promotions too. That pace was [deleted](bugs/bug-paced-promotions.md) afterwards, and they were not repeated.
 - A page that is refused repeats its TLS handshake. Single handsets took up to 12 s to return; the release had up to 11 s.
 - The cores stay nearly full during a return, so admission still refuses presses then.
 

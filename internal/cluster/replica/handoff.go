@@ -78,7 +78,7 @@ func (r *Range) advanceHandoff() {
 		if next, isChanged := r.planConfiguration(); !isChanged {
 			r.transferIfPreferred(warmUpPeriod)
 		} else if len(next.members) > len(r.configuration.members) ||
-			!r.isAwaitingVoters() && (!next.isJoint() || r.tryEnterJoint(next)) {
+			!r.isAwaitingVoters() && (!next.isJoint() || r.confirmQuorum(next)) {
 			r.proposeConfiguration(next)
 		}
 	}
@@ -148,16 +148,6 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 		return next, next.hasQuorum(r.canAcknowledge)
 	}
 	return r.planSuspension()
-}
-
-// tryEnterJoint reports whether the joint configuration next may be proposed now. One that adds a voter is optional.
-func (r *Range) tryEnterJoint(next configuration) bool {
-	isPromotion := len(next.listVoters()) > len(r.configuration.listVoters())
-	if isPromotion && !r.isStepDue(promotionPace) || !r.confirmQuorum(next) {
-		return false
-	}
-	r.host.optionalStepAt = r.host.env.Scheduler.Now()
-	return true
 }
 
 // confirmQuorum reports whether a quorum of next has just answered, and otherwise requests answers. The failure

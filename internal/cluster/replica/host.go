@@ -61,7 +61,7 @@ type Host struct {
 	sweepTimer      *clock.Timer
 	startedAt       clock.Time
 	nextHandoffAt   clock.Time
-	// optionalStepAt is when a range last entered a joint configuration or began a transfer.
+	// optionalStepAt is when a range last began a transfer.
 	optionalStepAt clock.Time
 	stats          Stats
 	// replacementGeneration is the Unix time at which this overlay replaced another, or zero.

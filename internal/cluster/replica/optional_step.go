@@ -6,16 +6,12 @@ import (
 	"ringtalk/internal/base/pacing"
 )
 
-// When a site returns, every range promotes its suspended voter, and a third of them return their leadership. No call
-// waits for those steps, but each costs log entries, gossip, and an update of the range's streams on every server.
-var (
-	promotionPace = pacing.Pace{
-		Priority: pacing.PriorityService, MinInterval: time.Millisecond, MaxInterval: 250 * time.Millisecond,
-	}
-	leadershipReturnPace = pacing.Pace{
-		Priority: pacing.PriorityRedundancy, MinInterval: time.Millisecond, MaxInterval: time.Second,
-	}
-)
+// When a site returns, a third of the ranges return their leadership. No call waits for that, but each transfer costs log
+// entries, gossip, and an update of the range's streams on every server. Promotions have no pace, because a range with
+// two voters survives no failure.
+var leadershipReturnPace = pacing.Pace{
+	Priority: pacing.PriorityRedundancy, MinInterval: time.Millisecond, MaxInterval: time.Second,
+}
 
 // isStepDue spaces the optional steps of all ranges that the server leads, while calls need its processors. If
 // it refuses, it schedules another attempt.

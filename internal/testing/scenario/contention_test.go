@@ -74,7 +74,7 @@ func TestReturnOfAServerYieldsToContentionAndCompletes(t *testing.T) {
 	outage.End()
 	f.RunFor(2500 * time.Millisecond)
 	hasHandoff := func(server *sim.Server) bool { return server.Node.Host.Stats().HandoffCount > 0 }
-	assert.True(t, slices.ContainsFunc(f.Servers, hasHandoff), "all voters were promoted at once")
+	assert.False(t, slices.ContainsFunc(f.Servers, hasHandoff), "a promotion has waited")
 	f.RunFor(2500 * time.Millisecond)
 	assert.Less(t, returning.Node.Host.Stats().LeaderCount, leaderCount/2)
 	f.requireWithin(time.Minute, func() bool {
