@@ -118,9 +118,10 @@ func (s *Set) settleProvisionalSpeech() {
 	}
 	for _, proxy := range slices.Collect(s.ListProxies()) {
 		moved := proxy.SettleProvisionalBursts(func(burst floorproxy.Burst) string {
+			// A profile can arrive between the two reads. An older selection would name a group that it has ruled out.
+			talkGroups := s.handset.Profile().ListTalkGroups()
 			selection := s.handset.Selection()
-			selected := cmp.Or(burst.ReturnGroup, selection.Selected)
-			switch talkGroups := s.handset.Profile().ListTalkGroups(); {
+			switch selected := cmp.Or(burst.ReturnGroup, selection.Selected); {
 			case len(talkGroups) == 0:
 			case slices.Contains(talkGroups, proxy.Group):
 				return proxy.Group

@@ -116,7 +116,7 @@ func (r *radio) findLatestAlarm() (latest client.Alarm) {
 
 // requestFloor stays in the group of a transmission in progress. alarmID is as for requestEmergency.
 func (r *radio) requestFloor(priority client.Priority, alarmID string) {
-	t, orderToken := &r.talk, uint64(0)
+	t, orderToken, previousSelected := &r.talk, uint64(0), r.selection.Selected
 	if t.proxy == nil {
 		r.interruptReplay()
 		_, orderToken = r.handset.BeginTransmission(priority == client.PriorityEmergency)
@@ -129,7 +129,9 @@ func (r *radio) requestFloor(priority client.Priority, alarmID string) {
 	} else {
 		t.proxy.RequestForAlarm(alarmID)
 	}
-	if r.isSelectionProvisional && priority != client.PriorityEmergency && t.proxy.Group == r.selection.Selected {
+	// A profile that arrives after BeginTransmission changes Selected, but not the group of the transmission.
+	isSelected := t.proxy.Group == r.selection.Selected || t.proxy.Group == previousSelected
+	if r.isSelectionProvisional && priority != client.PriorityEmergency && isSelected {
 		t.proxy.MarkProvisional()
 	}
 	if order := (proxyset.BurstID{Group: r.talkGroup, Token: orderToken}); !r.output.hasBurst(order) &&
