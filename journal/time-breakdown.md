@@ -230,5 +230,5 @@ A listener-frame cost 18.7 µs, against a limit of 2.5. The isolation now raises
 
 ### What stands in the way
 
-We stop here. In the target, sending costs more than computing, and a listener-frame needs 2.2 datagrams at the servers, against 0.9 in the storm. Only fewer datagrams help: a page's
+[target-runs](target-runs.md) has the later table. We stop here. In the target, sending costs more than computing, and a listener-frame needs 2.2 datagrams at the servers, against 0.9 in the storm. Only fewer datagrams help: a page's
 gateway is rarely its group's server, and idle pages alone use 1.6 of a host's eight cores. The return needs frames and Raft to precede subscriptions and handshakes, which we did not build (surge-3).
