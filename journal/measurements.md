@@ -601,7 +601,7 @@ The vCPUs waited 1.8, 1.3 and 2.7 s at 7d72c679, and 1.0, 1.0 and 12.1 s at b7f1
 
 7d72c679 begins to refuse at 0.7 times `pages.json` with one core per server ([larger-batches](larger-batches.md)). `finish_s` was 5 for `conversation` and `pages`.
 
-**The datagrams are at their limit of 1.0, and not below it.** **Admitted bursts of pages are missed two to three times as often**, while a tenth more of them are admitted. Batches of four and five frames are the suspect; we did not separate them from placement.
+**With these seeds the datagrams are at their limit of 1.0, and not below it.** **Admitted bursts of pages are missed two to three times as often**, while a tenth more of them are admitted. Batches of four and five frames are the suspect; we did not separate them from placement.
 
 What stands in the way of 0.75, per listener-frame, from one counted run of seed 8101 on six shared cores (1.12 in all, with more repairs than on a quiet host):
 
@@ -611,3 +611,35 @@ What stands in the way of 0.75, per listener-frame, from one counted run of seed
 
 A lost batch costs a UDP handset about 40 datagrams, because the answer to its first request arrives after the final phase has begun, so nearly every gap gets a train.
 A train of that length is what 0.01% of misses needs if only one round trip fits, so we left it. Acknowledging a page's batches every 800 ms instead of 400 would save 0.012 (calculated), and find a blocked path too late for P3.
+
+### The workloads' own seed, and a saturating return
+
+The same method, with vCPU waits of 2.8, 2.3 and **67** s at 7d72c679, and 2.7, 1.1 and 1.3 s at acfa2aca. All runs are valid. `target_small` had the seeds 8201 to 8203 and a `finish_s` of 5,
+and `benchmarks/shared_cores.sh` gave its nine servers three cores.
+
+| | 7d72c679 | acfa2aca |
+|---|---|---|
+| `target_density`, unchanged: datagrams per listener-frame | 1.82, 1.79, 1.80 | 0.95, 0.95, 0.94 |
+| Server CPU per listener-frame, µs | 97, 91, 90 | 43, 40, 44 |
+| Missed pairs | 0, 2, 0 | 0, 0, 0 |
+| `target_small`: holds that ended | 11, 13, 16 | 0, 0, 0 |
+| Presses with `no_quorum` | 34, 45, 61 | 0, 0, 0 |
+| Violations of the limit on lost audio | 556, 687, 600 | **525, 108, 5** |
+| Gaps above 200 ms in the drain | 1, 0, 2 | 1, 0, 0 |
+| Presses refused as `overloaded` | 533, 571, 527 | 397, 388, 363 |
+| Reconnection p99, s | 6.6, 5.6, 6.2 | 5.2, 3.7, 3.4 |
+
+**Listeners still lose over 1 s on saturated cores.** We did not divide those losses between the return and the surge.
+
+The link models ran in the simulator with the seeds 8301 to 8303. `storm_cellular` had 9 servers and 1,000 handsets. Only `lte_trace` had violations.
+
+| | 7d72c679 | 942e055b |
+|---|---|---|
+| `delay_spikes`, missed % | 0.006, 0, 0.006 | 0.006, 0.017, 0 |
+| `storm_cellular` | 0.17, 0.18, 0.14 | 0.22, 0.19, 0.15 |
+| `busy_stalls` | 11.6, 23.9, 4.3 | 5.6, 17.2, 2.9 |
+| `lte_trace` | 12.7, 10.7, 9.9 | 13.0, 11.0, 9.8 |
+| Its violations, all of P3 | 4, 19, 5 | 4, **70**, 7 |
+| The same in 16 further seeds: violations; mean missed % | 188; 11.4 | 175; 11.6 |
+
+The 70 violations of seed 8302 were not traced.
