@@ -37,7 +37,8 @@ test("an incident that opens or closes during a burst is reported as that", asyn
   await user.waitForText(".notice", "This press stays in South; the next goes to Storm.");
   await user.releaseTalkKey();
   await user.waitForText(".notice", "Talk now goes to Storm.");
-  await user.pressTalkKey();
+  await user.waitForText(".display", "StormIncidentFloor is free");
+  await user.pressTalkKey("StormIncidentYou are talking");
   await cluster.runCommand("incident", "close", "Storm");
   await user.waitForText(".display", "Your burst ended: you are no longer in Storm");
   await user.waitForText(".notice", "Incident Storm has ended for you. Talk now goes to South.");
