@@ -1,7 +1,8 @@
-# A press just after a release can stay in the previous group
+# A press just after a release stayed in the previous group
 
 - **Found by** a full CI run: `notices.test.ts`, "an incident that opens or closes during a burst".
-- **Symptom.** An incident opens during a burst. The test releases Talk, sees "Talk now goes to Storm", and presses again within milliseconds. In 13 of 40 runs, 20 at a time, the display then said that the user was talking in the previous group.
-- **Cause.** Not traced. The guess is that the earlier press is still open, because its release waits for the microphone's last frames, and the new one takes its group.
-- **Wrong guess.** That the display only lagged. Waiting for the incident's name on it still failed in at least 10 of 60 runs.
-- **Open.** The product is unchanged. The test now waits for the free floor before its second press (40 of 40 pass), so it no longer covers this, and no other test does.
+- **Symptom.** An incident opens during a burst, and the notice says that the next press goes there. A press within milliseconds of the release still went to the previous group: in 13 of 40 runs under load.
+- **Cause.** Talk moved at the first tick after the end of the press, which waits for the microphone's last frames. A press before that tick continued the transmission. A stalled page handles a release and a much later press together.
+- **Fix.** A press with no other control down first makes the move that the notice has announced. Other pending moves still wait, since the user was not told of them: a timeout applied at that moment could send private speech to a group.
+- **Test.** "the next press goes to the announced group, even if the page handles it together with the release". The first test presses at once again.
+- **Wrong guess.** That the display only lagged. For a while the first test waited for the free floor, which hid the bug.

@@ -37,11 +37,24 @@ test("an incident that opens or closes during a burst is reported as that", asyn
   await user.waitForText(".notice", "This press stays in South; the next goes to Storm.");
   await user.releaseTalkKey();
   await user.waitForText(".notice", "Talk now goes to Storm.");
-  await user.waitForText(".display", "StormIncidentFloor is free");
   await user.pressTalkKey("StormIncidentYou are talking");
   await cluster.runCommand("incident", "close", "Storm");
   await user.waitForText(".display", "Your burst ended: you are no longer in Storm");
   await user.waitForText(".notice", "Incident Storm has ended for you. Talk now goes to South.");
+});
+
+test("the next press goes to the announced group, even if the page handles it together with the release", async () => {
+  await cluster.runCommand("group", "create", "West", "Truck 9");
+  const user = await fixture.signIn("Truck 9");
+  await user.pressTalkKey();
+  await cluster.runCommand("incident", "open", "Flood", "--group=West");
+  await user.waitForText(".notice", "This press stays in West; the next goes to Flood.");
+  await user.page.evaluate(() => {
+    for (const type of ["keyup", "keydown"])
+      document.body.dispatchEvent(new KeyboardEvent(type, { key: " ", code: "Space", bubbles: true }));
+  });
+  await user.waitForText(".display", "FloodIncidentYou are talking");
+  await user.releaseTalkKey();
 });
 
 test("a talker that returns from a dead zone keeps its outcome, and its notices leave the lists usable", async () => {

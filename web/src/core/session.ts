@@ -380,6 +380,7 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   private pressControl(control: string, priority: Priority, requestsOrder = false): void {
+    if (!this.transmitter.isButtonDown) this.membership.applyAnnouncedMove();
     const group = this.privateCalls.attempt ? undefined : this.talkGroup;
     if (this.talkGroup) this.membership.talk.beginTransmission(priority === Priority.emergency);
     this.transmitter.pressButton(control, group, priority, requestsOrder);

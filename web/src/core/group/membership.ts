@@ -176,6 +176,13 @@ export class Membership {
     talk.confirmMove(next);
   }
 
+  /** Makes the move that the notice has promised for the next press, which can precede the end of the last one. */
+  applyAnnouncedMove(): void {
+    if (this.account.talkGroupChange?.previousGroup !== this.talk.group) return;
+    this.talk.endTransmission(readClock());
+    if (this.talk.pendingMove === this.selection.selected) this.updateTalkGroup();
+  }
+
   /** Keeps burst as the unanswered call of group, or removes that call if burst is undefined. */
   setUnansweredCall(group: string, burst?: { talker: string; token: string }): void {
     const { unansweredCalls = [] } = this.account;
