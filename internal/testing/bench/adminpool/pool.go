@@ -106,7 +106,8 @@ func (p *Pool) CallOnce(
 func Query[Result any](ctx context.Context, pool *Pool, name string,
 	method func(*admin.Client, context.Context, string) (Result, error),
 ) (result Result, err error) {
-	const attemptTimeout = 3 * time.Second
+	// A group's tree takes two rounds of calls, each of which waits 2 s for a server that does not answer.
+	const attemptTimeout = 4500 * time.Millisecond
 	err = pool.Call(ctx, attemptTimeout, func(ctx context.Context, client *admin.Client) (err error) {
 		result, err = method(client, ctx, name)
 		return err
