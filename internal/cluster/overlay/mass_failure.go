@@ -6,20 +6,12 @@ package overlay
 // removed do not count.
 func (o *Overlay) IsMassFailure() bool {
 	if o.isMassFailure == nil {
-		o.isMassFailure = new(o.exceedsSiteLoss((*memberEntry).isReportedFailed))
+		o.isMassFailure = new(o.exceedsSiteLoss())
 	}
 	return *o.isMassFailure
 }
 
-// IsMassFailureSuspected is IsMassFailure before the hold-down period has passed: it also counts the peers that
-// this server finds to be down or stalled. It takes time in proportion to the ring.
-func (o *Overlay) IsMassFailureSuspected() bool {
-	return o.exceedsSiteLoss(func(entry *memberEntry) bool {
-		return entry.isReportedFailed() || o.MeasureFailure(entry.ID) > 0
-	})
-}
-
-func (o *Overlay) exceedsSiteLoss(hasFailed func(*memberEntry) bool) bool {
+func (o *Overlay) exceedsSiteLoss() bool {
 	memberCount, failedCount, largestSiteSize, siteSizes := 0, 0, 0, map[string]int{}
 	for _, entry := range o.ring {
 		if entry.State == StateLeft {
@@ -27,7 +19,7 @@ func (o *Overlay) exceedsSiteLoss(hasFailed func(*memberEntry) bool) bool {
 		}
 		memberCount++
 		siteSizes[entry.Site]++
-		if largestSiteSize = max(largestSiteSize, siteSizes[entry.Site]); hasFailed(entry) {
+		if largestSiteSize = max(largestSiteSize, siteSizes[entry.Site]); entry.isReportedFailed() {
 			failedCount++
 		}
 	}

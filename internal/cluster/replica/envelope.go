@@ -162,7 +162,5 @@ func (r *Range) handleNotice(sender member, notice wire.RangeNotice) {
 		r.handleTakeoverQuery(sender)
 	case wire.RangeNotice_RANGE_NOTICE_TAKEOVER_OFFER:
 		r.handleTakeoverOffer(sender)
-	case wire.RangeNotice_RANGE_NOTICE_SUSPENSION_CONSENT:
-		r.handleSuspensionConsent(sender)
 	}
 }

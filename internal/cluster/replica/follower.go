@@ -40,8 +40,6 @@ type follower struct {
 	caughtUpSince    clock.Time
 	snapshotDeadline clock.Time
 	rejectionCount   int
-	// consentedAt is the time of the follower's latest consent to a suspension, or zero.
-	consentedAt clock.Time
 	// lostBootID, unless zero, is the process of the follower's server that no longer has the replica.
 	lostBootID uint64
 }

@@ -147,7 +147,7 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 		next = current.enterJoint(voters)
 		return next, next.hasQuorum(r.canAcknowledge)
 	}
-	return r.planSuspension()
+	return current, false
 }
 
 // confirmQuorum reports whether a quorum of next has just answered, and otherwise requests answers. The failure
@@ -196,7 +196,7 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 		dropVoters(len(placement), func(m member) bool {
 			return r.isLost(m) || r.isLeaving(m) || r.isSurplusPinnedVoter(m)
 		})
-		if !r.toleratesReboot(voters) { // Servers of protocol version 3 consent to no suspension.
+		if !r.toleratesReboot(voters) {
 			dropVoters(overlay.ReplicaCount-1, func(m member) bool { return !r.canAcknowledge(m) })
 		}
 	}

@@ -249,8 +249,6 @@ func (h *Host) sweepReplicas() {
 			r.advanceHandoff()
 		case !isOutdated && published.ConfigIndex != r.configuration.entry.index:
 			h.overlay.PublishRange(r.Descriptor())
-		default:
-			r.consentToSuspension()
 		}
 	}
 }

@@ -28,7 +28,7 @@ func TestRebootOfAllServersWithOneLostReplicaResumes(t *testing.T) {
 	c.expectFailedElection("K47")
 }
 
-func TestRebootBeforeTheSuspensionOfAnotherVoterResumes(t *testing.T) {
+func TestRebootWithinTheHoldDownPeriodOfAnotherVoterResumes(t *testing.T) {
 	c, leader, _, failed := startRange(t)
 	c.killServers(failed)
 	c.mustStore(leader, 0)
@@ -45,14 +45,4 @@ func TestReturnedServerReplacesFailedVoter(t *testing.T) {
 	c.killServers(leader)
 	c.bootServers(returned)
 	c.expectFailedElection("K49")
-}
-
-func TestResumedServerReplacesCrashedVoterAfterALongPause(t *testing.T) {
-	c, leader, _, paused := startRange(t)
-	paused.computer.Pause()
-	c.network.RunFor(toleratedOutage)
-	c.mustStore(leader, 0)
-	c.killServers(leader)
-	paused.computer.Resume()
-	c.expectFailedElection("pause-1")
 }

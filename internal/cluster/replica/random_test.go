@@ -198,7 +198,7 @@ func (r *randomRun) injectFault(server *testServer) {
 			}
 		}},
 		{"repair", r.repairFaults},
-		{"await suspension", r.awaitSuspension},
+		{"await hold-down", r.awaitHoldDown},
 		{"toggle durable marker", func() {
 			r.killServers(server)
 			server.memoryDisk.ResetLineage()
@@ -211,13 +211,13 @@ func (r *randomRun) injectFault(server *testServer) {
 	fault.inject()
 }
 
-// awaitSuspension lets the present faults last, and may stop within the joint configuration of a suspension.
-func (r *randomRun) awaitSuspension() {
+// awaitHoldDown lets the present faults last, and may stop within the joint configuration that removes a failed voter.
+func (r *randomRun) awaitHoldDown() {
 	stopsWhenJoint := r.random.IntN(2) == 0
 	r.network.RunUntil(func() bool {
 		leader := r.findLeader(0)
 		return stopsWhenJoint && leader != nil && leader.configuration.isJoint()
-	}, toleratedOutage)
+	}, testHoldDown+longOutage/2)
 }
 
 var lossyLink = netem.Profile{Jitter: 30 * time.Millisecond, LossPercent: 10, DuplicatePercent: 2}

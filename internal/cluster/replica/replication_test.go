@@ -28,14 +28,10 @@ func TestIdleRangesSendNothing(t *testing.T) {
 	c := startCluster(t, 1, 5, 32)
 	c.mustStore(c.servers[0], 0)
 	c.killServers(c.servers[1])
-	// The failed voter's suspension lies between the two periods.
-	for _, period := range []time.Duration{consentDelay - 3*time.Second, 10 * time.Second} {
-		c.network.RunFor(2500 * time.Millisecond)
-		messageCount := c.countMessages()
-		c.network.RunFor(period)
-		require.Equal(t, messageCount, c.countMessages())
-		c.network.RunFor(3 * time.Second)
-	}
+	c.network.RunFor(2500 * time.Millisecond)
+	messageCount := c.countMessages()
+	c.network.RunFor(testHoldDown - 3*time.Second)
+	require.Equal(t, messageCount, c.countMessages())
 }
 
 func TestRangesShareDatagramsAndSyncs(t *testing.T) {

@@ -12,8 +12,19 @@ import (
 	"ringtalk/internal/cluster/storage"
 )
 
-// toleratedOutage is how long one server must have been down before another may reboot.
-const toleratedOutage = 10 * time.Second
+// longOutage is shorter than testHoldDown, and longer than leaders of protocol version 4 waited before a suspension.
+const longOutage = 10 * time.Second
+
+// suspendVoter makes the failed voter on server a learner in every range, as a leader of protocol version 4 does.
+func (c *testCluster) suspendVoter(server *testServer) {
+	c.network.RunFor(longOutage)
+	for rangeID := range wire.RangeID(c.rangeCount) {
+		leader := c.findLeader(rangeID)
+		others := slices.DeleteFunc(leader.configuration.listVoters(), func(m member) bool { return m.server == server.selfID })
+		c.findServer(leader.host.selfID).computer.Call(func() { leader.proposeConfiguration(leader.configuration.enterJoint(others)) })
+	}
+	c.network.RunFor(time.Second)
+}
 
 func (c *testCluster) countConfigurationChanges() uint64 {
 	return c.sumCounter(func(stats Stats) uint64 { return stats.ConfigurationChanges })
@@ -32,13 +43,17 @@ func (c *testCluster) reconfigureServers(configure func(*testServer), servers ..
 
 func enableDurableMarker(server *testServer) { server.hasDurableMarker = true }
 
-func TestRebootAfterShortOutageOfAnotherServerResumes(t *testing.T) {
+func TestRebootAfterTheHoldDownPeriodOfAnotherServerResumes(t *testing.T) {
 	for seed := range uint64(12) {
 		c := startCluster(t, seed, 3+3*int(seed%3), 16)
 		failed, rebooted := c.servers[seed%2], c.servers[2]
 		c.network.RunFor(time.Duration(seed) * 90 * time.Millisecond) // It varies the phase of the heartbeats.
 		c.powerOffServers(failed)
-		c.network.RunFor(toleratedOutage)
+		c.waitUntil(2*testHoldDown, func() bool {
+			return !slices.ContainsFunc(rebooted.ListLocalRanges(), func(r *Range) bool {
+				return r.hasReplicaOn(r.configuration.listVoters(), failed.selfID)
+			})
+		})
 		c.powerOffServers(rebooted)
 		c.network.RunFor(3 * time.Second)
 		c.bootServers(rebooted)
@@ -51,15 +66,36 @@ func TestRebootAfterShortOutageOfAnotherServerResumes(t *testing.T) {
 	}
 }
 
-func TestPauseBeforeSuspensionLetsAnotherVoterCrash(t *testing.T) {
-	c, leader, follower, paused := startRange(t)
-	paused.computer.Pause()
-	c.mustStore(leader, 0)
-	c.network.RunFor(suspensionDelay - time.Second/2)
-	c.killServers(leader)
-	paused.computer.Resume()
-	require.EqualValues(t, 2, c.mustStore(follower, 0))
-	require.Zero(t, c.countConfigurationChanges())
+func TestReturnedVoterReplacesAnotherAfterAnyOutageWithinTheHoldDownPeriod(t *testing.T) {
+	for name, startOutage := range map[string]func(c *testCluster, server *testServer) (end func()){
+		"pause": func(_ *testCluster, server *testServer) func() {
+			server.computer.Pause()
+			return server.computer.Resume
+		},
+		"crash": func(c *testCluster, server *testServer) func() {
+			c.killServers(server)
+			return func() { c.bootServers(server) }
+		},
+		"partition": func(c *testCluster, server *testServer) func() {
+			c.partitionServer(server, c.servers...)
+			return c.network.Heal
+		},
+	} {
+		for _, duration := range []time.Duration{time.Second, longOutage, testHoldDown - time.Second} {
+			for crashedIndex := range 2 {
+				t.Run(fmt.Sprint(name, " of ", duration, " and crash at rank ", crashedIndex), func(t *testing.T) {
+					c, leader, follower, returned := startRange(t)
+					endOutage := startOutage(c, returned)
+					c.mustStore(leader, 0)
+					c.network.RunFor(duration)
+					c.killServers([]*testServer{leader, follower}[crashedIndex])
+					endOutage()
+					require.EqualValues(t, 2, c.mustStore(returned, 0))
+					require.Zero(t, c.countConfigurationChanges())
+				})
+			}
+		}
+	}
 }
 
 func TestSuspendedVoterVotesAgainSoonAfterItsReturn(t *testing.T) {
@@ -67,7 +103,7 @@ func TestSuspendedVoterVotesAgainSoonAfterItsReturn(t *testing.T) {
 		c, leader, follower, paused := startRange(t)
 		replicaID := paused.GetRange(0).replicaID
 		paused.computer.Pause()
-		c.network.RunFor(toleratedOutage)
+		c.suspendVoter(paused)
 		c.mustStore(leader, 0)
 		require.False(t, leader.GetRange(0).configuration.canVote(replicaID))
 		require.Equal(t, PhaseStable, leader.GetRange(0).HandoffPhase())
@@ -84,7 +120,7 @@ func TestHandoffFromTwoVotersToleratesOneFailure(t *testing.T) {
 	c := startCluster(t, 1, 3, 16)
 	suspended, survivor, failed := c.servers[0], c.servers[1], c.servers[2]
 	c.killServers(suspended)
-	c.network.RunFor(toleratedOutage)
+	c.suspendVoter(suspended)
 	// Several learners become ready at once if they arrive while the ranges have no majority.
 	c.killServers(failed)
 	c.bootServers(suspended)
@@ -104,28 +140,6 @@ func TestHandoffFromTwoVotersToleratesOneFailure(t *testing.T) {
 	}
 }
 
-func TestVoterThatOnePeerReachesIsNotSuspended(t *testing.T) {
-	for peerIndex := range 2 {
-		c, leader, follower, third := startRange(t)
-		c.partitionServer(third, []*testServer{leader, follower}[peerIndex])
-		c.network.RunFor(testHoldDown - time.Second)
-		require.Zero(t, c.countConfigurationChanges())
-	}
-}
-
-func TestMassFailureSuspendsNoVoter(t *testing.T) {
-	c := startCluster(t, 1, 9, 64)
-	failed := []*testServer{c.servers[0], c.servers[3], c.servers[6], c.servers[1], c.servers[2]}
-	c.killServers(failed...)
-	c.network.RunFor(2 * testHoldDown)
-	// The second site's failed server is no peer of that site's other servers, which count one failure too few.
-	for _, server := range slices.DeleteFunc(c.listRunning(), func(server *testServer) bool {
-		return !server.overlay.IsMassFailureSuspected()
-	}) {
-		require.Zero(t, server.Stats().ConfigurationChanges, server.computer.Name())
-	}
-}
-
 func TestOldDiskOfAnyVoterLosesNothingAfterASuspension(t *testing.T) {
 	for restoredIndex := range 3 {
 		t.Run(fmt.Sprint("rank ", restoredIndex), func(t *testing.T) {
@@ -134,7 +148,7 @@ func TestOldDiskOfAnyVoterLosesNothingAfterASuspension(t *testing.T) {
 			intact := []*testServer{follower, leader, leader}[restoredIndex]
 			oldDisk := restored.memoryDisk.Clone()
 			c.killServers(suspended)
-			c.network.RunFor(toleratedOutage)
+			c.suspendVoter(suspended)
 			c.mustStore(leader, 0)
 			c.killServers(leader, follower)
 			restored.memoryDisk = oldDisk
@@ -160,7 +174,7 @@ func TestAnyTwoVotersWithDurableMarkersResume(t *testing.T) {
 		},
 		"one resumes after a long pause and replaces another": func(c *testCluster, leader, other *testServer) {
 			other.computer.Pause()
-			c.network.RunFor(toleratedOutage)
+			c.network.RunFor(longOutage)
 			c.killServers(leader)
 			other.computer.Resume()
 		},

@@ -63,6 +63,13 @@ func TestSuspendedVoterIsNoHandoff(t *testing.T) {
 	require.NoError(t, err)
 	cluster.InjectServerFault(workload.ActionKill, cluster.Servers[2])
 	cluster.RunFor(15 * time.Second)
+	// A leader of protocol version 4 publishes this descriptor.
+	descriptor := cluster.LocateRange(0)
+	descriptor.ConfigIndex, descriptor.Replicas = descriptor.ConfigIndex+1, slices.Clone(descriptor.Replicas)
+	for index, replica := range descriptor.Replicas {
+		descriptor.Replicas[index].IsLearner = replica.Server == cluster.Servers[2].ID
+	}
+	cluster.Servers[0].Call(func() { cluster.Servers[0].Node.Overlay.PublishRange(descriptor) })
 	result := fetchStatus(t, cluster)
 	require.Empty(t, result.Handoffs)
 	require.Len(t, result.UnderReplicated, 1)

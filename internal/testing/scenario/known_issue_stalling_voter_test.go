@@ -35,10 +35,8 @@ func TestStallingVoterCausesNoRefusalAfterAnIsolationWithDurableMarkers(t *testi
 	assert.Zero(t, countRefusalsAfterIsolation(t, 3))
 }
 
-// The isolated voter is suspended, so its promotion and every grant until then need the stalling voter.
 func TestStallingVoterCausesNoRefusalAfterAnIsolationWithoutDurableMarkers(t *testing.T) {
-	refusalCount := countRefusalsAfterIsolation(t, 0)
-	knownissue.ExpectFailure(t, "stall-1", func(t knownissue.T) { assert.Zero(t, refusalCount) })
+	assert.Zero(t, countRefusalsAfterIsolation(t, 0))
 }
 
 func TestPressesAreAcceptedDuringAnElectionThatNeedsAStallingVoter(t *testing.T) {

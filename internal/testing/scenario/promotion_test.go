@@ -13,7 +13,7 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
-// countRefusalsAfterSecondFailure kills a server 3 s after another has returned from its suspension, and returns the
+// countRefusalsAfterSecondFailure kills a server 3 s after another has returned from an outage of 12 s, and returns the
 // number of groups whose press then gets no_quorum.
 func countRefusalsAfterSecondFailure(t *testing.T, hasContention bool) (refusalCount int) {
 	const groupCount = 12

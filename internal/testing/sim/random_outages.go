@@ -13,11 +13,12 @@ import (
 const FirstOutageSeed = 4_000_000_000
 
 const (
-	// kindOutage has sequences of long failures, in which voters are suspended and servers reboot.
+	// kindOutage has sequences of long failures, in which voters are replaced and servers reboot.
 	kindOutage          scenarioKind = "outage"
 	outagePhaseDuration              = 30 * time.Second
-	// toleratedOutage is how long one server must have been down before another may reboot.
+	// toleratedOutage is how long after the hold-down period of one server another may reboot.
 	toleratedOutage = 10 * time.Second
+	shortHoldDown   = 3 * time.Second
 	// resumptionTimeout is how long after a start every range must have a leader.
 	resumptionTimeout = 3 * time.Second
 )
@@ -28,8 +29,12 @@ func (s *scenario) startOutage() {
 	if len(replicas) < 3 || !s.areServersRecovered() || s.hasMissingVoter() {
 		return
 	}
-	sequences := []func([]*Server){s.rebootDuringOutage, s.failAroundSuspension, s.rollBackDuringOutage}
-	if s.config.DurableMarkerCount >= len(s.Servers) && s.config.SiteCount == 3 {
+	sequences := []func([]*Server){s.failAroundSuspension, s.rollBackDuringOutage}
+	hasDurableMarkers := s.config.DurableMarkerCount >= len(s.Servers)
+	if hasDurableMarkers || s.config.HoldDown <= shortHoldDown {
+		sequences = append(sequences, s.rebootDuringOutage)
+	}
+	if hasDurableMarkers && s.config.SiteCount == 3 {
 		sequences = append(sequences, s.cutPowerOfTwoSites, s.cutPowerOfTwoSites)
 	}
 	sampleElement(s.random, sequences...)(replicas)
@@ -54,7 +59,7 @@ func (s *scenario) rebootDuringOutage(replicas []*Server) {
 	s.coverage["reboot_during_outage"]++
 	outage := s.injectOutage(replicas[0])
 	// After a short hold-down period the replacement of the failed server may still be in progress.
-	s.AfterFunc(toleratedOutage+min(s.config.HoldDown, 3*time.Second), func() {
+	s.AfterFunc(toleratedOutage+min(s.config.HoldDown, shortHoldDown), func() {
 		s.requireResumptionAfter(s.InjectServerFault(ActionPowerLoss, replicas[1]), outage)
 	})
 }
@@ -87,7 +92,7 @@ func (s *scenario) requireResumptionAfter(reboot, outage *Fault) {
 	})
 }
 
-// failAroundSuspension fails a second server near the suspension of the first, or near its return.
+// failAroundSuspension fails a second server near the return of the first, which a short hold-down period has deprived of its vote.
 func (s *scenario) failAroundSuspension(replicas []*Server) {
 	s.coverage["failure_around_suspension"]++
 	duration := sampleDuration(s.random, 7*time.Second, toleratedOutage)
@@ -97,7 +102,7 @@ func (s *scenario) failAroundSuspension(replicas []*Server) {
 	})
 }
 
-// rollBackDuringOutage leaves a suspended voter with a server whose disk predates the suspension.
+// rollBackDuringOutage leaves a returned server with one whose disk predates that outage.
 func (s *scenario) rollBackDuringOutage(replicas []*Server) {
 	s.coverage["rollback_during_outage"]++
 	replicas[1].SaveDiskCopy()
