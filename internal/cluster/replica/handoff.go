@@ -230,14 +230,22 @@ func (r *Range) isShortageConfirmed(placement []wire.ID) bool {
 }
 
 // isPromotable reports whether a learner may become a voter. The range is one failure away from
-// losing its majority while it has a lost voter or too few, so then the learner skips the warm-up.
+// losing its majority while it has a lost or failed voter, or too few, so then the learner skips the warm-up.
 func (r *Range) isPromotable(learner member) bool {
 	period := warmUpPeriod
 	isReplaced := func(m member) bool { return m.server == learner.server && r.isLost(m) }
-	if slices.ContainsFunc(r.configuration.members, isReplaced) || r.isUnderReplicated() {
+	if slices.ContainsFunc(r.configuration.members, isReplaced) || r.isUnderReplicated() || r.hasFailedVoter() {
 		period = 0
 	}
 	return r.hasBeenCaughtUp(learner, period) && r.host.canLead(learner.server)
+}
+
+// hasFailedVoter reports whether the hold-down period of a voter has ended.
+func (r *Range) hasFailedVoter() bool {
+	return slices.ContainsFunc(r.configuration.members, func(m member) bool {
+		record, _ := r.host.overlay.GetMember(m.server)
+		return m.isVoter && record.IsFailed
+	})
 }
 
 func (r *Range) isPlaced(m member, placement []wire.ID) bool {
@@ -295,7 +303,7 @@ func (r *Range) acquireHandoffPermit() bool {
 func (r *Range) drawHandoffStart(now clock.Time) clock.Time {
 	l, voters := r.leadership, r.configuration.listVoters()
 	hasLearner := len(r.configuration.members) > len(voters)
-	if len(voters) < overlay.ReplicaCount || slices.ContainsFunc(voters, r.isLost) || hasLearner {
+	if len(voters) < overlay.ReplicaCount || slices.ContainsFunc(voters, r.isLost) || r.hasFailedVoter() || hasLearner {
 		return now
 	}
 	if l.handoffStartAt == 0 {

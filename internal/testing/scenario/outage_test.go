@@ -43,19 +43,23 @@ func TestHandsetsStayConnectedWhileRebootedServersWait(t *testing.T) {
 	}
 }
 
+// verifyBurstAfterReboot cuts the power of one site for good, and after rebootDelay that of another for a minute.
+func verifyBurstAfterReboot(t *testing.T, config sim.Config, rebootDelay time.Duration) error {
+	config.ServerCount = 9
+	f := startConfiguredCluster(t, config)
+	f.createGroup(false, f.AddHandsets(6, handset.RelayConfig{}))
+	f.InjectServerFault(sim.ActionPowerLoss, listSiteServers(f, f.Servers[0])...)
+	f.RunFor(rebootDelay)
+	f.InjectServerFault(sim.ActionPowerLoss, listSiteServers(f, f.Servers[1])...).EndAfter(time.Minute)
+	f.RunFor(time.Minute + 3*time.Second)
+	return f.VerifyBurst(f.group)
+}
+
 func TestCallsResumeAfterARebootDuringTheOutageOfAnotherSite(t *testing.T) {
-	for name, test := range map[string]struct {
-		durableMarkerCount int
-		rebootDelay        time.Duration
-	}{"after 10 s": {0, 10 * time.Second}, "at once with durable markers": {9, 0}} {
-		t.Run(name, func(t *testing.T) {
-			f := startConfiguredCluster(t, sim.Config{ServerCount: 9, DurableMarkerCount: test.durableMarkerCount})
-			f.createGroup(false, f.AddHandsets(6, handset.RelayConfig{}))
-			f.InjectServerFault(sim.ActionPowerLoss, listSiteServers(f, f.Servers[0])...)
-			f.RunFor(test.rebootDelay)
-			f.InjectServerFault(sim.ActionPowerLoss, listSiteServers(f, f.Servers[1])...).EndAfter(time.Minute)
-			f.RunFor(time.Minute + 3*time.Second)
-			require.NoError(t, f.VerifyBurst(f.group))
-		})
-	}
+	t.Run("after the hold-down period", func(t *testing.T) {
+		require.NoError(t, verifyBurstAfterReboot(t, sim.Config{HoldDown: 10 * time.Second}, 20*time.Second))
+	})
+	t.Run("at once with durable markers", func(t *testing.T) {
+		require.NoError(t, verifyBurstAfterReboot(t, sim.Config{DurableMarkerCount: 9}, 0))
+	})
 }
