@@ -48,6 +48,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		RoundTime: repeatInterval, TimerLateness: s.call.handset.env.Scheduler.PeakLateness(),
 		IsUrgent: true, Intensity: best.GetIntensity(), LossRunLength: link.GetLossRunLength(),
 	}
+	// At the start of a burst, listeners have no reserve, and one lost frame makes their gap too long.
+	situation.HasRecoveryPhase, situation.GapSlack = !link.IsReliable && !link.IsDelayed(), situation.Slack
 	untilOverdue := min(s.computeAckDueTime(best.RoundTrip()).Sub(now), situation.GetTimeUntilFinalPhase())
 	isOverdue := best.IsOverdue() || untilOverdue <= 0
 	if isOverdue {

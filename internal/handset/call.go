@@ -73,6 +73,7 @@ func (h *Handset) Join(group string) error {
 		timing = c.receiver
 	}
 	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, timing, c)
+	c.receiver.GetMaxRepairAge = c.player.GetMaxRepairAge
 	c.player.SetHistory(h.playoutHistory.get(c.getTime(), c.group))
 	c.leftAt, c.reportedState = 0, subscription.Joining
 	c.cursor.joinedAt, c.cursor.isPlaying = c.getTime(), false

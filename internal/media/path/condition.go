@@ -35,6 +35,11 @@ const (
 	// OwnStallMemory is how long a stall of this process shows a contended host, on which lateness will recur.
 	OwnStallMemory = 2 * time.Second
 	ownStallWeight = 3
+
+	// Each gap that loses frames despite its repairs adds 1 to the failure score, which only decays. Runs of losses and
+	// outages rarely do that. Full queues do, and their drops keep the late score low.
+	maxFailureScore          = 2.5
+	failureScoreTimeConstant = 4 * time.Second
 )
 
 // linkState says whether a link has recently dropped datagrams or queued them.
@@ -59,7 +64,10 @@ type condition struct {
 	longestDelay clock.Peak
 	lateScore    float64
 	// lateAt is when the latest silence was counted.
-	lateAt clock.Time
+	lateAt       clock.Time
+	failureScore float64
+	// failedAt is when the latest failure was counted.
+	failedAt clock.Time
 }
 
 func (c *condition) addLateScore(amount float64) {
@@ -75,6 +83,7 @@ func (c *condition) addLoss(now clock.Time, runLength int64) {
 // addSample takes the number of gaps in the packet numbers, at least reorderWindow after the previous sample.
 func (c *condition) addSample(now clock.Time, missingCount int64) {
 	c.lateScore *= math.Exp(-now.Sub(c.sampledAt).Seconds() / lateScoreTimeConstant.Seconds())
+	c.failureScore *= math.Exp(-now.Sub(c.sampledAt).Seconds() / failureScoreTimeConstant.Seconds())
 	runLength := max(min(c.missingCount, missingCount)-c.lostCount, 0)
 	c.sampledAt, c.missingCount, c.lostCount = now, missingCount, c.lostCount+runLength
 	c.addLoss(now, runLength)
@@ -97,6 +106,13 @@ func (l *Link) ObserveOriginal(lateness time.Duration) {
 		c.addLateScore(ownStallWeight)
 	} else {
 		c.addLateScore(1)
+	}
+}
+
+// ObserveFailedRepair records that a frame has expired although this node has requested or repeated it.
+func (l *Link) ObserveFailedRepair() {
+	if c, now := l.getCondition(), l.scheduler.Now(); now.Sub(c.failedAt) >= lateEventDuration {
+		c.failureScore, c.failedAt = c.failureScore+1, now
 	}
 }
 
@@ -130,8 +146,11 @@ func (l *Link) getState() linkState {
 	return linkUnknown
 }
 
-// IsMostlyLate reports whether the recent silences have been lateness far more often than loss.
-func (l *Link) IsMostlyLate() bool { return l.getCondition().lateScore > mostlyLateScore }
+// IsMostlyLate reports whether the recent silences have been lateness far more often than loss, or repairs keep coming too late.
+func (l *Link) IsMostlyLate() bool {
+	c := l.getCondition()
+	return c.lateScore > mostlyLateScore || c.failureScore > maxFailureScore
+}
 
 // IsCongested reports whether they are so frequent that smaller batches would make it worse.
 func (l *Link) IsCongested() bool { return l.getCondition().lateScore > congestedScore }

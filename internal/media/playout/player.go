@@ -228,6 +228,22 @@ func (p *Player) mayPauseTooLong(now clock.Time, frame *subscription.Slot) bool 
 	return successor == nil || successor.Sequence != frame.Sequence+1
 }
 
+// GetMaxRepairAge returns the age of the missing frame sequence by which it or a later one must arrive, so that no pause
+// exceeds maxPause.
+func (p *Player) GetMaxRepairAge(sequence uint32) time.Duration {
+	predecessorDelay := p.delay
+	switch {
+	case sequence == 0, p.path == nil:
+		predecessorDelay = maxHoldDelay // Only the lost frames count.
+	case p.path.RepairTime() < wire.FrameDuration:
+	case sequence == 1:
+		predecessorDelay = safeDelay
+	default:
+		predecessorDelay = min(p.delay+maxPause-wire.FrameDuration, maxHoldDelay)
+	}
+	return predecessorDelay + maxPause - wire.FrameDuration
+}
+
 // expectsPause reports whether the frame after the successor of frame is overdue. The successor will then be held.
 func (p *Player) expectsPause(now clock.Time, frame *subscription.Slot) bool {
 	missing := frame.Sequence + 2

@@ -1,5 +1,7 @@
 package repair
 
+import "ringtalk/internal/base/clock"
+
 // The sizes on the link, in bytes. Every frame counts as one of 24 kbit/s, so that the budget is
 // proportional to the bit rate of the audio.
 const (
@@ -43,6 +45,8 @@ var budgetSizes = [...]struct{ surplus, reserve int }{
 type Budget struct {
 	Class      LinkClass
 	spentBytes int
+	// nextRecoveryTrainAt is when the latest recovery phase with a train ends.
+	nextRecoveryTrainAt clock.Time
 }
 
 // Refill records that the link's queue is empty, because a datagram has crossed it in time.
@@ -67,6 +71,8 @@ func (b *Budget) charge(probeCount int, frameCount uint32) {
 func (b *Budget) getRemainingBytes() int {
 	return budgetSizes[b.Class].surplus + budgetSizes[b.Class].reserve - b.spentBytes
 }
+
+func (b *Budget) isQueueing() bool { return b.Class == QueueingDownlink || b.Class == QueueingBlind }
 
 // HasSurplus reports whether few bytes of attempts can be in the link's queue.
 func (b *Budget) HasSurplus() bool { return b.spentBytes < budgetSizes[b.Class].surplus }

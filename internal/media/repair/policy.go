@@ -6,6 +6,7 @@
 package repair
 
 import (
+	"math"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -24,6 +25,13 @@ const (
 	maxFinalLateness = 26 * time.Millisecond
 	// Nine in ten outages that have lasted until then end within maxOutageLateness.
 	maxOutageLateness = 8 * wire.FrameDuration
+	// The recovery phase surrounds the last instant at which an attempt keeps the listener's gap below 200 ms. It starts
+	// recoveryLead before it, so that a copy can follow its train despite jitter.
+	recoveryLead     = 45 * time.Millisecond
+	recoveryDuration = 3 * wire.FrameDuration
+	// From then on, and for failoverDuration, a precaution asks for probes too. If the source has failed, nothing else
+	// ends a run of losses before the gap reaches 1 s.
+	failoverDuration = 600 * time.Millisecond
 
 	finalInterval = 13 * time.Millisecond
 	// At the least intensity, attempts wait for their answer and for minimalInterval. That doubles maxBackoffCount times.
@@ -44,6 +52,11 @@ const (
 	trainProbeCount     = 14
 	trainRequestCount   = 9
 	trainExtraCopyCount = 3
+	// The recovery phase starts with a longer train, which few episodes need. On a link that loses runs of five datagrams
+	// on average, one run in 10^6 outlasts it together with the earlier attempts.
+	recoveryProbeCount   = 64
+	recoveryRequestCount = 40
+	maxProbesPerRequest  = 15
 	// A link that has lost more than ordinaryRunLength datagrams in a row gets proportionally longer attempts.
 	ordinaryRunLength = 5
 	maxRunLength      = 2 * ordinaryRunLength
@@ -71,6 +84,10 @@ type Situation struct {
 	// Slack is the time until the last instant at which an attempt can save the first missing frame. It is
 	// negative afterwards.
 	Slack time.Duration
+	// GapSlack is the time until the last instant at which an attempt can keep the gap below 200 ms. It applies only
+	// with HasRecoveryPhase.
+	GapSlack         time.Duration
+	HasRecoveryPhase bool
 	// RoundTrip is how long the answer to an attempt takes.
 	RoundTrip time.Duration
 	// RoundTime separates the attempts while there is slack.
@@ -122,6 +139,9 @@ type Episode struct {
 	minimalAttemptCount int
 	// nextTrainAt is when another final phase may start with a train.
 	nextTrainAt clock.Time
+	// recoveryAt is the start of the recovery phase. It stays when the first missing frame expires.
+	recoveryAt       clock.Time
+	hasRecoveryTrain bool
 	// isLossProven lifts the bounds of one attempt only, since the link may stall afterwards.
 	isLossProven bool
 	// provableAt is when the answer to that attempt is due. Until then, arrivals say nothing about it.
@@ -160,6 +180,7 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 		attempt.ProbeCount = attempt.ProbeCount * runLength / ordinaryRunLength
 		attempt.RequestCount = attempt.RequestCount * runLength / ordinaryRunLength
 	}
+	interval = min(interval, e.extendForRecovery(now, &attempt, &situation, budget))
 	switch {
 	case e.isLossProven:
 		attempt.FrameCount, e.isLossProven, e.provableAt = allFrames, false, now.Add(situation.RoundTrip)
@@ -172,6 +193,35 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 	}
 	e.NextAttempt = now.Add(interval)
 	return attempt
+}
+
+// extendForRecovery enlarges an attempt of the recovery phase, and returns the longest time until the next. That phase
+// may exceed the budget, so a link that is known to queue has none.
+func (e *Episode) extendForRecovery(now clock.Time, attempt *Attempt, situation *Situation, budget *Budget) time.Duration {
+	if start := now.Add(situation.GapSlack - recoveryLead); e.recoveryAt == 0 || start > now && situation.Slack > recoveryDuration {
+		e.recoveryAt, e.hasRecoveryTrain = start, false
+	}
+	switch {
+	case !situation.HasRecoveryPhase || situation.Intensity == Minimal || budget.isQueueing():
+		return math.MaxInt64
+	case situation.IsPrecaution:
+		if situation.IsRequest && now >= e.recoveryAt && now.Sub(e.recoveryAt) < failoverDuration {
+			attempt.ProbeCount = maxProbesPerRequest
+		}
+		return math.MaxInt64
+	case now.Sub(e.recoveryAt) >= recoveryDuration:
+		return math.MaxInt64
+	case now < e.recoveryAt:
+		return e.recoveryAt.Sub(now)
+	case !e.hasRecoveryTrain && situation.Intensity == Full && now >= budget.nextRecoveryTrainAt:
+		// One train ends the run of losses for all groups and parents.
+		attempt.ProbeCount, attempt.RequestCount = recoveryProbeCount, recoveryRequestCount
+		e.hasRecoveryTrain, budget.nextRecoveryTrainAt = true, now.Add(recoveryDuration)
+	case !e.hasRecoveryTrain:
+		attempt.ProbeCount, attempt.RequestCount = maxProbesPerRequest, 1
+	}
+	attempt.FrameCount = max(attempt.FrameCount, copyFrameCount)
+	return 2 * finalInterval
 }
 
 // limitToMinimal reduces attempt, and returns the time until the next. Only a link that has lost datagrams, or whose

@@ -29,6 +29,9 @@ const (
 // Receiver fills a Buffer from the parents of a Subscription, and requests what is missing.
 type Receiver struct {
 	*Subscription
+	// GetMaxRepairAge returns the age of a missing frame at which the gap in playout reaches its limit. It is nil at a server.
+	GetMaxRepairAge func(sequence uint32) time.Duration
+
 	buffer *Buffer
 	// arrival is the age at which the last frame of a batch arrives on the direct path, and
 	// minArrival its least value in this burst, or zero.

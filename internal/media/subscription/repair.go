@@ -44,8 +44,8 @@ type repairState struct {
 	cursor uint32
 	// requested is the first frame of the latest NACK.
 	requested uint32
-	// overdueAt is that of the current gap.
-	overdueAt clock.Time
+	// overdueAt and deadline are those of the current gap.
+	overdueAt, deadline clock.Time
 }
 
 // gap is a run of missing frames.
@@ -106,10 +106,15 @@ func (r *Receiver) requestRepair() {
 		r.silentBurstUntil = 0
 		return
 	}
+	hasExpired := !isNewGap && missing.First != state.requested && now >= state.deadline &&
+		!r.hasFrameIn(now, Span{state.requested, state.requested + 1})
+	if hasExpired && r.config.Self.IsZero() { // At a server, the links of many talkers would add up.
+		r.config.Link.ObserveFailedRepair()
+	}
 	isNewGap = isNewGap || missing.First != state.requested &&
 		(!missing.hasSuccessor || r.hasFrameIn(now, Span{state.requested, missing.First}))
 	state.requested, r.silentBurstUntil = missing.First, r.buffer.lastArrival.Add(BurstTimeout)
-	state.overdueAt = missing.overdueAt
+	state.overdueAt, state.deadline = missing.overdueAt, missing.deadline
 	wakeAt := missing.overdueAt
 	if now >= missing.overdueAt {
 		wakeAt = now.Add(PlayoutDeadline)
@@ -187,6 +192,9 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		RoundTime: min(computeRoundTime(roundTrip), maxRoundTime), TimerLateness: r.env.Scheduler.PeakLateness(),
 		IsPrecaution: !isSource, Intensity: max(target.GetIntensity(), r.getSourceIntensity()),
 		IsRequest: true, LossRunLength: link.GetLossRunLength(),
+	}
+	if r.GetMaxRepairAge != nil && !link.IsReliable && !link.IsDelayed() && !target.IsClearlyOvertaken() {
+		situation.HasRecoveryPhase, situation.GapSlack = true, situation.Slack+r.GetMaxRepairAge(missing.First)-PlayoutDeadline
 	}
 	// Without any loss on this link, the queue that has delayed the latest batch explains a silence.
 	isQueued := (r.isLatestBatchLate || link.IsMostlyLate()) && situation.LossRunLength == 0 && !missing.hasSuccessor

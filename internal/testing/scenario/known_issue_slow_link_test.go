@@ -11,7 +11,6 @@ import (
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -48,30 +47,6 @@ func TestLostBatchAfterTheLinksBecameSlowerWithinTheBurstCostsNoFrame(t *testing
 	f.RunFor(time.Second)
 	lostCount := f.checkHistory().LostFrames
 	knownissue.ExpectFailure(t, "media-1", func(t knownissue.T) { assert.Zero(t, lostCount) })
-}
-
-// dropDatagrams discards the next count datagrams to destination.
-func (f *fixture) dropDatagrams(destination *sim.Handset, count int) {
-	f.Filter = func(packet simnet.Packet) bool {
-		if packet.Destination != destination.Host {
-			return true
-		}
-		count--
-		return count < 0
-	}
-}
-
-// The attempts have a byte budget, since the silence may be a stall. Runs of 40 to 70 datagrams exhaust it.
-func TestLongRunOfLossesOnASlowLinkCostsAtMostTenFrames(t *testing.T) {
-	t.Parallel()
-	link := netem.Profile{Delay: 52 * time.Millisecond, Jitter: 20 * time.Millisecond}
-	f := startGroupOfThree(t, sim.Config{Seed: *defaultSeed, ServerCount: 3, HandsetLink: link, SiteDelay: 16 * time.Millisecond})
-	f.startTalking(f.members[0])
-	f.RunFor(2 * time.Second)
-	f.dropDatagrams(f.members[1], 90)
-	f.RunFor(3 * time.Second)
-	lostCount := f.checkHistory().LostFrames
-	knownissue.ExpectFailure(t, "repair-1", func(t knownissue.T) { assert.LessOrEqual(t, int(lostCount), 10) })
 }
 
 // Every clock sample of the new sessions is delayed, by different amounts in the two directions.

@@ -16,8 +16,9 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	for _, counts := range measureSeeds(t, medianSeedCount, countNacksDuringOutage) {
 		totalCounts, otherCounts = append(totalCounts, counts.total), append(otherCounts, counts.atOtherReplicas...)
 	}
-	require.LessOrEqual(t, max(totalCounts[0], computeMedian(totalCounts)), 28, "2.5 kB of NACKs take 25 ms on a slow cellular uplink")
-	require.LessOrEqual(t, slices.Max(totalCounts), 34, "3 kB")
+	const recoveryTrainLength = 40
+	require.LessOrEqual(t, max(totalCounts[0], computeMedian(totalCounts)), 28+recoveryTrainLength, "6 kB of NACKs take 60 ms on a slow cellular uplink")
+	require.LessOrEqual(t, slices.Max(totalCounts), 34+recoveryTrainLength, "6.5 kB")
 	expectTooFewNacksAtOtherReplicas(t, otherCounts)
 }
 
