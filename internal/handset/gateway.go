@@ -26,6 +26,13 @@ type SilenceReporter interface {
 type LinkDelayReporter interface {
 	// GetLinkDelay returns half of that link's least round trip.
 	GetLinkDelay() time.Duration
+	// HasSlowLink reports whether a listener on such a link could not repair a full batch in time.
+	HasSlowLink() bool
+}
+
+func (h *Handset) hasSlowUserLink() bool {
+	user, hasLink := h.remoteUser.(LinkDelayReporter)
+	return hasLink && user.HasSlowLink()
 }
 
 // getUserLinkDelay returns zero unless the user is a LinkDelayReporter.

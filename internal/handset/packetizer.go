@@ -28,9 +28,8 @@ const (
 	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
 	// talker on a fast link has that time anyway.
 	relayFramesPerDatagram = 2
-	// A page's link repairs a loss later than a handset does. Beyond maxFastLinkDelay, a full batch leaves no time for that.
+	// A page's link repairs a loss later than a handset does. On a slow one, a full batch leaves no time for that.
 	slowPageFramesPerDatagram = 3
-	maxFastLinkDelay          = 50 * time.Millisecond
 )
 
 // selectFramesPerDatagram returns the size of the next batch of a burst that has sentCount frames.
@@ -68,7 +67,7 @@ func (c *call) selectSteadyFramesPerDatagram() uint8 {
 		return uint8(configured)
 	case c.handset.link.IsProneToStalls() && !c.uplink.NeedsLargeBatches():
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
-	case userLinkDelay > maxFastLinkDelay, usesRelays && userLinkDelay > wire.FrameDuration:
+	case c.handset.hasSlowUserLink(), usesRelays && userLinkDelay > wire.FrameDuration:
 		return slowPageFramesPerDatagram
 	}
 	transitTime, repairTime := c.uplink.EstimateWorstListener()

@@ -53,6 +53,8 @@ type audioOutput struct {
 	// hasQueuedData says that something has been queued since flushedAt.
 	hasQueuedData bool
 	flushedAt     client.Time
+	// deadline is the earliest time until which one of those frames must reach the page, or zero.
+	deadline client.Time
 	// encoded is the loop's buffer for one frame.
 	encoded        *[]byte
 	keepaliveTimer *client.Timer
@@ -90,11 +92,15 @@ func (a *audioOutput) WriteFrames(now client.Time, group string, batch *wire.Fra
 		burst.nextAt = now.Add(time.Duration(min(len(batch.Frames), maxBatchFrameCount)) * client.FrameDuration)
 	}
 	// The page plays a frame only if it can end before expiry. Its conversion errs early by the delay of its uplink.
-	maxAge := subscription.PlayoutDeadline + client.FrameDuration + a.page.getLinkDelay() - estimateMargin
+	linkDelay := a.page.getLinkDelay()
+	maxAge := subscription.PlayoutDeadline + client.FrameDuration + linkDelay - estimateMargin
 	for index, frame := range batch.Frames {
 		expiry := client.Time(min(frame.Expiry, frame.Capture.Add(maxAge)))
 		if expiry.Sub(now) < client.FrameDuration {
 			continue
+		}
+		if deadline := expiry.Add(-client.FrameDuration - linkDelay); a.deadline == 0 || deadline < a.deadline {
+			a.deadline = deadline
 		}
 		sent := Frame{group, batch.Token, batch.FirstSequence + uint32(index), convertToMillis(expiry), frame.Payload}
 		*a.encoded, a.hasQueuedData = sent.Append((*a.encoded)[:0]), true
@@ -147,8 +153,11 @@ func (a *audioOutput) Flush(now client.Time) {
 		a.hasQueuedData = true
 	}
 	if a.hasQueuedData {
-		a.hasQueuedData, a.flushedAt = false, now
-		a.page.socket.FlushAudio(clock.Time(a.findNextBatchTime(now)))
+		if a.page.gateway.load.isCongested.Load() {
+			a.deadline = 0 // The copies of late frames would add to the load that delays them.
+		}
+		a.page.socket.FlushAudio(clock.Time(a.findNextBatchTime(now)), clock.Time(a.deadline))
+		a.hasQueuedData, a.flushedAt, a.deadline = false, now, 0
 	}
 	if needsKeepalives {
 		a.keepaliveTimer.ResetAt(a.computeKeepaliveTime(now))

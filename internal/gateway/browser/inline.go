@@ -39,8 +39,8 @@ func (s *session) prepareCommand(message pageMessage) func(*client.InlineHandset
 	case message.Type == "confirm_end":
 		return func(inline *client.InlineHandset) { inline.ConfirmEnd(group, token) }
 	case message.Type == "ping" && message.Output == "" && s.user.isListening.Load() && !s.page.isDelegationDue():
-		sentAt, linkDelay, isLate := message.SentAt, message.LinkDelay, message.IsLate
-		return func(*client.InlineHandset) { s.answerPing(sentAt, linkDelay, isLate) }
+		sentAt, ping := message.SentAt, message.pingFields
+		return func(*client.InlineHandset) { s.answerPing(sentAt, ping) }
 	case message.Type == "call":
 		return s.prepareNameLookup(message)
 	}

@@ -57,13 +57,10 @@ type pageMessage struct {
 	HasOtherTabs *bool `json:"hasOtherTabs"`
 	// IsClosing belongs to "mode". The page is unloading, and has reported all that it played.
 	IsClosing bool `json:"isClosing"`
-	// LinkDelay belongs to "ping". It is half of the least round trip.
-	LinkDelay float64 `json:"linkDelay"`
 	// Output belongs to "hello" and "ping". It says why the page plays no audio, if it does not.
 	Output string `json:"output"`
-	// IsLate marks the "ping" with which the page says that audio has become overdue.
-	IsLate bool `json:"isLate"`
 	helloFields
+	pingFields
 	selectionFields
 	pressFields
 	callFields
@@ -77,6 +74,16 @@ type helloFields struct {
 	StatesOutput bool `json:"statesOutput"`
 	// LastTokens has (group, token) pairs. A "mode" has it too.
 	LastTokens [][2]string `json:"lastTokens"`
+}
+
+type pingFields struct {
+	// LinkDelay is half of the least round trip.
+	LinkDelay float64 `json:"linkDelay"`
+	// WallClockOffset is the gateway's clock minus the page's Unix time, if both directions take LinkDelay. An earlier
+	// release omits it.
+	WallClockOffset float64 `json:"wallClockOffset"`
+	// IsLate says that audio has become overdue.
+	IsLate bool `json:"isLate"`
 }
 
 // selectionFields belong to "hello" and "selection".

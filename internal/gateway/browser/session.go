@@ -140,7 +140,7 @@ func (s *session) run(ctx context.Context) {
 func (s *session) handleMessage(ctx context.Context, message pageMessage) error {
 	switch message.Type {
 	case "ping":
-		s.answerPing(message.SentAt, message.LinkDelay, message.IsLate)
+		s.answerPing(message.SentAt, message.pingFields)
 		if s.applyOutput(message); s.page.isDelegationDue() {
 			return s.page.requestDelegation()
 		}
@@ -198,12 +198,13 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	return nil
 }
 
-func (s *session) answerPing(sentAt, linkDelayMillis float64, isLate bool) {
+func (s *session) answerPing(sentAt float64, ping pingFields) {
 	s.page.sendPong(sentAt)
-	if isLate && !s.page.gateway.load.isCongested.Load() && !s.page.socket.UsesDatagrams() {
+	if ping.IsLate && !s.page.gateway.load.isCongested.Load() && !s.page.socket.UsesDatagrams() {
 		s.page.sendProbes()
 	}
-	s.setLinkDelay(linkDelayMillis)
+	wallClockOffset := convertToMillis(client.Now()) - time.Now().UnixMilli()
+	s.page.linkDelay.Store(int64(ping.estimateLinkDelay(float64(wallClockOffset))))
 }
 
 func (s *session) setMode(mode string, lastTokens [][2]string, openRanges [][3]string) error {

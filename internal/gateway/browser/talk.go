@@ -3,6 +3,7 @@ package browser
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,9 +14,11 @@ import (
 const (
 	// maxWaitingFrames exceeds what a page resends and captures before its press is granted or refused.
 	maxWaitingFrames = 256
-	// maxLinkDelay is the most that a page's link is assumed to take in each direction. Half of a longer round
-	// trip could be far from the true delay, so the excess counts against the frames.
-	maxLinkDelay = 50 * time.Millisecond
+	// maxAssumedLinkDelay is the most that a page's link is assumed to take in each direction. Half of a longer round
+	// trip could be far from the true delay, so the excess counts against the frames. Up to maxLinkDelay, it does not
+	// if the wall clocks confirm that both directions take that long.
+	maxAssumedLinkDelay = 50 * time.Millisecond
+	maxLinkDelay        = 100 * time.Millisecond
 )
 
 // pressInput numbers the frames of one press as the page does, by dropping none that precedes an accepted one. After
@@ -28,16 +31,22 @@ type pressInput struct {
 	waitingFrames []Frame
 }
 
-// setLinkDelay takes half of the page's least round trip.
-func (s *session) setLinkDelay(delayMillis float64) {
-	delay := time.Duration(min(max(delayMillis*float64(time.Millisecond), 0), float64(maxLinkDelay)))
-	s.page.linkDelay.Store(int64(delay))
+// estimateLinkDelay returns the delay that both directions of the page's link have. wallClockOffset is client.Now minus
+// the Unix time, in milliseconds.
+func (f pingFields) estimateLinkDelay(wallClockOffset float64) time.Duration {
+	const millisecond = float64(time.Millisecond)
+	assumed := min(f.LinkDelay*millisecond, float64(maxAssumedLinkDelay))
+	confirmed := min((f.LinkDelay-math.Abs(f.WallClockOffset-wallClockOffset))*millisecond, float64(maxLinkDelay))
+	return time.Duration(max(assumed, confirmed, 0))
 }
 
 func (p *page) getLinkDelay() time.Duration { return time.Duration(p.linkDelay.Load()) }
 
 // GetLinkDelay lengthens the lifetime of the page's frames.
 func (a *audioOutput) GetLinkDelay() time.Duration { return a.page.getLinkDelay() }
+
+// HasSlowLink shortens the batches of the page's frames.
+func (a *audioOutput) HasSlowLink() bool { return a.page.socket.IsSlow() }
 
 // GetSilence keeps the handset from renewing the press of a page that has stopped sending its ping every 500 ms.
 func (a *audioOutput) GetSilence() time.Duration {

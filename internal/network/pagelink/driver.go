@@ -12,6 +12,8 @@ const (
 	// server's datagrams, also when its own link is what loses them.
 	repairRoundCost = 4
 	maxRepairBudget = 4000
+	// precautionReserve is the part of the budget that precautions leave to repairs.
+	precautionReserve = maxRepairBudget / 2
 	// maxInboxBytes bounds the packets that wait for a driver, as a socket's buffer would.
 	maxInboxBytes = machine.ReceiveBufferBytes
 )

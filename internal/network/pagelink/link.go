@@ -117,6 +117,13 @@ func (l *Link) UsesDatagrams() bool {
 	return l.stream.UsesDatagrams()
 }
 
+// IsSlow is that of Stream.
+func (l *Link) IsSlow() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.stream.IsSlow()
+}
+
 // Queue adds a copy of content to the next Flush.
 func (l *Link) Queue(messageType websocket.MessageType, content []byte) {
 	l.mutex.Lock()
@@ -138,10 +145,13 @@ func (l *Link) RequestCopies() {
 	l.stream.RequestCopies()
 }
 
-// FlushAudio is Flush after Stream.AnnounceNext.
-func (l *Link) FlushAudio(nextAt clock.Time) {
+// FlushAudio is Flush after Stream.AnnounceNext and, unless deadline is zero, Stream.SetDeadline.
+func (l *Link) FlushAudio(nextAt, deadline clock.Time) {
 	l.mutex.Lock()
 	defer l.unlock()
+	if deadline != 0 {
+		l.stream.SetDeadline(ConvertToMillis(deadline))
+	}
 	l.stream.AnnounceNext(ConvertToMillis(nextAt))
 	l.flushLocked()
 }
@@ -345,6 +355,10 @@ func (o *linkOutput) AllowsRepeatedRepair() bool {
 	}
 	o.driver.repairBudget -= repairRoundCost
 	return true
+}
+
+func (o *linkOutput) AllowsPrecaution() bool {
+	return o.driver.repairBudget > precautionReserve && o.AllowsRepeatedRepair()
 }
 
 // GetType returns the type of m on a WebSocket.

@@ -6,7 +6,8 @@ import "slices"
 const maxEarlyBytes = 2 * maxUnackedBytes
 
 // maxReportCount bounds the reports of one overdue message, which a stall of the sender causes at all of its peers.
-const maxReportCount = 4
+// Urgent reports must outlast a run of losses, because the sender may not time the message itself.
+const maxReportCount, maxUrgentReportCount = 4, 8
 
 // receiver merges the messages of both paths, and delivers each once and in order.
 type receiver struct {
@@ -44,10 +45,16 @@ func (r *receiver) addDatagram(now Millis, received header, messages []byte, out
 	return endsReport
 }
 
+// hasGap reports whether a datagram has overtaken the next message.
+func (r *receiver) hasGap() bool { return r.receivedCount < r.endIndex }
+
 // takeReport reports whether to tell the sender now that the next message is overdue.
-func (r *receiver) takeReport(now Millis) bool {
-	isOverdue := r.receivedCount < r.endIndex || now >= r.dueAt
-	if !isOverdue || r.reportCount == maxReportCount || now < r.reportAt {
+func (r *receiver) takeReport(now Millis, isUrgent bool) bool {
+	maxCount := maxReportCount
+	if isUrgent {
+		maxCount = maxUrgentReportCount
+	}
+	if isOverdue := r.hasGap() || now >= r.dueAt; !isOverdue || r.reportCount >= maxCount || now < r.reportAt {
 		return false
 	}
 	r.reportCount, r.reportAt = r.reportCount+1, now+repairInterval

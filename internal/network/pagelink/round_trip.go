@@ -12,6 +12,8 @@ const (
 	// Above maxUsableRoundTrip no frame arrives within its lifetime. That counts as a queue even if it is the least
 	// round trip, because a path can open behind one.
 	maxUsableRoundTrip Millis = 800
+	// Above maxFastRoundTrip, a repair on this link and a batch of four frames take most of a frame's lifetime.
+	maxFastRoundTrip Millis = 100
 	// An answer after maxRoundTrip may come from a page that was suspended, and does not enter the averages.
 	maxRoundTrip Millis = 2000
 )
@@ -37,9 +39,13 @@ func (r *roundTrip) addSample(sample Millis) {
 	r.least = min(r.least+1, sample) // The increment follows a move to a slower network.
 }
 
+func (r *roundTrip) getMean() Millis { return r.mean / fixedPointScale }
+
+func (r *roundTrip) isSlow() bool { return r.getMean() > maxFastRoundTrip }
+
 // getTimeout is shorter than that of TCP, because a needless first repair costs only one datagram.
 func (r *roundTrip) getTimeout() Millis {
-	return r.mean/fixedPointScale + max(3*r.deviation/fixedPointScale, minTimeoutMargin)
+	return r.getMean() + max(3*r.deviation/fixedPointScale, minTimeoutMargin)
 }
 
 func (r *roundTrip) isQueueing() bool { return r.latest > r.least+maxQueueingDelay || r.isUnusable() }

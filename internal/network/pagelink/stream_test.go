@@ -155,6 +155,8 @@ func (e *testEnd) Deliver(message Message) {
 
 func (e *testEnd) AllowsRepeatedRepair() bool { return !e.refusesRepeatedRepairs }
 
+func (e *testEnd) AllowsPrecaution() bool { return !e.refusesRepeatedRepairs }
+
 func startTestLink(t *testing.T, scheduler *clock.Scheduler, profile netem.Profile) (gateway, page *testEnd) {
 	gateway, page = newTestLink(scheduler, profile, 1)
 	gateway.openPath()

@@ -89,6 +89,7 @@ func (p *placedTalker) ConfirmFrames(_ string, _ uint64, end uint32) {
 }
 
 func (p *placedTalker) GetLinkDelay() time.Duration { return p.linkDelay }
+func (p *placedTalker) HasSlowLink() bool           { return p.linkDelay > 50*time.Millisecond }
 
 func (p *placedTalker) handleEvent(event handset.Event) {
 	if event.Type == handset.EventGranted {

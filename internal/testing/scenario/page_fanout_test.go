@@ -151,6 +151,7 @@ func TestAdmissionChargesAGatewayForItsPagesAndNotForItsStandbys(t *testing.T) {
 type slowUser struct{ remoteUser }
 
 func (*slowUser) GetLinkDelay() time.Duration { return 40 * time.Millisecond }
+func (*slowUser) HasSlowLink() bool           { return false }
 
 func TestFramesOfAPageOnAMobileLinkLeaveTimeForSuchListeners(t *testing.T) {
 	f := startGroupOfPages(t, *defaultSeed)

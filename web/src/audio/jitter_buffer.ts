@@ -5,10 +5,11 @@ import { compressFrame, stretchFrame } from "./time_scale";
 /** A burst starts about 100 ms after its capture at the earliest. Sooner, most of its reserve would come from stretching. */
 const MAX_START_SLACK = 270 * SAMPLES_PER_MS;
 /**
- * After a frame that starts with this slack, no successor that still plays leaves a gap of 200 ms. A frame with more
- * slack waits for its successor, which divides a longer pause in two.
+ * A frame waits for its successor until it has this slack, or until the pause before it is that long. That divides a
+ * gap in two, which on a mobile link stay below 200 ms even if seven frames after it expire.
  */
-const SAFE_SLACK = 170 * SAMPLES_PER_MS;
+const MIN_HOLD_SLACK = 30 * SAMPLES_PER_MS;
+const MAX_HOLD_PAUSE = 160 * SAMPLES_PER_MS;
 /** The expiries of successive frames vary, so the delay falls only when it exceeds its target by this much. */
 const DELAY_TOLERANCE = 25 * SAMPLES_PER_MS;
 
@@ -31,7 +32,8 @@ export interface DecodedFrame {
 export class JitterBuffer {
   /** Whether no further frame follows. */
   hasEnded = false;
-  private hasStarted = false;
+  /** The sample index at which the latest started frame ends. */
+  private outputEnd = Infinity;
   private readonly delay: PlayoutDelay;
   /** Bounded by the frame lifetime. */
   private readonly queue: DecodedFrame[] = [];
@@ -79,11 +81,13 @@ export class JitterBuffer {
     if (!frame) return undefined;
     const slack = computeSlack(frame, startIndex);
     const lacksSuccessor = this.queue.length === 1 && !this.hasEnded;
-    if (slack > (lacksSuccessor ? SAFE_SLACK : this.hasStarted ? Infinity : MAX_START_SLACK))
+    if (lacksSuccessor && slack > MIN_HOLD_SLACK && startIndex < this.outputEnd + MAX_HOLD_PAUSE)
       return undefined;
-    this.hasStarted = true;
+    if (this.outputEnd === Infinity && slack > MAX_START_SLACK) return undefined;
     this.queue.shift();
-    return { ...frame, samples: this.scaleFrame(frame, slack - this.delay.targetSlack) };
+    const samples = this.scaleFrame(frame, slack - this.delay.targetSlack);
+    this.outputEnd = startIndex + samples.length;
+    return { ...frame, samples };
   }
 
   /** excessSlack is by how much frame starts too early. */

@@ -32,7 +32,7 @@ function renderPeriods(mixer: Mixer, wallTime = 0): (number | undefined)[] {
 }
 
 test("frames play in order, and a lost one adds no delay", () => {
-  expect(renderPeriods(createMixer({ sequence: 1 }, { sequence: 2 }, { sequence: 4 }))).toEqual([1, 2, 4, 0]);
+  expect(renderPeriods(createMixer(...[1, 2, 4, 5].map((sequence) => ({ sequence }))))).toEqual([1, 2, 4, 5]);
 });
 
 test("no frame ends after its expiry", () => {
@@ -54,7 +54,7 @@ test("a higher token discards the buffered frames of its group only", () => {
     { token: 2n, sequence: 5 },
     { sequence: 6 },
   );
-  expect(renderPeriods(mixer)).toEqual([15, 0, 0, 0]);
+  expect(renderPeriods(mixer).filter(Boolean)).toEqual([15]);
 });
 
 test("only rendered frames count as played", () => {
@@ -94,7 +94,12 @@ function listBatchDelays(): number[] {
  * Plays a burst of a 200 Hz tone, whose batches take getPathDelay(sequence) milliseconds and stay in order. Returns the
  * output, its pauses, and the milliseconds from each frame's capture until its last sample.
  */
-function playTone(getPathDelay: (sequence: number) => number, mixer = new Mixer(), token = 1n) {
+function playTone(
+  getPathDelay: (sequence: number) => number,
+  mixer = new Mixer(),
+  token = 1n,
+  lostCount = 0,
+) {
   const samples = Float32Array.from(
     { length: FRAME_SAMPLES },
     (_, index) => 2 + Math.sin((2 * Math.PI * index) / TONE_PERIOD_SAMPLES),
@@ -117,7 +122,7 @@ function playTone(getPathDelay: (sequence: number) => number, mixer = new Mixer(
   const pauses = [...output.map(Math.sign).join("").matchAll(/0+/g)].map(
     ([run]) => run.length / SAMPLES_PER_MS,
   );
-  expect(delays).toHaveLength(FRAME_COUNT);
+  expect(delays).toHaveLength(FRAME_COUNT - lostCount);
   return { output, pauses, delays };
 }
 
@@ -152,6 +157,20 @@ test.each([1, 2, 30, 101])("frame %d leaves no gap of 200 ms although it nearly 
   const { pauses } = playTone((sequence) => (sequence === lateSequence ? lateDelay : 10));
   expect(Math.max(...pauses)).toBeLessThanOrEqual(180);
 });
+
+test.each([1, 2, 30, 101])(
+  "six frames from frame %d on expire, and leave no gap of 200 ms",
+  (lateSequence) => {
+    const lateDelay = LIFETIME_MS + 95 - (listBatchDelays()[lateSequence] ?? 0);
+    const { pauses } = playTone(
+      (sequence) => (sequence === lateSequence ? lateDelay : 125),
+      new Mixer(),
+      1n,
+      6,
+    );
+    expect(Math.max(...pauses)).toBeLessThanOrEqual(180);
+  },
+);
 
 test("after a stall the delay falls again, at the same pitch", () => {
   const { output, delays } = playTone((sequence) => (sequence === 40 ? 280 : 10));

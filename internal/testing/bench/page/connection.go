@@ -142,7 +142,11 @@ func (c *connection) checkLiveness(now client.Time, elapsedTime, pingInterval ti
 
 func (c *connection) sendPing(now client.Time, isLate bool) {
 	c.pingedAt, c.isAwaitingPong, c.reportedDelay = now, true, c.estimateDelay()
-	c.send(message{"type": "ping", "sentAt": now / 1000, "linkDelay": c.reportedDelay.Milliseconds(), "isLate": isLate})
+	gatewayTime := time.Duration(client.Now()) + (c.minOffset+c.maxOffset)/2
+	c.send(message{
+		"type": "ping", "sentAt": now / 1000, "linkDelay": c.reportedDelay.Milliseconds(), "isLate": isLate,
+		"wallClockOffset": gatewayTime.Milliseconds() - time.Now().UnixMilli(),
+	})
 }
 
 func (c *connection) receiveMessages(messages []pagelink.Message) {

@@ -16,7 +16,8 @@ const (
 	reserve           = 30 * time.Millisecond
 	minTargetSlack    = 100 * time.Millisecond
 	maxStartSlack     = 270 * time.Millisecond
-	safeSlack         = 170 * time.Millisecond
+	minHoldSlack      = 30 * time.Millisecond
+	maxHoldPause      = 160 * time.Millisecond
 	delayTolerance    = 25 * time.Millisecond
 	// These are the means by which a scaled frame of real speech is longer or shorter.
 	scalingStep       = 5 * time.Millisecond
@@ -71,7 +72,10 @@ func (b *jitterBuffer) end(now client.Time) {
 func (b *jitterBuffer) computeStart() client.Time {
 	frame := &b.queue[0]
 	latestStart := frame.expiry.Add(-client.FrameDuration)
-	holdEnd := latestStart.Add(-safeSlack)
+	holdEnd := latestStart.Add(-minHoldSlack)
+	if b.outputEnd != 0 {
+		holdEnd = min(holdEnd, b.outputEnd.Add(maxHoldPause))
+	}
 	if len(b.queue) > 1 {
 		holdEnd = min(holdEnd, b.queue[1].arrival)
 	} else if b.endedAt != 0 {

@@ -99,3 +99,5 @@ func (l *link) SendDatagram(datagram []byte) { l.path.sendDatagram(datagram) }
 func (l *link) Deliver(message pagelink.Message) { l.unread = append(l.unread, message) }
 
 func (*link) AllowsRepeatedRepair() bool { return true }
+
+func (*link) AllowsPrecaution() bool { return true }

@@ -82,6 +82,12 @@ export class ClockOffset {
     return Number.isFinite(delay) ? Math.max(delay, 0) : 0;
   }
 
+  /** Returns the gateway's clock minus Date.now() if both directions take estimateDelay(), or zero before the first sample. */
+  estimateWallClockOffset(): number {
+    const offset = Math.round((this.upperBound + this.lowerBound) / 2 + readClock() - Date.now());
+    return Number.isFinite(offset) ? offset : 0;
+  }
+
   /** Returns the earliest local time at which the gateway's clock can read gatewayTime. */
   convertToLocal(gatewayTime: number): number {
     const localTime = gatewayTime - this.upperBound;

@@ -281,7 +281,8 @@ export class Connection {
     if (this.unansweredTime === undefined) [this.unansweredTime, this.unansweredSince] = [0, this.lastPingAt];
     this.reportedDelay = this.offset.estimateDelay();
     const output = (this.reportedOutput = this.listener.outputState);
-    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay, isLate, output });
+    const [linkDelay, wallClockOffset] = [this.reportedDelay, this.offset.estimateWallClockOffset()];
+    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay, wallClockOffset, isLate, output });
   }
 
   close(): void {

@@ -5,6 +5,7 @@ const INITIAL_DEVIATION_MS = 10;
 const MIN_TIMEOUT_MARGIN_MS = 15;
 const MAX_QUEUEING_DELAY_MS = 100;
 const MAX_USABLE_ROUND_TRIP_MS = 800;
+const MAX_FAST_ROUND_TRIP_MS = 100;
 const MAX_ROUND_TRIP_MS = 2000;
 
 /** Estimates the round trip of the datagram path, without the time for which the peer held its answer. */
@@ -17,6 +18,10 @@ export class RoundTrip {
   get timeout(): number {
     const margin = Math.max(Math.trunc((3 * this.deviation) / FIXED_POINT_SCALE), MIN_TIMEOUT_MARGIN_MS);
     return Math.trunc(this.mean / FIXED_POINT_SCALE) + margin;
+  }
+
+  get isSlow(): boolean {
+    return Math.trunc(this.mean / FIXED_POINT_SCALE) > MAX_FAST_ROUND_TRIP_MS;
   }
 
   get isQueueing(): boolean {

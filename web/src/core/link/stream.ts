@@ -20,6 +20,7 @@ const REPAIR_ROUND_COUNT = 4;
 const REPAIR_INTERVAL_MS = 15;
 const MAX_REPAIR_DATAGRAMS = 3;
 const MAX_REPORT_COUNT = 4;
+const MAX_URGENT_REPORT_COUNT = 8;
 const MAX_REPEAT_AGE_MS = 1000;
 const MIN_COLD_TIME_MS = 1000;
 const COLD_COPY_COUNT = 3;
@@ -29,6 +30,7 @@ const MAX_TEST_INTERVAL_MS = 3200;
 const SOCKET_IDLE_TIMEOUT_MS = 20_000;
 const PEER_ACK_DELAY_MS = 30;
 const REDUNDANCY_WINDOW_MS = 90;
+const SLOW_LINK_WINDOW_EXTENSION_MS = 60;
 
 /** Its methods must not call the stream. */
 export interface StreamOutput {
@@ -164,7 +166,8 @@ export class Stream {
 
   /** Sends the datagrams that are due. */
   advance(now: number): void {
-    const isReportDue = this.takeReport(now);
+    const isReportUrgent = (this.hasGap || this.roundTrip.isSlow) && !this.roundTrip.isQueueing;
+    const isReportDue = this.takeReport(now, isReportUrgent ? MAX_URGENT_REPORT_COUNT : MAX_REPORT_COUNT);
     if (this.state === "up" && now >= this.computeRepairTime()) this.repairMessages(now);
     if (this.state === "up" && (this.sentCount < this.flushedCount || now >= this.repeatAt))
       this.sendRecentMessages(now);
@@ -174,6 +177,7 @@ export class Stream {
       this.testInterval *= 2;
     }
     if (isTestDue && this.canRepeatAll(now)) this.sendMessages(now, Flag.isUrgent, 0, MAX_REPAIR_DATAGRAMS);
+    else if (isReportDue && isReportUrgent) this.sendDatagram(now, Flag.isUrgent, 0, 0);
     else if (isReportDue || isTestDue || this.echoOffset !== undefined) this.sendDatagram(now, 0, 0, 0);
   }
 
@@ -195,10 +199,15 @@ export class Stream {
     return endsReport;
   }
 
+  /** Whether a datagram has overtaken the next message. */
+  private get hasGap(): boolean {
+    return this.receivedCount < this.endIndex;
+  }
+
   /** Returns whether to tell the gateway now that the next message is overdue. */
-  private takeReport(now: number): boolean {
-    const isOverdue = this.receivedCount < this.endIndex || now >= this.dueAt;
-    if (!isOverdue || this.reportCount === MAX_REPORT_COUNT || now < this.reportAt) return false;
+  private takeReport(now: number, maxCount: number): boolean {
+    const isOverdue = this.hasGap || now >= this.dueAt;
+    if (!isOverdue || this.reportCount >= maxCount || now < this.reportAt) return false;
     this.reportCount++;
     this.reportAt = now + REPAIR_INTERVAL_MS;
     return true;
@@ -253,9 +262,10 @@ export class Stream {
   private sendRecentMessages(now: number): void {
     const unsent = this.entries.slice(this.sentCount, this.flushedCount);
     let [start, byteCount] = [this.sentCount, countBytes(unsent)];
+    const windowMs = REDUNDANCY_WINDOW_MS + (this.roundTrip.isSlow ? SLOW_LINK_WINDOW_EXTENSION_MS : 0);
     for (let earlier; (earlier = this.entries[start - 1]) && !this.roundTrip.isQueueing; start--) {
       byteCount += earlier.encoded.length;
-      if (byteCount > MAX_MESSAGE_BYTES || now - earlier.sentAt >= REDUNDANCY_WINDOW_MS) break;
+      if (byteCount > MAX_MESSAGE_BYTES || now - earlier.sentAt >= windowMs) break;
     }
     if (this.repairCount === REPAIR_ROUND_COUNT && this.canRepeatAll(now)) start = 0;
     this.markSent(now);

@@ -313,7 +313,14 @@ export type PageMessage =
   | { type: "delegation"; delegation: Delegation }
   /** Causes a "delegation_request". */
   | { type: "renewed" }
-  | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean; output?: OutputState }
+  | {
+      type: "ping";
+      sentAt: number;
+      linkDelay: number;
+      wallClockOffset: number;
+      isLate: boolean;
+      output?: OutputState;
+    }
   | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens" | "hasOtherTabs">)
   /** The page is unloading, and has reported all that it played. */
   | { type: "mode"; mode: "primary"; isClosing: true }
