@@ -19,6 +19,10 @@ const (
 	ackAllowance = 25 * time.Millisecond
 	// listenerAllowance is the time that frames are assumed to need from a server to the listeners.
 	listenerAllowance = 40 * time.Millisecond
+	// Listeners build a reserve during the first frames of a burst. A repair may miss its deadline by that reserve before
+	// their gap reaches 200 ms.
+	reservePerFrame    = 5 * time.Millisecond
+	maxListenerReserve = 110 * time.Millisecond
 	// maxBacklogFrameCount frames of a typical codec fit one datagram.
 	maxBacklogFrameCount = 3 * steadyFramesPerDatagram
 )
@@ -48,8 +52,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		RoundTime: repeatInterval, TimerLateness: s.call.handset.env.Scheduler.PeakLateness(),
 		IsUrgent: true, Intensity: best.GetIntensity(), LossRunLength: link.GetLossRunLength(),
 	}
-	// At the start of a burst, listeners have no reserve, and one lost frame makes their gap too long.
-	situation.HasRecoveryPhase, situation.GapSlack = !link.IsReliable && !link.IsDelayed(), situation.Slack
+	situation.HasRecoveryPhase = link.MayDropRuns() && !best.IsOvertaken()
+	situation.GapSlack = situation.Slack + min(time.Duration(s.acknowledgedEnd)*reservePerFrame, maxListenerReserve)
 	untilOverdue := min(s.computeAckDueTime(best.RoundTrip()).Sub(now), situation.GetTimeUntilFinalPhase())
 	isOverdue := best.IsOverdue() || untilOverdue <= 0
 	if isOverdue {

@@ -118,6 +118,7 @@ func (h *Handset) addCall(name string) *call {
 	})
 	c.receiver, c.uplink = subscription.NewReceiver(c.subscription, &c.buffer), c.subscription.Uplink()
 	c.receiver.SetPassive(h.isPassive)
+	h.env.Scheduler.AfterFunc(joinTrainDelay, c.sendJoinTrain)
 	h.calls = append(h.calls, c)
 	return c
 }

@@ -71,6 +71,7 @@ type Handset struct {
 	feed            feedMembership
 	isPassive       bool
 	isClosed        bool
+	nextJoinTrainAt clock.Time
 	closedAt        clock.Time
 
 	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.

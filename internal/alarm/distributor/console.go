@@ -95,7 +95,7 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 	if watcher == nil {
 		watcher = &console{session: session}
 		watcher.feed = newFeed(s, watcher)
-		watcher.feed.promptDuration = deliveryDeadline
+		watcher.feed.promptDuration, watcher.feed.sendProbe = deliveryDeadline, watcher.sendProbe
 		t.list = append(t.list, watcher)
 		t.expiryTimer.ResetAfter(0)
 		s.mesh.keepaliveTimer.ResetAfter(0)
@@ -237,6 +237,11 @@ func (t *consoleTable) handleReceipt(session *transport.Session, receipt *wire.A
 
 func (c *console) sendUpdate(update *wire.AlarmUpdate) {
 	c.session.SendProto(wire.KindAlarmUpdate, update)
+}
+
+func (c *console) sendProbe() {
+	c.session.Send(wire.KindLinkProbe, new(wire.LinkProbe)[:])
+	c.session.Flush()
 }
 
 func (c *console) getRoundTripTime() time.Duration { return c.session.RoundTripTime() }

@@ -29,6 +29,9 @@ const (
 	// The copies of an overdue update are minCopyInterval apart, and use at most 64 kbit/s.
 	minCopyInterval = 40 * time.Millisecond
 	copyTimePerByte = 125 * time.Microsecond
+	// From the second timeout on, copyProbeCount datagrams of probeSize bytes precede each copy.
+	copyProbeCount = 12
+	probeSize      = 64
 )
 
 // recipient is the other end of a feed.
@@ -70,6 +73,8 @@ type feed struct {
 	unansweredSince clock.Time
 	// promptDuration is how long the retransmissions continue before their timeout doubles.
 	promptDuration time.Duration
+	// sendProbe sends a datagram without content. It is required if promptDuration is not zero.
+	sendProbe func()
 	// nextCopyAt is the earliest time for the next copy of the latest update.
 	nextCopyAt clock.Time
 }
@@ -166,7 +171,12 @@ func (f *feed) sendDueCopy(now clock.Time) {
 		return
 	}
 	if now >= f.nextCopyAt {
+		probeCount := min(f.retryCount-1, 1) * copyProbeCount
+		for range probeCount {
+			f.sendProbe()
+		}
 		f.sendUpdate(f.flights[0].updateID, records)
+		f.nextCopyAt = f.nextCopyAt.Add(copyTimePerByte * time.Duration(probeCount*probeSize))
 	}
 	f.timer.ResetIfEarlier(f.nextCopyAt)
 }

@@ -16,6 +16,8 @@ const (
 	minStall = 100 * time.Millisecond
 	// outageLossCount lost datagrams after a stall are more than short runs of losses explain.
 	outageLossCount = 8
+	// lossMemory outlasts the time between two losses of a link that carries little.
+	lossMemory = 5 * time.Minute
 	// reorderWindow is how long a gap in the packet numbers must last to be a loss.
 	reorderWindow = 50 * time.Millisecond
 
@@ -59,6 +61,7 @@ type condition struct {
 	// missingCount is the latest sample of the gaps in the packet numbers, and lostCount the part that has lasted.
 	missingCount, lostCount int64
 	lostSinceStallCount     int64
+	lostAt                  clock.Time
 	// longestRun is in datagrams.
 	longestRun   clock.Peak
 	longestDelay clock.Peak
@@ -75,7 +78,9 @@ func (c *condition) addLateScore(amount float64) {
 }
 
 func (c *condition) addLoss(now clock.Time, runLength int64) {
-	c.lostSinceStallCount += runLength
+	if c.lostSinceStallCount += runLength; runLength > 0 {
+		c.lostAt = now
+	}
 	c.longestRun.Observe(now, time.Duration(runLength))
 	c.addLateScore(-creditPerLoss * float64(runLength))
 }
@@ -131,7 +136,18 @@ func (l *Link) observeOwnDelay(excess time.Duration) {
 }
 
 // GetLossRunLength returns the most datagrams that the link has recently lost in a row, or zero.
-func (l *Link) GetLossRunLength() int { return int(l.getCondition().longestRun.Get(l.scheduler.Now())) }
+func (l *Link) GetLossRunLength() int {
+	c, now := l.getCondition(), l.scheduler.Now()
+	if c.lostAt == 0 || now.Sub(c.lostAt) >= lossMemory {
+		return 0
+	}
+	return max(int(c.longestRun.Get(now)), 1)
+}
+
+// MayDropRuns reports whether a run of losses explains a long silence at least as well as a queue does.
+func (l *Link) MayDropRuns() bool {
+	return !l.IsReliable && (l.GetLossRunLength() > 0 || !l.IsDelayed())
+}
 
 func (l *Link) getState() linkState {
 	c := l.getCondition()

@@ -198,7 +198,9 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 // extendForRecovery enlarges an attempt of the recovery phase, and returns the longest time until the next. That phase
 // may exceed the budget, so a link that is known to queue has none.
 func (e *Episode) extendForRecovery(now clock.Time, attempt *Attempt, situation *Situation, budget *Budget) time.Duration {
-	if start := now.Add(situation.GapSlack - recoveryLead); e.recoveryAt == 0 || start > now && situation.Slack > recoveryDuration {
+	// The answer to the first attempt may show that the link works.
+	start := now.Add(max(situation.GapSlack-recoveryLead, min(situation.RoundTrip+finalInterval, situation.GapSlack-finalInterval)))
+	if e.recoveryAt == 0 || now >= e.recoveryAt && situation.Slack > recoveryDuration {
 		e.recoveryAt, e.hasRecoveryTrain = start, false
 	}
 	switch {
@@ -213,7 +215,7 @@ func (e *Episode) extendForRecovery(now clock.Time, attempt *Attempt, situation 
 		return math.MaxInt64
 	case now < e.recoveryAt:
 		return e.recoveryAt.Sub(now)
-	case !e.hasRecoveryTrain && situation.Intensity == Full && now >= budget.nextRecoveryTrainAt:
+	case !e.hasRecoveryTrain && now >= budget.nextRecoveryTrainAt:
 		// One train ends the run of losses for all groups and parents.
 		attempt.ProbeCount, attempt.RequestCount = recoveryProbeCount, recoveryRequestCount
 		e.hasRecoveryTrain, budget.nextRecoveryTrainAt = true, now.Add(recoveryDuration)

@@ -35,6 +35,10 @@ const (
 	maxFirstNackDelay = 130 * time.Millisecond
 	// queueGrowthAllowance is by how much a growing queue may lengthen the interval between two batches.
 	queueGrowthAllowance = 100 * time.Millisecond
+	// lackReportLifetime outlasts the interval between two reports of a parent that lacks the requested frames.
+	lackReportLifetime = 110 * time.Millisecond
+	// The player skips a hole of maxShortGapFrameCount frames before its gap reaches 200 ms.
+	maxShortGapFrameCount = 8
 )
 
 type repairState struct {
@@ -42,10 +46,12 @@ type repairState struct {
 	token uint64
 	// cursor is the lowest sequence number that may still need repair.
 	cursor uint32
-	// requested is the first frame of the latest NACK.
-	requested uint32
+	// requested is the first frame of the latest NACK, and firstMissing that of the gap's first.
+	requested, firstMissing uint32
 	// overdueAt and deadline are those of the current gap.
 	overdueAt, deadline clock.Time
+	// lackReportedAt is when a parent last answered that it lacks the frames too.
+	lackReportedAt clock.Time
 }
 
 // gap is a run of missing frames.
@@ -113,6 +119,9 @@ func (r *Receiver) requestRepair() {
 	}
 	isNewGap = isNewGap || missing.First != state.requested &&
 		(!missing.hasSuccessor || r.hasFrameIn(now, Span{state.requested, missing.First}))
+	if isNewGap {
+		state.firstMissing = missing.First
+	}
 	state.requested, r.silentBurstUntil = missing.First, r.buffer.lastArrival.Add(BurstTimeout)
 	state.overdueAt, state.deadline = missing.overdueAt, missing.deadline
 	wakeAt := missing.overdueAt
@@ -161,6 +170,9 @@ func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
 // HandleLinkProbe records that server has sent the frame sequence before a probe that has just arrived.
 func (r *Receiver) HandleLinkProbe(server wire.ID, sequence uint32) {
 	sender := r.findParent(server)
+	if sender != nil && sender.repair.NextAttempt != 0 && sequence+1 == r.repair.requested {
+		r.repair.lackReportedAt = r.env.Scheduler.Now()
+	}
 	if sender != nil && sender.repair.NextAttempt != 0 && sequence >= r.repair.requested {
 		now := r.env.Scheduler.Now()
 		sender.repair.ProveLoss(now, r.config.Link.GetBudget(path.Downlink))
@@ -193,8 +205,9 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		IsPrecaution: !isSource, Intensity: max(target.GetIntensity(), r.getSourceIntensity()),
 		IsRequest: true, LossRunLength: link.GetLossRunLength(),
 	}
-	if r.GetMaxRepairAge != nil && !link.IsReliable && !link.IsDelayed() && !target.IsClearlyOvertaken() {
-		situation.HasRecoveryPhase, situation.GapSlack = true, situation.Slack+r.GetMaxRepairAge(missing.First)-PlayoutDeadline
+	if r.GetMaxRepairAge != nil {
+		situation.GapSlack = situation.Slack + r.GetMaxRepairAge(missing.First) - PlayoutDeadline
+		situation.HasRecoveryPhase = r.mayBeInRunOfLosses(now, missing) && !target.IsClearlyOvertaken()
 	}
 	// Without any loss on this link, the queue that has delayed the latest batch explains a silence.
 	isQueued := (r.isLatestBatchLate || link.IsMostlyLate()) && situation.LossRunLength == 0 && !missing.hasSuccessor
@@ -245,6 +258,13 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	r.sendNacks(target.Session(), missing.Span, attempt)
 	target.nackedAt = now
 	return episode.NextAttempt
+}
+
+// mayBeInRunOfLosses reports whether nothing but this node's own link explains a gap that can become too long.
+func (r *Receiver) mayBeInRunOfLosses(now clock.Time, missing gap) bool {
+	isShort := missing.hasSuccessor && missing.End-r.repair.firstMissing <= maxShortGapFrameCount
+	mayBeQueued := r.isLatestBatchLate || !r.config.Link.MayDropRuns() || r.env.Scheduler.HasStalled(PlayoutDeadline)
+	return !isShort && !mayBeQueued && now.Sub(r.repair.lackReportedAt) >= lackReportLifetime
 }
 
 // isPrimarySilent reports whether only a standby has sent the start of the burst.

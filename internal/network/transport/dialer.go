@@ -201,6 +201,14 @@ func (d *dialer) isWaiting() bool { return d.queuedAt != 0 && d.packet[urgencyOf
 // IsReconnecting reports whether the peer seems to have lost the keys, and a handshake is replacing them.
 func (s *Session) IsReconnecting() bool { return s.IsDialed() && s.dialer.areKeysSuspect }
 
+// RepeatHandshake retransmits the packet of a handshake in progress, and keeps the schedule of the other retransmissions.
+func (s *Session) RepeatHandshake() {
+	if d := s.dialer; d != nil && d.phase != phaseIdle {
+		s.endpoint.sendDatagram(s.address, d.packet)
+		d.lastSentAt = s.endpoint.now()
+	}
+}
+
 // IsHandshakeQueued reports whether the peer has recently said that it is alive, but has a backlog of handshakes.
 func (s *Session) IsHandshakeQueued() bool {
 	return s.IsDialed() && s.dialer.isWaiting() && s.endpoint.now().Sub(s.dialer.cookieAt) < maxQueuedSilence

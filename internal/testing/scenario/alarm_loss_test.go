@@ -14,7 +14,7 @@ import (
 
 // The server sends an idle console little but the alarm.
 func TestAlarmOfAConsolesLastServerOutlastsARunOfLosses(t *testing.T) {
-	for _, lostCount := range []int{1, 5, 11, 15, 19} {
+	for _, lostCount := range []int{1, 5, 11, 15, 19, 30, 45, 60} {
 		t.Run(fmt.Sprint(lostCount), func(t *testing.T) {
 			link := netem.Profile{Delay: 30 * time.Millisecond, Jitter: 15 * time.Millisecond}
 			f := startConfiguredCluster(t, sim.Config{ServerCount: 3, HandsetLink: link})

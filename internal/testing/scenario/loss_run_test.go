@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/simnet"
+	"ringtalk/internal/testing/workload"
 )
 
 // survivedRunLength is how many datagrams the two directions of a link may lose in a row, together.
@@ -133,4 +135,37 @@ func TestLongRunOfLossesOnASlowLinkCostsAtMostTenFrames(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	lostCount := f.checkHistory().LostFrames
 	assert.LessOrEqual(t, int(lostCount), 10)
+}
+
+// A member must hear what is said from 1 s after it has started or joined.
+func TestRunOfLossesDuringAJoinCostsNoAudio(t *testing.T) {
+	for isRestart, runLength := range map[bool]int{false: 30, true: 10} {
+		t.Run(fmt.Sprint("restart=", isRestart), func(t *testing.T) {
+			runSeeds(t, 3, func(t *testing.T, seed uint64) {
+				f, random := startCellularGroup(t, seed, false), rand.New(rand.NewPCG(seed, 0))
+				joiners, runs := f.members[1:], f.installLossRuns()
+				if !isRestart {
+					f.group = &sim.Group{Name: "second", Members: f.group.Members}
+					require.NoError(t, f.StoreGroups(f.group))
+					f.members[0].JoinGroup(f.group)
+					f.RunFor(time.Second)
+				}
+				f.startTalking(f.members[0])
+				for _, joiner := range joiners {
+					join := func() { joiner.JoinGroup(f.group) }
+					if isRestart {
+						join = f.InjectHandsetFault(workload.ActionKill, joiner).End
+					}
+					const joinDelay = time.Second
+					f.AfterFunc(joinDelay, join)
+					direction := []map[*simnet.Host]int{runs.uplink, runs.downlink}[random.IntN(2)]
+					runDelay := joinDelay - time.Millisecond + time.Duration(random.IntN(2)*random.IntN(200))*time.Millisecond
+					f.AfterFunc(runDelay, func() { direction[joiner.Host] = runLength })
+					f.RunFor(50 * time.Millisecond)
+				}
+				f.RunFor(5 * time.Second)
+				assertNoLongGap(t, f)
+			})
+		})
+	}
 }
