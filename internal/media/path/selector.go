@@ -10,6 +10,8 @@ import (
 const (
 	// MinReportedStall is the shortest stall that a server reports. Every host has shorter ones.
 	MinReportedStall = 30 * time.Millisecond
+	// MinReportedBusyStall replaces it on a busy server, whose own work makes its timers late.
+	MinReportedBusyStall = 100 * time.Millisecond
 	// A host is avoided if it has stalled stallRatio times as long as another.
 	stallRatio = 2
 	// congestedTimeoutExtension is about the round trip's excess at which frames start to expire on a path.
@@ -64,25 +66,44 @@ func sortByRank(candidates []Candidate) {
 	// Short stalls are the only warning of the long ones of a contended host.
 	leastStall := time.Duration(math.MaxInt64)
 	for _, candidate := range candidates {
-		if !candidate.isBusy && !candidate.IsPartial && candidate.computeRank(candidate.stall) == 0 {
-			leastStall = min(leastStall, candidate.stall)
+		if !candidate.IsPartial && candidate.computeRank(candidate.stall) == 0 {
+			leastStall = min(leastStall, candidate.estimateStall())
 		}
 	}
 	for index := range candidates {
 		candidates[index].rank = candidates[index].computeRank(leastStall)
 	}
-	slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortStableFunc(candidates, func(a, b Candidate) int {
+		if a.rank == 1 && b.rank == 1 {
+			return cmp.Compare(a.stall, b.stall)
+		}
+		return cmp.Compare(a.rank, b.rank)
+	})
+}
+
+// estimateStall makes a busy peer a substitute only for hosts whose stalls it would have reported too.
+func (c Candidate) estimateStall() time.Duration {
+	if c.isBusy {
+		return max(c.stall, MinReportedBusyStall/stallRatio)
+	}
+	return c.stall
 }
 
 // needsSubstitute reports whether a message on this path should take that of substitute too. While both
-// seem to be slow it waits longer, since a second stream would double the load and gain nothing.
+// seem to be slow it waits longer, since a second stream would double the load and gain nothing. A queue delays
+// the answers of a peer but does not end them, so load is no reason to wait for one that has stopped.
 func (c Candidate) needsSubstitute(substitute Candidate) bool {
-	now := c.link.scheduler.Now()
-	mayBeStalled := c.link.IsProneToStalls() && !c.IsOvertaken()
-	// One short stall of a loaded server would otherwise double all of its streams at once.
-	areBothLoaded := c.isNearCapacity() && substitute.mayBeCongested()
-	if areBothLoaded || c.link.IsDelayed() && (mayBeStalled || substitute.mayBeCongested()) {
-		now = now.Add(-congestedTimeoutExtension)
+	now, dueAt := c.link.scheduler.Now(), c.GetOverdueTime()
+	if c.IsCutOff || c.IsPartial || now < dueAt {
+		return c.IsCutOff || c.IsPartial
 	}
-	return c.IsCutOff || c.IsPartial || now >= c.GetOverdueTime() && !c.HasBacklog()
+	switch extendedAt := dueAt.Add(congestedTimeoutExtension); {
+	case c.HasBacklog():
+		return false
+	case c.link.IsDelayed() && c.link.IsProneToStalls() && !c.IsOvertaken():
+		return now >= extendedAt
+	case substitute.mayBeCongested() && (c.isNearCapacity() || c.link.IsDelayed()):
+		return now >= min(extendedAt, c.GetStopTime())
+	}
+	return true
 }

@@ -12,10 +12,23 @@ const (
 	// combined. minLinkSilence applies while nothing else arrives either.
 	minPeerSilence = 3 * time.Second
 	minLinkSilence = time.Second
+	// maxAnswerInterval separates the acknowledgements of a peer that runs, with their jitter.
+	maxAnswerInterval = 120 * time.Millisecond
 	// A silent peer is tried once per silentPeerInterval. If none answers, one of them is tried per silentLinkInterval.
 	silentPeerInterval = 3 * time.Second
 	silentLinkInterval = time.Second
 )
+
+// GetStopTime returns when the peer counts as stopped instead of slow unless a datagram of it arrives, or clock.Never
+// if it owes no answer.
+func (e *Estimator) GetStopTime() clock.Time {
+	session := e.Session()
+	if session == nil || len(e.requests) == 0 {
+		return clock.Never
+	}
+	oldest := e.requests[0]
+	return max(oldest.sentAt.Add(e.MinRoundTrip()+maxTimeoutMargin+oldest.allowance), session.LastReceived().Add(maxAnswerInterval))
+}
 
 // IsSilent reports whether the peer has sent nothing for minPeerSilence, although a request is at least as old.
 func (e *Estimator) IsSilent() bool { return e.isSilentFor(minPeerSilence) }

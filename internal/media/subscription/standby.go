@@ -54,13 +54,11 @@ func (s *Subscription) reportSilentParents(now clock.Time) {
 
 // isSpare reports whether standby is needed only if two other fan-out servers fail.
 func (s *Subscription) isSpare(standby *parent) bool {
-	usableCount := 0
-	for _, earlier := range s.parents[:slices.Index(s.parents, standby)] {
-		if earlier.mayReachReplicas() && earlier.State() <= path.Probing {
-			usableCount++
-		}
+	if !s.route.GetDelegated() {
+		return false
 	}
-	return usableCount >= 2 && s.route.GetDelegated()
+	needed := path.Select(s.listCandidates(func(candidate *parent) bool { return candidate.isAssigned }), 2)
+	return !slices.ContainsFunc(needed, func(candidate path.Candidate) bool { return candidate.Estimator == standby.Estimator })
 }
 
 func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.report.mayBeCutOff }
