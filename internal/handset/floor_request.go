@@ -72,7 +72,7 @@ func (p *press) sendRequest() {
 	// Another gateway may have held a resumed press.
 	request.Holding = p.token != 0 || request.Release && (p.isResumed || p.wasForgotten)
 	if !request.Holding && !request.Release {
-		request.UsableReplicas = p.call.uplink.ListUsableReplicas()
+		request.UsableReplicas, request.StallingReplicas = p.call.uplink.ListUsableReplicas()
 	}
 	var forwarder *transport.Session
 	if sender := p.call.sender; request.Release && !p.isResumed && sender != nil && sender.batch.Token == p.token {

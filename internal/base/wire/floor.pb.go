@@ -434,6 +434,8 @@ type FloorRequest struct {
 	// Until the grant, since protocol version 4: the ComputeProcessTag of each replica that could carry the burst of a
 	// small group alone, in the handset's order of preference. FloorStatus.replica names one of them.
 	UsableReplicas []uint32 `protobuf:"fixed32,31,rep,packed,name=usable_replicas,json=usableReplicas,proto3" json:"usable_replicas,omitempty"`
+	// Likewise, from protocol version 5: the replicas that the handset avoids only because their hosts stall.
+	StallingReplicas []uint32 `protobuf:"fixed32,32,rep,packed,name=stalling_replicas,json=stallingReplicas,proto3" json:"stalling_replicas,omitempty"`
 	// Asks for FloorEntry.is_order. A controller of protocol version 3 would copy that field to the log.
 	RequestsOrder bool `protobuf:"varint,40,opt,name=requests_order,json=requestsOrder,proto3" json:"requests_order,omitempty"`
 	// From protocol version 4: asks for the ticket of a voice message, not for the floor. entry.instance is its ID.
@@ -610,6 +612,13 @@ func (x *FloorRequest) GetIsRedundant() bool {
 func (x *FloorRequest) GetUsableReplicas() []uint32 {
 	if x != nil {
 		return x.UsableReplicas
+	}
+	return nil
+}
+
+func (x *FloorRequest) GetStallingReplicas() []uint32 {
+	if x != nil {
+		return x.StallingReplicas
 	}
 	return nil
 }
@@ -1569,7 +1578,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb1\x06\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xde\x06\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1593,7 +1602,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x11sent_at_hop_count\x18\x11 \x01(\rR\x0esentAtHopCount\x12'\n" +
 	"\x04seal\x18\x18 \x01(\v2\x13.ringtalk.BurstSealR\x04seal\x12!\n" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\x12'\n" +
-	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\x12%\n" +
+	"\x0fusable_replicas\x18\x1f \x03(\aR\x0eusableReplicas\x12+\n" +
+	"\x11stalling_replicas\x18  \x03(\aR\x10stallingReplicas\x12%\n" +
 	"\x0erequests_order\x18( \x01(\bR\rrequestsOrder\x12B\n" +
 	"\rvoice_message\x182 \x01(\v2\x1d.ringtalk.VoiceMessageRequestR\fvoiceMessage\x12&\n" +
 	"\x0fis_receive_only\x183 \x01(\bR\risReceiveOnly\"\x8f\x01\n" +

@@ -19,14 +19,16 @@ type Cost struct {
 	DatagramRate float64
 	// IsGateway says that the server carries the burst only for its pages.
 	IsGateway bool
+	// IsStalling marks a replica that the talker uses only if no other has room.
+	IsStalling bool
 }
 
 // Burst describes one that asks for admission.
 type Burst struct {
 	Group, Talker wire.ID
 	Class         Class
-	// UsableReplicas is the field of the talker's latest wire.FloorRequest.
-	UsableReplicas []uint32
+	// UsableReplicas and StallingReplicas are the fields of the talker's latest wire.FloorRequest.
+	UsableReplicas, StallingReplicas []uint32
 }
 
 // Demand is what one burst needs.
@@ -72,7 +74,8 @@ func (s *Service) TryStartBurst(burst Burst) (advice Advice, isAdmitted bool) {
 		return Advice{}, false
 	}
 	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad || s.isShedding(cost.Server) }
-	if slices.ContainsFunc(demand.Replicas, isPressed) && s.isOffered(burst, costs[0].Server) {
+	needsAdvice := func(cost Cost) bool { return isPressed(cost) && !cost.IsStalling || cost.IsStalling && cost == costs[0] }
+	if slices.ContainsFunc(demand.Replicas, needsAdvice) && s.isOffered(burst, costs[0].Server) {
 		advice.Replica = costs[0].Server
 	}
 	hasMargin := func(cost Cost) bool {
@@ -88,7 +91,7 @@ func (s *Service) TryStartBurst(burst Burst) (advice Advice, isAdmitted bool) {
 
 func (s *Service) isOffered(burst Burst, replica wire.ID) bool {
 	member, _ := s.ring.GetMember(replica)
-	return slices.Contains(burst.UsableReplicas, wire.ComputeProcessTag(replica, member.BootID))
+	return slices.Contains(slices.Concat(burst.UsableReplicas, burst.StallingReplicas), wire.ComputeProcessTag(replica, member.BootID))
 }
 
 // CanQueue reports whether a press may wait for the burst in progress, whose capacity it will take over.
@@ -180,7 +183,8 @@ func (s *Service) selectServers(demand Demand, hasRoom func(Cost) bool) []Cost {
 	if len(demand.Replicas) == 0 {
 		return filterIfAny(demand.FanoutServers, hasFullWeight)
 	}
-	best := slices.MinFunc(filterIfAny(filterIfAny(demand.Replicas, hasRoom), hasFullWeight), func(a, b Cost) int {
+	isSteady := func(cost Cost) bool { return !cost.IsStalling }
+	best := slices.MinFunc(filterIfAny(filterIfAny(filterIfAny(demand.Replicas, hasRoom), hasFullWeight), isSteady), func(a, b Cost) int {
 		return cmp.Compare(s.predictPressure(a), s.predictPressure(b))
 	})
 	isOmitted := func(cost Cost) bool { return cost.Server == best.Server || !hasFullWeight(cost) }

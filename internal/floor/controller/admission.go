@@ -71,7 +71,7 @@ func (a *arbiter) tryAdmitPress(request transmission, requestedPriority uint32, 
 func (a *arbiter) describeBurst(entry *wire.FloorEntry, class admission.Class) admission.Burst {
 	burst := admission.Burst{Group: a.group, Talker: wire.HandsetID(entry.Handset), Class: class}
 	if talker := a.contacts[getRequester(entry)]; talker != nil {
-		burst.UsableReplicas = talker.latest.GetUsableReplicas()
+		burst.UsableReplicas, burst.StallingReplicas = talker.latest.GetUsableReplicas(), talker.latest.GetStallingReplicas()
 	}
 	return burst
 }

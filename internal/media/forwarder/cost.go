@@ -45,8 +45,9 @@ func (s *Service) EstimateDemand(burst admission.Burst) (demand admission.Demand
 	for _, replica := range t.layout.replicas[:t.layout.liveCount] {
 		demand.LiveReplicas = append(demand.LiveReplicas, replica.ID)
 	}
-	for _, replica := range t.listUsableReplicas(burst) {
-		cost := admission.Cost{Server: replica, DatagramRate: rate + t.estimateFanoutRate(listenerCounts[replica])}
+	usable := t.listUsableReplicas(burst)
+	for index, replica := range slices.Concat(usable, t.listOfferedReplicas(burst.StallingReplicas)) {
+		cost := admission.Cost{Server: replica, DatagramRate: rate + t.estimateFanoutRate(listenerCounts[replica]), IsStalling: index >= len(usable)}
 		demand.Replicas = append(demand.Replicas, cost)
 	}
 	return demand
@@ -59,17 +60,21 @@ func (t *stream) estimateFanoutRate(listenerCount int) float64 {
 	return datagramsPerSource + datagramsPerListener*float64(listenerCount)
 }
 
-// listUsableReplicas returns those that the talker has offered and that have their listeners. A replica that has
-// restarted since looks idle, but has none. Without any, it returns the first one of the talker's route.
-func (t *stream) listUsableReplicas(burst admission.Burst) (usable []wire.ID) {
-	for _, tag := range burst.UsableReplicas[:min(len(burst.UsableReplicas), len(t.service.replicaBuffer))] {
+// listOfferedReplicas returns those of tags that have their listeners. A replica that has restarted since looks idle, but has none.
+func (t *stream) listOfferedReplicas(tags []uint32) (offered []wire.ID) {
+	for _, tag := range tags[:min(len(tags), len(t.service.replicaBuffer))] {
 		for _, replica := range t.layout.replicas[:t.layout.liveCount] {
 			if wire.ComputeProcessTag(replica.ID, replica.BootID) == tag && !t.service.load.IsWarmingUp(replica.ID) {
-				usable = append(usable, replica.ID)
+				offered = append(offered, replica.ID)
 			}
 		}
 	}
-	if len(usable) > 0 {
+	return offered
+}
+
+// listUsableReplicas returns those that the talker prefers. Without any, it returns the first one of the talker's route.
+func (t *stream) listUsableReplicas(burst admission.Burst) []wire.ID {
+	if usable := t.listOfferedReplicas(burst.UsableReplicas); len(usable) > 0 {
 		return usable
 	}
 	for _, child := range t.subscribers {

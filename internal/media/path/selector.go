@@ -26,7 +26,9 @@ type Candidate struct {
 	IsCutOff bool
 	// IsPartial means that the peer cannot yet do the job alone.
 	IsPartial bool
-	rank      int
+	// ToleratedStall is the longest stall of the peer that is no reason to avoid it.
+	ToleratedStall time.Duration
+	rank           int
 }
 
 func (c Candidate) computeRank(leastStall time.Duration) int {
@@ -35,7 +37,7 @@ func (c Candidate) computeRank(leastStall time.Duration) int {
 		return 3
 	case c.IsCutOff:
 		return 2
-	case state == Degraded, c.stall/stallRatio > leastStall:
+	case state == Degraded, c.stall/stallRatio > leastStall && c.stall > c.ToleratedStall:
 		return 1
 	}
 	return 0 // An overdue peer keeps its rank, because the node's own link may be the cause.
@@ -56,10 +58,20 @@ func Select(candidates []Candidate, requiredCount int) []Candidate {
 	return candidates
 }
 
-// ListEquivalent returns the candidates that Select would return alone if they were the first. It modifies candidates.
-func ListEquivalent(candidates []Candidate) []Candidate {
+// ListUsable returns the candidates that Select would return alone if they were the first, and those that it would if
+// their stalls were tolerated. It modifies candidates.
+func ListUsable(candidates []Candidate) (equivalent, stalling []Candidate) {
 	sortByRank(candidates)
-	return slices.DeleteFunc(candidates, func(c Candidate) bool { return c.rank > 0 || c.IsPartial })
+	for _, candidate := range candidates {
+		switch {
+		case candidate.IsPartial:
+		case candidate.rank == 0:
+			equivalent = append(equivalent, candidate)
+		case candidate.computeRank(candidate.stall) == 0:
+			stalling = append(stalling, candidate)
+		}
+	}
+	return equivalent, stalling
 }
 
 func sortByRank(candidates []Candidate) {

@@ -95,6 +95,8 @@ type Subscription struct {
 	isPassive     bool
 	// preferredReplica precedes the route's order for a talker's frames, unless it is zero.
 	preferredReplica wire.ID
+	// toleratedStall is what that replica had reported when it was chosen.
+	toleratedStall time.Duration
 	// candidates is the buffer of listCandidates.
 	candidates []path.Candidate
 

@@ -101,11 +101,11 @@ func (u Uplink) suspectSlowerLink() time.Duration {
 }
 
 // PreferReplica makes replica the first choice of SelectTalkPaths. Zero restores the order of the route. A grant names
-// only a replica that has its listeners.
+// only a replica that has its listeners, and a stalling one only if the others have no room.
 func (u Uplink) PreferReplica(replica wire.ID) {
 	u.subscription.preferredReplica = replica
 	if parent := u.subscription.findParent(replica); parent != nil {
-		parent.report.isCold = false
+		parent.report.isCold, u.subscription.toleratedStall = false, parent.Stall()
 	}
 }
 
@@ -125,21 +125,26 @@ func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 	for index, candidate := range candidates {
 		if candidate.Peer() == s.preferredReplica && !candidate.IsPartial {
 			copy(candidates[1:], candidates[:index])
+			candidate.ToleratedStall = s.toleratedStall
 			candidates[0] = candidate
 		}
 	}
 	return path.Select(candidates, requiredCount)
 }
 
-// ListUsableReplicas returns wire.FloorRequest.UsableReplicas.
-func (u Uplink) ListUsableReplicas() (tags []uint32) {
-	if !u.subscription.route.GetDelegated() {
-		for _, candidate := range path.ListEquivalent(u.listTalkCandidates()) {
-			bootID := u.subscription.findParent(candidate.Peer()).report.bootID
-			tags = append(tags, wire.ComputeProcessTag(candidate.Peer(), bootID))
-		}
+// ListUsableReplicas returns UsableReplicas and StallingReplicas of wire.FloorRequest.
+func (u Uplink) ListUsableReplicas() (usableTags, stallingTags []uint32) {
+	if u.subscription.route.GetDelegated() {
+		return nil, nil
 	}
-	return tags
+	listTags := func(candidates []path.Candidate) (tags []uint32) {
+		for _, candidate := range candidates {
+			tags = append(tags, wire.ComputeProcessTag(candidate.Peer(), u.subscription.findParent(candidate.Peer()).report.bootID))
+		}
+		return tags
+	}
+	equivalent, stalling := path.ListUsable(u.listTalkCandidates())
+	return listTags(equivalent), listTags(stalling)
 }
 
 // listTalkCandidates counts a cold replica as partial only until it expects its listeners.

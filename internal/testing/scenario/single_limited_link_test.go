@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -39,8 +38,7 @@ func TestSingleLimitedLinkRefusesNoPress(t *testing.T) {
 	require.Zero(t, countRefusalsBesideALimitedLink(t, 0))
 }
 
-// A talker offers only the replicas that have not stalled, and the controller considers no other.
+// A talker prefers the replica that has not stalled, which is the one without room.
 func TestSingleLimitedLinkRefusesNoPressAfterStallsOfTheOtherServers(t *testing.T) {
-	refusalCount := countRefusalsBesideALimitedLink(t, 20)
-	knownissue.ExpectFailure(t, "capacity-2", func(t knownissue.T) { assert.Zero(t, refusalCount) })
+	assert.Zero(t, countRefusalsBesideALimitedLink(t, 20))
 }
