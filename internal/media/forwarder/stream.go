@@ -6,6 +6,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
@@ -118,10 +119,12 @@ func (t *stream) refreshRole() {
 			}
 			needsNotice := isUrgent || child.useHomeServer || child.hasSilentParent || hasLostReplica && child.isServer ||
 				current.mayBeCutOff && child.id == t.burst.talker && !t.buffer.HasEnded()
-			if needsNotice && child.routeFingerprint != 0 &&
-				child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
+			if !needsNotice || child.routeFingerprint == 0 {
+				continue
+			}
+			if parents := t.assignParents(child); child.routeFingerprint != t.computeFingerprint(parents) {
 				child.hasAllParents = isPlannedStop && child.mode == subscription.ModeSource && child.remainingNotices == 0
-				if isBurstAtRisk && !child.hasAllParents {
+				if isBurstAtRisk && !child.hasAllParents && !t.keepsDelivery(child, parents) {
 					child.requestRefresh()
 				} else {
 					child.requestPacedRefresh()
@@ -129,6 +132,13 @@ func (t *stream) refreshRole() {
 			}
 		}
 	}
+}
+
+// keepsDelivery reports whether a listener's new parents leave this server's part in a large group's burst as it is: it
+// remains the primary, or is a standby, whose routes the listener disregards while it has a primary.
+func (t *stream) keepsDelivery(child *subscriber, parents []overlay.Member) bool {
+	return len(t.layout.fanoutServers) > 0 && !t.layout.mayBeCutOff && !child.isServer && child.id != t.burst.talker && len(parents) > 0 &&
+		(child.mode == subscription.ModeStandby || child.mode == subscription.ModeAll && t.service.isSelf(parents[0]))
 }
 
 // isPlannedStop reports whether current only omits stopping replicas of a small group, and the others are live.
