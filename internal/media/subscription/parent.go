@@ -71,7 +71,7 @@ type parent struct {
 type parentReport struct {
 	bootID          uint64
 	observedAddress string
-	// isSelfAssigned says that the reply had a delegated route which lists the parent.
+	// isSelfAssigned says that the route of the reply lists the parent, or that another parent's does and it has yet to reply.
 	isSelfAssigned    bool
 	mayBeCutOff       bool
 	needsLargeBatches bool

@@ -107,6 +107,8 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 		}
 		if s.needsStandby() {
 			s.addEntryFromRoute(route)
+		} else if !route.Delegated && !s.route.Delegated {
+			s.addOmittedReplicas(route)
 		}
 	case now.Sub(s.routeChangedAt) < minRouteInterval && !removesOnlyReplicas(route, s.route):
 		sender.nextSend = s.routeChangedAt.Add(minRouteInterval)
@@ -177,6 +179,11 @@ func (s *Subscription) adoptRoute(route *wire.Route) {
 	if s.route == nil || !hasSameAssignment(route, s.route) {
 		s.routeChangedAt, s.settledSince = s.env.Scheduler.Now(), 0
 	}
+	if s.route != nil && (route.Delegated != s.route.Delegated || !route.Delegated && route.CompareVersion(s.route) > 0) {
+		for _, parent := range s.parents {
+			parent.report.isSelfAssigned = false
+		}
+	}
 	var parents []*parent
 	for _, named := range route.Parents {
 		id := wire.ParseID(named.Id)
@@ -197,6 +204,9 @@ func (s *Subscription) adoptRoute(route *wire.Route) {
 	for _, parent := range s.parents {
 		if !slices.Contains(parents, parent) {
 			losesSource = losesSource || parent.isAssigned && now.Sub(parent.deliveredAt) < maxDeliveryInterval && parent.GetIntensity() == repair.Full
+			if !route.Delegated && hasParent(s.route, parent.Peer()) && parent.report.isSelfAssigned {
+				parent.scheduleRefresh(now) // Only its own reply shows whether it is stopping.
+			}
 			parent.isAssigned, parent.isLeader = false, false
 			parents = append(parents, parent)
 		}

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"net/netip"
 	"slices"
 
 	"ringtalk/internal/base/clock"
@@ -15,15 +16,29 @@ const (
 	maxStandbySearchCount = promptStandbySearchCount + 8
 )
 
-// retainStandbys keeps a fan-out server that the route no longer lists, for as long as it answers
-// and its own route lists it. A primary that is cut off regards its standby as down and omits it,
-// exactly when the subscriber needs it.
-func (s *Subscription) retainStandbys() {
-	if !s.route.GetDelegated() {
-		return
-	}
+// retainParents keeps a server that the route does not list, for as long as it answers and its own route lists it.
+// A primary that is cut off omits the servers that it regards as down or stopping, exactly when the subscriber needs them.
+func (s *Subscription) retainParents() {
 	for _, parent := range s.parents {
-		parent.isAssigned = hasParent(s.route, parent.Peer()) || parent.report.isSelfAssigned && parent.isConfirmed()
+		mayDeliver := parent.isConfirmed() || parent.isResponsive() && !s.route.GetDelegated()
+		parent.isAssigned = hasParent(s.route, parent.Peer()) || parent.report.isSelfAssigned && mayDeliver
+	}
+}
+
+// isSelfAssignment reports whether route, which server has sent, lists that server and is no older than the one in force.
+func (s *Subscription) isSelfAssignment(server wire.ID, route *wire.Route) bool {
+	return hasParent(route, server) && (route.Delegated || s.route != nil && !s.route.Delegated && route.CompareVersion(s.route) >= 0)
+}
+
+// addOmittedReplicas subscribes to the replicas that route has and the one in force omits, until they omit themselves.
+func (s *Subscription) addOmittedReplicas(route *wire.Route) {
+	for _, named := range route.Parents {
+		id := wire.ParseID(named.Id)
+		if address, err := netip.ParseAddrPort(named.Address); err == nil && id != s.config.Self && s.findParent(id) == nil {
+			added := s.connectParent(id, address)
+			added.report.isSelfAssigned = true
+			s.parents = append(s.parents, added)
+		}
 	}
 }
 

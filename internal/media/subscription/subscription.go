@@ -233,7 +233,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	parent.unansweredCount, parent.countedAt = 0, 0
 	parent.report = parentReport{
 		bootID: reply.BootId, observedAddress: reply.ObservedAddress, mayBeCutOff: reply.MayBeCutOff,
-		isSelfAssigned: reply.Route.GetDelegated() && hasParent(reply.Route, server),
+		isSelfAssigned: s.isSelfAssignment(server, reply.Route),
 		isCold:         reply.WarmUpMs > 0, needsLargeBatches: reply.NeedsLargeBatches || reply.IsBusy,
 		warmAt: now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond), lacksRelays: reply.LacksRelays,
 	}
@@ -310,7 +310,7 @@ func (s *Subscription) issueNonce() clock.Time {
 // update does everything that is due, and arms the timer for what is not.
 func (s *Subscription) update() {
 	now := s.env.Scheduler.Now()
-	s.retainStandbys()
+	s.retainParents()
 	s.assignModes(now)
 	for _, parent := range s.parents {
 		if now >= parent.nextSend {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -21,5 +20,5 @@ func TestListenerWhosePrimaryMissedARestartHearsTheRestartedReplica(t *testing.T
 	f.startTalking(f.findMemberInSite(replicas[2].Site()))
 	f.RunFor(500 * time.Millisecond)
 	pause := f.measureLongestPause(f.findMemberInSite(replicas[1].Site()), 4*time.Second)
-	knownissue.ExpectFailure(t, "seeds-9", func(t knownissue.T) { assert.LessOrEqual(t, pause, 200*time.Millisecond) })
+	assert.LessOrEqual(t, pause, 200*time.Millisecond)
 }
