@@ -22,6 +22,10 @@ const medianSampleSize = 8
 // reweighDelay combines the capacities that many servers announce together.
 const reweighDelay = 20 * time.Millisecond
 
+// successorRetention outlasts the stalls and short pauses of a host. The listeners of a fan-out server use their standbys
+// meanwhile. Its replacement would move them and all for which it is a standby, and its return would move them again.
+const successorRetention = 4 * time.Second
+
 // weights derives the servers' shares of the media streams from their capacities.
 type weights struct {
 	// medianCapacity is that of the placeable servers that have announced one, or zero.
@@ -67,12 +71,19 @@ func (o *Overlay) AcceptsKey(member *Member, key wire.ID) bool {
 	return weight == 1 || float64(hashValues(getPosition(&member.ID), getPosition(&key))) < weight*(1<<64)
 }
 
-// ListWeightedSuccessors returns the first live successors whose weights add up to count, which are at most twice as
-// many. Servers without weight only fill what the others leave of count.
+// IsAliveOrBrieflyDown is IsAlive, except that a failure counts only once it has lasted for successorRetention.
+func (o *Overlay) IsAliveOrBrieflyDown(id wire.ID) bool {
+	entry, link := o.members[id], o.links[id]
+	wasAlive := entry != nil && link != nil && link.confirmedAt != 0 && !entry.IsFailed
+	return o.IsAlive(id) || wasAlive && link.isDown && o.MeasureFailure(id) < successorRetention
+}
+
+// ListWeightedSuccessors returns the first successors that IsAliveOrBrieflyDown and whose weights add up to count, which
+// are at most twice as many. Servers without weight only fill what the others leave of count.
 func (o *Overlay) ListWeightedSuccessors(position wire.ID, site string, count int) []Member {
 	list := func(hasWeight bool, count int) []Member {
 		return o.ListSuccessorsWhere(position, site, count, func(id wire.ID) bool {
-			return (o.GetWeight(o.members[id].Capacity) > 0) == hasWeight && o.IsAlive(id)
+			return (o.GetWeight(o.members[id].Capacity) > 0) == hasWeight && o.IsAliveOrBrieflyDown(id)
 		})
 	}
 	members, weightSum := list(true, 2*count), 0.0

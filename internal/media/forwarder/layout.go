@@ -183,13 +183,18 @@ func (t *stream) isUrgentChange(current layout) bool {
 		current.getRedundancy() > previous.getRedundancy() || current.usesRelays != previous.usesRelays ||
 		(len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
 		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool {
-			return !slices.Contains(current.replicas, replica)
+			return !slices.ContainsFunc(current.replicas, func(other overlay.Member) bool { return isSameProcess(replica, other) })
 		}) ||
 		slices.ContainsFunc(previous.fanoutServers, func(server overlay.Member) bool {
 			latest, _ := ring.GetMember(server.ID)
-			return latest != server || !ring.IsAlive(server.ID) ||
-				ring.GetWeight(latest.Capacity) < 1 && !slices.Contains(current.fanoutServers, latest)
+			return !isSameProcess(latest, server) ||
+				(!ring.IsAlive(server.ID) || ring.GetWeight(latest.Capacity) < 1) && !slices.Contains(current.fanoutServers, latest)
 		})
+}
+
+// isSameProcess compares the fields on which a subscription depends. A new capacity, for example, changes the record too.
+func isSameProcess(a, b overlay.Member) bool {
+	return a.ID == b.ID && a.BootID == b.BootID && a.Address == b.Address && a.State == b.State
 }
 
 func (t *stream) isDelegated(child *subscriber) bool {

@@ -134,11 +134,15 @@ func (t *stream) refreshRole() {
 	}
 }
 
-// keepsDelivery reports whether a listener's new parents leave this server's part in a large group's burst as it is: it
-// remains the primary, or is a standby, whose routes the listener disregards while it has a primary.
+// keepsDelivery reports whether a listener of a large group loses nothing by staying with its parents instead of the
+// new ones: this server is one of its standbys, or can continue as its primary.
 func (t *stream) keepsDelivery(child *subscriber, parents []overlay.Member) bool {
-	return len(t.layout.fanoutServers) > 0 && !t.layout.mayBeCutOff && !child.isServer && child.id != t.burst.talker && len(parents) > 0 &&
-		(child.mode == subscription.ModeStandby || child.mode == subscription.ModeAll && t.service.isSelf(parents[0]))
+	self := t.service.ring.Self()
+	if len(t.layout.fanoutServers) == 0 || t.layout.mayBeCutOff || child.isServer || child.id == t.burst.talker || len(parents) == 0 {
+		return false
+	}
+	isWilling := self.State == overlay.StateActive && t.service.ring.GetWeight(self.Capacity) == 1
+	return child.mode == subscription.ModeStandby || child.mode == subscription.ModeAll && (isWilling || parents[0].ID == self.ID)
 }
 
 // isPlannedStop reports whether current only omits stopping replicas of a small group, and the others are live.

@@ -14,6 +14,9 @@ import (
 const (
 	// minRouteInterval keeps two servers that disagree from moving a subscriber back and forth.
 	minRouteInterval = time.Second
+	// maxPrimaryStall is about the longest stall of a fan-out server after which its frames still play. Listeners that
+	// left for shorter ones would lose their relays, and would fill the few servers of a contended host that have had none.
+	maxPrimaryStall = 200 * time.Millisecond
 	// maxEntryCount is how many silent entries a node without a route retries, as many as a route has parents.
 	maxEntryCount = 3
 	// maxReactiveRoundTrip is the longest with which a probe and then a request for a bridge cause no long gap.
@@ -79,6 +82,11 @@ func (s *Subscription) getPrimary() *parent {
 	})
 	if len(candidates) == 0 {
 		return nil
+	}
+	if s.route.GetDelegated() {
+		for index := range candidates {
+			candidates[index].ToleratedStall = maxPrimaryStall
+		}
 	}
 	return s.findParent(path.Select(candidates, 1)[0].Peer())
 }
