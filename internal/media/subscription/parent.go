@@ -62,6 +62,8 @@ type parent struct {
 	deliveredAt, deliveringSince clock.Time
 	acknowledgedToken            uint64
 	acknowledgedAt               clock.Time
+	// talkAckedAt is when it last acknowledged frames of this node.
+	talkAckedAt clock.Time
 	// repair is that of the current gap, and nackedAt the time of its latest attempt.
 	repair   repair.Episode
 	nackedAt clock.Time

@@ -109,6 +109,8 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 		}
 	case order < 0 && !route.Delegated:
 		// The epoch fence: the sender has not heard of the latest handoff.
+	case removesOnlyReplicas(route, s.route) && hasParent(s.route, sender.Peer()) && !hasParent(route, sender.Peer()):
+		s.adoptRoute(route) // The sender is stopping. The primary may be unreachable, and the talker does not wait for it.
 	case primary != nil && primary != sender && (!primary.report.mayBeCutOff || sender.report.mayBeCutOff):
 		if primary.unansweredCount == 0 {
 			primary.nextSend = now

@@ -129,7 +129,31 @@ func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 			candidates[0] = candidate
 		}
 	}
-	return path.Select(candidates, requiredCount)
+	selected := path.Select(candidates, requiredCount)
+	if old := s.findUnreplacedIngress(); old != nil {
+		index := slices.IndexFunc(candidates, func(candidate path.Candidate) bool { return candidate.Estimator == old.Estimator })
+		if index >= len(selected) {
+			retained := candidates[index]
+			copy(candidates[1:], candidates[:index])
+			candidates[0] = retained
+			return candidates[:len(selected)+1]
+		}
+	}
+	return selected
+}
+
+// findUnreplacedIngress returns the replica that has left the route while it was acknowledging frames, until one of the
+// route has acknowledged some, or else nil. The talker may be unable to reach its next choice.
+func (s *Subscription) findUnreplacedIngress() (old *parent) {
+	for _, parent := range s.parents {
+		switch {
+		case s.route == nil || s.route.Delegated, parent.isAssigned && parent.talkAckedAt > s.routeChangedAt:
+			return nil
+		case !parent.isAssigned && parent.talkAckedAt != 0 && s.env.Scheduler.Since(parent.talkAckedAt) < maxHiddenSilence:
+			old = parent
+		}
+	}
+	return old
 }
 
 // ListUsableReplicas returns UsableReplicas and StallingReplicas of wire.FloorRequest.
@@ -180,6 +204,7 @@ func (u Uplink) ExpectTalkAck(server wire.ID, end uint32) {
 func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck) {
 	s := u.subscription
 	if parent := s.findParent(server); parent != nil {
+		parent.talkAckedAt = s.env.Scheduler.Now()
 		parent.ReportBacklog(ack.HasBacklog)
 		if ack.Cause == wire.AckNearCapacity {
 			parent.ObserveNearCapacity()

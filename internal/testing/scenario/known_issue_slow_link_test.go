@@ -63,25 +63,6 @@ func TestHandshakeOnALinkWithHeavyJitterPlaysNoLateFrame(t *testing.T) {
 	knownissue.ExpectFailure(t, "handshake-1", func(t knownissue.T) { assert.Zero(t, seed, "the seed with a late frame") })
 }
 
-// The talker moves to the replica that the listeners cannot reach, and they need several round trips to get a bridge.
-func TestRestartWhileListenersCannotReachAReplicaKeepsThePlannedGap(t *testing.T) {
-	t.Parallel()
-	link := netem.Profile{Delay: 90 * time.Millisecond, Jitter: 30 * time.Millisecond}
-	seed := findFailingSeed(60, func(seed uint64) bool {
-		f := startGroupOfThree(t, sim.Config{Seed: seed, ServerCount: 6, HandsetLink: link, SiteDelay: 15 * time.Millisecond})
-		replicas := f.ListReplicas(f.group)
-		talker, listener := f.findMemberInSite(replicas[2].Site()), f.findMemberInSite(replicas[1].Site())
-		f.startTalking(talker)
-		f.RunFor(time.Second)
-		f.CutAccess(replicas[0], []*sim.Handset{talker})
-		f.CutAccess(replicas[1], []*sim.Handset{listener, f.findMemberInSite(replicas[0].Site())})
-		require.Less(t, f.measureLongestPause(listener, time.Second), 200*time.Millisecond)
-		f.InjectServerFault(sim.ActionRestart, replicas[2]).EndAfter(time.Second)
-		return f.measureLongestPause(listener, 3*time.Second) > 200*time.Millisecond
-	})
-	knownissue.ExpectFailure(t, "seeds-12", func(t knownissue.T) { assert.Zero(t, seed, "the seed with a gap above 200 ms") })
-}
-
 // With the loss of TestMostHoldsSurviveLossyLinksOfTheirControllerAndTheirTalker, a failure needs hundreds of seeds.
 func TestEveryHoldSurvivesLossyLinksOfItsControllerAndItsTalker(t *testing.T) {
 	t.Parallel()

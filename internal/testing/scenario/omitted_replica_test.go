@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -21,4 +23,23 @@ func TestListenerWhosePrimaryMissedARestartHearsTheRestartedReplica(t *testing.T
 	f.RunFor(500 * time.Millisecond)
 	pause := f.measureLongestPause(f.findMemberInSite(replicas[1].Site()), 4*time.Second)
 	assert.LessOrEqual(t, pause, 200*time.Millisecond)
+}
+
+// The talker cannot reach one of the remaining replicas, and the listeners cannot reach the other.
+func TestRestartWhileListenersCannotReachAReplicaKeepsThePlannedGap(t *testing.T) {
+	t.Parallel()
+	link := netem.Profile{Delay: 90 * time.Millisecond, Jitter: 30 * time.Millisecond}
+	seed := findFailingSeed(60, func(seed uint64) bool {
+		f := startGroupOfThree(t, sim.Config{Seed: seed, ServerCount: 6, HandsetLink: link, SiteDelay: 15 * time.Millisecond})
+		replicas := f.ListReplicas(f.group)
+		talker, listener := f.findMemberInSite(replicas[2].Site()), f.findMemberInSite(replicas[1].Site())
+		f.startTalking(talker)
+		f.RunFor(time.Second)
+		f.CutAccess(replicas[0], []*sim.Handset{talker})
+		f.CutAccess(replicas[1], []*sim.Handset{listener, f.findMemberInSite(replicas[0].Site())})
+		require.Less(t, f.measureLongestPause(listener, time.Second), 200*time.Millisecond)
+		f.InjectServerFault(sim.ActionRestart, replicas[2]).EndAfter(time.Second)
+		return f.measureLongestPause(listener, 3*time.Second) > 200*time.Millisecond
+	})
+	assert.Zero(t, seed, "the seed with a gap above 200 ms")
 }
