@@ -12,6 +12,9 @@ const (
 	MinReportedStall = 30 * time.Millisecond
 	// MinReportedBusyStall replaces it on a busy server, whose own work makes its timers late.
 	MinReportedBusyStall = 100 * time.Millisecond
+	// MaxHarmlessStall is about the longest after which a server's frames still play. The streams that left for shorter
+	// ones would fill the servers that have none.
+	MaxHarmlessStall = 200 * time.Millisecond
 	// A host is avoided if it has stalled stallRatio times as long as another.
 	stallRatio = 2
 	// congestedTimeoutExtension is about the round trip's excess at which frames start to expire on a path.
@@ -93,10 +96,10 @@ func sortByRank(candidates []Candidate) {
 	})
 }
 
-// estimateStall makes a busy peer a substitute only for hosts whose stalls it would have reported too.
+// estimateStall makes a busy peer a substitute only for hosts whose stalls exceed MaxHarmlessStall.
 func (c Candidate) estimateStall() time.Duration {
 	if c.isBusy {
-		return max(c.stall, MinReportedBusyStall/stallRatio)
+		return max(c.stall, MaxHarmlessStall/stallRatio)
 	}
 	return c.stall
 }

@@ -14,9 +14,6 @@ import (
 const (
 	// minRouteInterval keeps two servers that disagree from moving a subscriber back and forth.
 	minRouteInterval = time.Second
-	// maxPrimaryStall is about the longest stall of a fan-out server after which its frames still play. Listeners that
-	// left for shorter ones would lose their relays, and would fill the few servers of a contended host that have had none.
-	maxPrimaryStall = 200 * time.Millisecond
 	// maxEntryCount is how many silent entries a node without a route retries, as many as a route has parents.
 	maxEntryCount = 3
 	// maxReactiveRoundTrip is the longest with which a probe and then a request for a bridge cause no long gap.
@@ -85,7 +82,7 @@ func (s *Subscription) getPrimary() *parent {
 	}
 	if s.route.GetDelegated() {
 		for index := range candidates {
-			candidates[index].ToleratedStall = maxPrimaryStall
+			candidates[index].ToleratedStall = path.MaxHarmlessStall // A move also ends the use of a relay.
 		}
 	}
 	return s.findParent(path.Select(candidates, 1)[0].Peer())

@@ -194,6 +194,9 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	}
 	s.config.Link.ReportLateness(time.Duration(reply.LatenessMs) * time.Millisecond)
 	s.checkLateReply(now, parent, now.Sub(clock.Time(reply.Nonce)))
+	if reply.Mode != ModeNone {
+		parent.ReportHost(time.Duration(reply.StallMs)*time.Millisecond, reply.IsBusy)
+	}
 	parent.Confirm(s.buildKey(wire.KindSubscribe, uint64(reply.Nonce)))
 	if parent.wasSuspended(now) {
 		return false
@@ -237,7 +240,6 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		isCold:         reply.WarmUpMs > 0, needsLargeBatches: reply.NeedsLargeBatches || reply.IsBusy,
 		warmAt: now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond), lacksRelays: reply.LacksRelays,
 	}
-	parent.ReportHost(time.Duration(reply.StallMs)*time.Millisecond, reply.IsBusy)
 	parent.ReportLink(reply.IsLinkFull)
 	s.refusalCount = 0
 	if !reply.MayBeCutOff {
