@@ -73,3 +73,29 @@ func TestSelectWaitsLongerWhileBothPeersAreLoaded(t *testing.T) {
 	f.RunFor(congestedTimeoutExtension)
 	assert.Equal(t, listServerIDs("east", "north"), f.selectPeers(Candidate{}, 1))
 }
+
+func TestSelectWaitsForALoadedPeerOnlyWhileItSendsDatagrams(t *testing.T) {
+	f := newFixture(t)
+	f.east.ObserveNearCapacity()
+	f.north.ReportHost(0, true)
+	f.sendRequest(f.east)
+	f.RunFor(f.east.MinRoundTrip() + maxTimeoutMargin + time.Millisecond)
+	assert.Equal(t, listServerIDs("east", "north"), f.selectPeers(Candidate{}, 1))
+}
+
+func TestSelectPrefersABusyPeerOnlyToOneWhoseStallsCostAudio(t *testing.T) {
+	f := newFixture(t)
+	f.north.ReportHost(0, true)
+	f.south.ReportHost(0, true)
+	f.east.ReportHost(MaxHarmlessStall, false)
+	assert.Equal(t, listServerIDs("east"), f.selectPeers(Candidate{}, 1))
+	f.east.ReportHost(2*MaxHarmlessStall, false)
+	assert.Equal(t, listServerIDs("north"), f.selectPeers(Candidate{}, 1))
+}
+
+func TestSelectOrdersStallingHostsByTheirStalls(t *testing.T) {
+	f := newFixture(t)
+	f.east.ReportHost(10*MinReportedStall, false)
+	f.north.ReportHost(2*MinReportedStall, false)
+	assert.Equal(t, listServerIDs("south", "north"), f.selectPeers(Candidate{}, 2))
+}
