@@ -61,6 +61,15 @@ func Select(candidates []Candidate, requiredCount int) []Candidate {
 	return candidates
 }
 
+// ListSpares returns the candidates after the best requiredCount, or none if one of those has failed or is cut off. It
+// modifies candidates.
+func ListSpares(candidates []Candidate, requiredCount int) []Candidate {
+	if sortByRank(candidates); len(candidates) <= requiredCount || candidates[requiredCount-1].rank > 1 {
+		return nil
+	}
+	return candidates[requiredCount:]
+}
+
 // ListUsable returns the candidates that Select would return alone if they were the first, and those that it would if
 // their stalls were tolerated. It modifies candidates.
 func ListUsable(candidates []Candidate) (equivalent, stalling []Candidate) {
@@ -106,19 +115,20 @@ func (c Candidate) estimateStall() time.Duration {
 
 // needsSubstitute reports whether a message on this path should take that of substitute too. While both
 // seem to be slow it waits longer, since a second stream would double the load and gain nothing. A queue delays
-// the answers of a peer but does not end them, so load is no reason to wait for one that has stopped.
+// the answers of a peer but does not end them, so the load of a prompt substitute is no reason to wait for one that has stopped.
 func (c Candidate) needsSubstitute(substitute Candidate) bool {
 	now, dueAt := c.link.scheduler.Now(), c.GetOverdueTime()
 	if c.IsCutOff || c.IsPartial || now < dueAt {
 		return c.IsCutOff || c.IsPartial
 	}
-	switch extendedAt := dueAt.Add(congestedTimeoutExtension); {
-	case c.HasBacklog():
-		return false
-	case c.link.IsDelayed() && c.link.IsProneToStalls() && !c.IsOvertaken():
-		return now >= extendedAt
-	case substitute.mayBeCongested() && (c.isNearCapacity() || c.link.IsDelayed()):
-		return now >= min(extendedAt, c.GetStopTime())
+	mayBeStalled := c.link.IsDelayed() && c.link.IsProneToStalls() && !c.IsOvertaken()
+	mayBothBeSlow := substitute.mayBeCongested() && (c.isNearCapacity() || c.link.IsDelayed())
+	isSubstitutePrompt := now >= substitute.congestion.delayedUntil && substitute.stall < MinReportedBusyStall && !substitute.HasFullLink()
+	if !mayBeStalled && isSubstitutePrompt && now >= c.GetStopTime() && !c.HasFullLink() {
+		return true
 	}
-	return true
+	if mayBeStalled || mayBothBeSlow {
+		dueAt = dueAt.Add(congestedTimeoutExtension)
+	}
+	return now >= dueAt && !c.HasBacklog()
 }

@@ -72,8 +72,8 @@ func (s *Subscription) isSpare(standby *parent) bool {
 	if !s.route.GetDelegated() {
 		return false
 	}
-	needed := path.Select(s.listCandidates(func(candidate *parent) bool { return candidate.isAssigned }), 2)
-	return !slices.ContainsFunc(needed, func(candidate path.Candidate) bool { return candidate.Estimator == standby.Estimator })
+	spares := path.ListSpares(s.listCandidates(func(candidate *parent) bool { return candidate.isAssigned }), 2)
+	return slices.ContainsFunc(spares, func(candidate path.Candidate) bool { return candidate.Estimator == standby.Estimator })
 }
 
 func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.report.mayBeCutOff }
