@@ -74,7 +74,9 @@ func (s *Service) TryStartBurst(burst Burst) (advice Advice, isAdmitted bool) {
 		return Advice{}, false
 	}
 	isPressed := func(cost Cost) bool { return s.predictPressure(cost) > nearCapacityLoad || s.isShedding(cost.Server) }
-	needsAdvice := func(cost Cost) bool { return isPressed(cost) && !cost.IsStalling || cost.IsStalling && cost == costs[0] }
+	needsAdvice := func(cost Cost) bool {
+		return isPressed(cost) && !cost.IsStalling || cost.IsStalling && cost == costs[0]
+	}
 	if slices.ContainsFunc(demand.Replicas, needsAdvice) && s.isOffered(burst, costs[0].Server) {
 		advice.Replica = costs[0].Server
 	}
