@@ -22,18 +22,28 @@ import (
 // because only the user knows when it has stopped talking. For the same reason, the recording is complete only
 // after Release or UploadBurst: call the latter if no EventBurstStored follows a hold that ended before Release.
 func (h *Handset) Resume(group string, request RequestID, priority Priority, nextSequence uint32) error {
-	return h.callInline(func() error { return h.resumePress(group, request, priority, nextSequence) })
+	return h.callInline(func() error { return h.resumePress(group, request, priority, nextSequence, false) })
 }
 
 // ResumeOrder is Resume for PressOrder.
 func (h *Handset) ResumeOrder(group string, request RequestID, nextSequence uint32) error {
-	return h.callInline(func() error {
-		defer h.inline.core.RequestOrder(group)
-		return h.resumePress(group, request, PriorityHigh, nextSequence)
+	return h.callInline(func() error { return h.resumePress(group, request, PriorityHigh, nextSequence, true) })
+}
+
+// PostResume is Resume, or ResumeOrder if isOrder, but does not wait for the loop, on whose goroutine it calls onError.
+func (h *Handset) PostResume(group string, request RequestID, priority Priority, nextSequence uint32, isOrder bool, onError func(error)) {
+	h.Post(func(*InlineHandset) {
+		if err := h.resumePress(group, request, priority, nextSequence, isOrder); err != nil {
+			onError(err)
+		}
 	})
 }
 
-func (h *Handset) resumePress(group string, request RequestID, priority Priority, nextSequence uint32) error {
+func (h *Handset) resumePress(group string, request RequestID, priority Priority, nextSequence uint32, isOrder bool) error {
+	if isOrder {
+		priority = PriorityHigh
+		defer h.inline.core.RequestOrder(group)
+	}
 	if err := h.scanner.joinGroup(group, false); err != nil {
 		return err
 	}
@@ -140,7 +150,7 @@ const (
 
 // SetReception changes how much the handset receives.
 func (h *Handset) SetReception(reception Reception) {
-	h.runOnLoop(func() { h.inline.setReception(reception) })
+	h.Post(func(inline *InlineHandset) { inline.setReception(reception) })
 }
 
 func (h *InlineHandset) setReception(reception Reception) {

@@ -17,5 +17,5 @@ func (h *Handset) ReportMissedIn(ranges []OpenRange) {
 	for index, open := range ranges {
 		converted[index] = recordingclient.OpenRange(open)
 	}
-	h.runOnLoop(func() { h.inline.core.Recordings().ReportMissedIn(converted) })
+	h.Post(func(inline *InlineHandset) { inline.core.Recordings().ReportMissedIn(converted) })
 }

@@ -233,7 +233,7 @@ func (h *Handset) SetHasOtherInstances(hasOtherInstances bool) {
 // EventBurstMissed. An application passes the last token that it heard before a restart. Otherwise
 // only the bursts since the join count.
 func (h *Handset) ReportMissedAfter(group string, token uint64) {
-	h.runOnLoop(func() { h.inline.core.Recordings().ReportMissedAfter(group, token) })
+	h.Post(func(inline *InlineHandset) { inline.core.Recordings().ReportMissedAfter(group, token) })
 }
 
 // ReportPlayed says how many frames of a burst the user has heard live in all. It requires

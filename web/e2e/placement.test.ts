@@ -11,19 +11,21 @@ async function listGateways({ page }: User): Promise<(string | null)[]> {
 }
 
 test("a page loads onto its group's replicas, and uses its own server while those hang", async () => {
-  await cluster.runCommand("group", "create", "Harbor", "Truck 1");
+  const names = Array.from({ length: 10 }, (_, index) => `Truck ${index}`);
+  await cluster.runCommand("group", "create", "Harbor", ...names);
   const { voters } = (await cluster.showGroup("Harbor")).range;
   const origin = cluster.listServers().find((name) => !voters.includes(name));
-  const user = await fixture.signIn("Truck 1", { server: origin });
-  const reloadPage = async () => {
-    await user.page.reload();
-    await expect.poll(() => listGateways(user)).not.toContain(null);
-    return listGateways(user);
+  // Only a first load depends on "locate". On a slow host it may give up on its placement.
+  const signInOnVoters = async () => {
+    for (const name of names) {
+      const user = await fixture.signIn(name, { server: origin });
+      await expect.poll(() => listGateways(user)).not.toContain(null);
+      if ((await listGateways(user)).every((gateway) => voters.includes(gateway ?? ""))) return user;
+      await user.page.context().close();
+    }
+    throw new Error(`none of ${names.length} first loads from ${origin} used only ${voters.join(", ")}`);
   };
-  // On a slow host a load may give up on its placement, or precede it.
-  await expect
-    .poll(reloadPage, { timeout: 90_000 })
-    .toEqual([expect.toBeOneOf(voters), expect.toBeOneOf(voters)]);
+  const user = await signInOnVoters();
 
   for (const name of voters) cluster.signalServer(name, "SIGSTOP");
   onTestFinished(() => voters.forEach((name) => cluster.signalServer(name, "SIGCONT")));

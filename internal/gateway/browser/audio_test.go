@@ -87,6 +87,22 @@ func TestStandbyAnnouncesBurstAndSendsFramesOnlyWhileListening(t *testing.T) {
 	require.Greater(t, sequences[0], uint32(25), "no expired frame")
 }
 
+func TestPageThatArrivesDuringABurstIsNotToldThatTheFloorIsFree(t *testing.T) {
+	cluster, talkerCredentials, listenerCredentials := startCall(t)
+	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
+	standby := attachPageInMode(t, browser.ModeStandby, cluster.ListURLs()[0], listenerCredentials)
+	const watchMessage = `{"type":"watch","groups":["north"]}`
+	talker.sendText(watchMessage)
+	talker.readUntil(`"isAvailable":true`)
+	talker.press(1, client.PriorityNormal)
+	talker.readUntil(`"granted"`)
+	talker.sendFrames(1, 0, 25)
+
+	standby.setMode(browser.ModePrimary)
+	standby.sendText(watchMessage)
+	require.Contains(t, standby.readUntil(`"isAvailable":true`), `"holder"`)
+}
+
 func TestStandbyForwardsFramesWithoutAGrant(t *testing.T) {
 	cluster, talkerCredentials, listenerCredentials := startCall(t)
 	primary := attachPageInMode(t, browser.ModeStandby, cluster.ListURLs()[0], talkerCredentials)

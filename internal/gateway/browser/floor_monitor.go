@@ -121,6 +121,12 @@ func (m *floorMonitor) addWatch(p *page, group string) {
 	if watch.pages[p] {
 		return
 	}
+	if watch.isPlaying && watch.latest.IsAvailable && watch.latest.Holder == nil {
+		// Only the burst has told the other pages that the floor is held, and p may get no frame of it.
+		if watch.latest, watch.message = (FloorState{}), nil; watch.answers == nil {
+			watch.readAt = time.Time{}
+		}
+	}
 	if watch.message != nil {
 		p.socket.Send(websocket.MessageText, watch.message)
 	}

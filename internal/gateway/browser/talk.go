@@ -54,7 +54,8 @@ func (a *audioOutput) GetSilence() time.Duration {
 }
 
 // openPress uses Resume for new presses too. The page numbers them, so it can move a press even if
-// this gateway fails before it answers.
+// this gateway fails before it answers. Like setMode, it must not wait for the loop: at a failover that is busy, and
+// the frames that follow are late already.
 func (s *session) openPress(press pressFields) {
 	if press.DeadlineMillis != nil && float64(convertToMillis(client.Now())) > *press.DeadlineMillis {
 		// A page repeats a press that it has moved and still holds.
@@ -68,18 +69,12 @@ func (s *session) openPress(press pressFields) {
 		inline.DeclineGrant(press.Group, press.Request, press.DeclinedToken)
 		s.pressInputs[press.Group] = &pressInput{request: press.Request}
 	})
-	var err error
-	if press.IsOrder {
-		err = s.handset.ResumeOrder(press.Group, press.Request, press.NextSequence)
-	} else {
-		err = s.handset.Resume(press.Group, press.Request, press.Priority, press.NextSequence)
-	}
-	if err != nil {
-		s.handset.Post(func(*client.InlineHandset) { delete(s.pressInputs, press.Group) })
+	s.handset.PostResume(press.Group, press.Request, press.Priority, press.NextSequence, press.IsOrder, func(error) {
+		delete(s.pressInputs, press.Group)
 		s.page.sendEvent(EventFields{
 			Type: client.EventRefused, Group: press.Group, Request: press.Request, Reason: client.ReasonOffline,
 		})
-	}
+	})
 }
 
 // releasePress ends the page's press. If release names the request, the page made it through another gateway.

@@ -211,6 +211,10 @@ func (p *Player) computeSkipTime(frame *subscription.Slot) clock.Time {
 		// The pause is too long already, and an outage has just ended. One repair saves its last frames.
 		skipAt = frame.Arrival.Add(p.path.RepairTime() + repairAllowance)
 	}
+	if p.outputDelay > 0 {
+		// The listeners' own buffers bridge the pause, so the missing frames are awaited while the first can reach them.
+		skipAt = max(skipAt, frame.Capture.Add(subscription.PlayoutDeadline-p.outputDelay-missingDuration))
+	}
 	return min(skipAt, frame.Capture.Add(maxDelay-p.outputDelay))
 }
 

@@ -109,7 +109,9 @@ func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.
 	case c.mode == browser.ModeStandby && p.primary.isUsable():
 		pingInterval = standbyPingInterval
 	}
-	c.checkLiveness(now, elapsedTime, pingInterval)
+	if c.checkLiveness(now, elapsedTime, pingInterval); c.isDraining {
+		p.dialedAt[c.server.URL] = now
+	}
 	if c.isAttached && !slices.ContainsFunc(p.connections, c.lacksGroupOf) {
 		c.healthyAt = now
 	}

@@ -117,6 +117,8 @@ export class ConnectionPool {
     for (const connection of this.connections) {
       connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
       if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
+      // The placement still names such a server, which would refuse the replacement after a TLS handshake.
+      if (connection.isDraining) this.lastDialedAt.set(connection.server.url, now);
       if (connection.server.url === this.origin.url) this.origin = connection.server;
       // Until its first pong, a connection has its own timeout.
       if (connection.roundTripTime === 0 || this.isHealthy(connection))

@@ -6,6 +6,7 @@ const MIN_TIMEOUT_MARGIN_MS = 15;
 const MAX_QUEUEING_DELAY_MS = 100;
 const MAX_USABLE_ROUND_TRIP_MS = 800;
 const MAX_FAST_ROUND_TRIP_MS = 100;
+const MAX_FAST_LEAST_ROUND_TRIP_MS = 85;
 const MAX_ROUND_TRIP_MS = 2000;
 
 /** Estimates the round trip of the datagram path, without the time for which the peer held its answer. */
@@ -21,7 +22,10 @@ export class RoundTrip {
   }
 
   get isSlow(): boolean {
-    return Math.trunc(this.mean / FIXED_POINT_SCALE) > MAX_FAST_ROUND_TRIP_MS;
+    return (
+      Math.trunc(this.mean / FIXED_POINT_SCALE) > MAX_FAST_ROUND_TRIP_MS &&
+      this.least > MAX_FAST_LEAST_ROUND_TRIP_MS
+    );
   }
 
   get isQueueing(): boolean {
