@@ -108,7 +108,10 @@ func (c *call) receiveDelivery(delivery *feed.Delivery, isStandby bool) {
 	}
 	if batch.Token > cursor.token {
 		c.endFeedBurst(0) // The server suspends a subscription while it checks the membership again.
-		cursor.token, cursor.nextSequence = batch.Token, cursor.selectFirstSequence(batch)
+		// A user with another gateway may be playing the burst, and would skip the frames that this one omits.
+		if cursor.token, cursor.nextSequence = batch.Token, 0; c.handset.recordings.IsTracking() {
+			cursor.nextSequence = cursor.selectFirstSequence(batch)
+		}
 	}
 	if !cursor.isPlaying && len(batch.Frames) > 0 && batch.EndSequence() > cursor.nextSequence {
 		cursor.isPlaying = true

@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,14 +14,15 @@ import (
 )
 
 const (
-	// From overdueDelay until maxBurstSilence after the latest frame of a burst, the page gets a write per
+	// From overdueDelay, or overdueMargin after a larger batch is due, until maxBurstSilence after the latest frame of a burst, the page gets a write per
 	// keepaliveInterval. It can thus tell a late talker from a late gateway or link, and asks its standby for audio
 	// only in the second case.
 	overdueDelay      = 95 * time.Millisecond
+	overdueMargin     = 15 * time.Millisecond
 	maxBurstSilence   = 400 * time.Millisecond
 	keepaliveInterval = 40 * time.Millisecond
-	// A batch of more than maxBatchFrameCount frames has a backlog, and the next one follows at the usual interval.
-	maxBatchFrameCount = 4
+	// A batch of more frames than this and than its talker announces has a backlog, and the next one follows as usual.
+	usualBatchFrameCount = 4
 	// probeCount outlasts most runs of lost packets, and probeInterval keeps TCP from merging the probes.
 	probeCount    = 6
 	probeInterval = 6 * time.Millisecond
@@ -89,7 +91,8 @@ func (a *audioOutput) WriteFrames(now client.Time, group string, batch *wire.Fra
 			a.page.gateway.floors.signalChange(group, true)
 		}
 		burst.isReported, burst.writtenAt = true, now
-		burst.nextAt = now.Add(time.Duration(min(len(batch.Frames), maxBatchFrameCount)) * client.FrameDuration)
+		frameCount := min(len(batch.Frames), max(int(batch.FramesPerDatagram), usualBatchFrameCount))
+		burst.nextAt = now.Add(time.Duration(frameCount) * client.FrameDuration)
 	}
 	// The page plays a frame only if it can end before expiry. Its conversion errs early by the delay of its uplink.
 	linkDelay := a.page.getLinkDelay()
@@ -178,17 +181,20 @@ func (a *audioOutput) findNextBatchTime(now client.Time) (nextAt client.Time) {
 
 // computeKeepaliveTime returns when the page needs a keepalive if no frame arrives.
 func (a *audioOutput) computeKeepaliveTime(now client.Time) client.Time {
-	writtenAt := a.flushedAt
+	var overdueAt client.Time
 	for _, burst := range a.bursts {
-		if now.Sub(burst.writtenAt) < maxBurstSilence {
-			writtenAt = min(writtenAt, burst.writtenAt)
+		if dueAt := max(burst.writtenAt.Add(overdueDelay), burst.nextAt.Add(overdueMargin)); now.Sub(burst.writtenAt) < maxBurstSilence {
+			overdueAt = min(cmp.Or(overdueAt, dueAt), dueAt)
 		}
 	}
-	return max(writtenAt.Add(overdueDelay), a.flushedAt.Add(keepaliveInterval))
+	return max(cmp.Or(overdueAt, a.flushedAt.Add(overdueDelay)), a.flushedAt.Add(keepaliveInterval))
 }
 
 // setStandby says whether the page has selected ModeStandby. The forwarder stops and starts the frames.
 func (a *audioOutput) setStandby(isStandby bool) {
+	if a.isStandby && !isStandby {
+		a.page.socket.RequestCopies() // The backlog has no time for a repair.
+	}
 	if a.isStandby = isStandby; isStandby {
 		for index := range a.bursts {
 			a.bursts[index].isReported = false

@@ -91,6 +91,9 @@ type listener struct {
 
 func (g *groupState) isTracked() bool { return g.joinedAt != 0 && !g.client.isStandby }
 
+// IsTracking returns the argument of the latest SetTracking.
+func (c *Client) IsTracking() bool { return !c.isStandby }
+
 // SetTracking sets whether the handset looks for missed bursts and reports its groups, which it does at
 // first. A gateway's standby does not.
 func (c *Client) SetTracking(isTracking bool) {

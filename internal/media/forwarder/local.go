@@ -114,6 +114,7 @@ func (f *localFeed) EndBurst(_ uint64, frameCount int) {
 
 func (f *localFeed) flush() {
 	if len(f.pending.Batch.Frames) > 0 {
+		f.pending.Batch.FramesPerDatagram = f.stream.buffer.Burst().FramesPerDatagram
 		f.deliver(feed.KindFrames, f.subscribers, f.isStarting)
 		f.isStarting = false
 	}

@@ -14,7 +14,7 @@ const (
 	maxUsableRoundTrip Millis = 800
 	// Above maxFastRoundTrip, a repair on this link and a batch of four frames take most of a frame's lifetime. The least
 	// round trip must be near it too, because the further datagrams for a slow link would add to a load that delays them.
-	maxFastRoundTrip, maxFastLeastRoundTrip Millis = 100, 85
+	maxFastRoundTrip, maxFastLeastRoundTrip Millis = 110, 95
 	// An answer after maxRoundTrip may come from a page that was suspended, and does not enter the averages.
 	maxRoundTrip Millis = 2000
 )
@@ -42,7 +42,9 @@ func (r *roundTrip) addSample(sample Millis) {
 
 func (r *roundTrip) getMean() Millis { return r.mean / fixedPointScale }
 
-func (r *roundTrip) isSlow() bool { return r.getMean() > maxFastRoundTrip && r.least > maxFastLeastRoundTrip }
+func (r *roundTrip) isSlow() bool {
+	return r.getMean() > maxFastRoundTrip && r.least > maxFastLeastRoundTrip
+}
 
 // getTimeout is shorter than that of TCP, because a needless first repair costs only one datagram.
 func (r *roundTrip) getTimeout() Millis {

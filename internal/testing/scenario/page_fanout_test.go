@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -145,6 +146,27 @@ func TestAdmissionChargesAGatewayForItsPagesAndNotForItsStandbys(t *testing.T) {
 	require.Len(t, rates, 2)
 	require.Positive(t, rates[wire.ServerID(gateways[0].Name())])
 	require.Greater(t, rates[wire.ServerID(gateways[1].Name())], rates[wire.ServerID(gateways[0].Name())])
+}
+
+// The page would play a later frame of the new gateway before the earlier ones that its primary is still sending.
+func TestGatewayThatJoinsAsAPagesSecondOmitsNoPlayableFrame(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	gateway := f.Servers[0]
+	f.addPages(gateway)
+	first, second := f.addPageHandset(gateway), f.addPageHandset(gateway)
+	f.changeGroup(directory.GroupChange{Members: []directory.MemberSpec{{Name: first.Name()}, {Name: second.Name()}}})
+	second.Call(func() { second.Core.Recordings().SetTracking(false) })
+	f.startTalking(f.members[0])
+	f.RunFor(2 * time.Second)
+	firstDelays := map[*sim.Handset]time.Duration{}
+	for _, page := range []*sim.Handset{first, second} {
+		page.OnFrame = func(frame handset.Frame) { firstDelays[page] = cmp.Or(firstDelays[page], frame.Delay) }
+		page.JoinGroup(f.group)
+	}
+	f.RunFor(2 * time.Second)
+	require.Len(t, firstDelays, 2)
+	require.Less(t, firstDelays[first], 200*time.Millisecond, "a late entrant starts with slack")
+	require.Greater(t, firstDelays[second], 300*time.Millisecond)
 }
 
 // slowUser is a page on a mobile link.

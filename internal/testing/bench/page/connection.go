@@ -23,6 +23,8 @@ const (
 	closeTimeout             = 3 * time.Second
 	connectTimeout           = 5 * time.Second
 	clockResolution          = 2 * time.Millisecond
+	maxBatchSpread           = 5 * time.Millisecond
+	usualBatchFrameCount     = 4
 	maxDelayError            = 2 * time.Millisecond
 	// driftDivisor is the inverse of the bound on the relative rate error of two clocks.
 	driftDivisor = 2500
@@ -65,7 +67,8 @@ type connection struct {
 	calls          []func(gatewayMessage)
 
 	isAttached, isResponsive, isDraining, isBusy, isCongested, isStalling, isMisplaced bool
-	joinedGroups, activeGroups                                                         map[string]bool
+	batchFrameCount                                                                    int
+	joinedGroups, activeGroups, hasLargeBatch                                          map[string]bool
 	// activityAt is when the gateway last sent anything of each group's bursts, frameAt a frame, and receivedAt
 	// anything at all.
 	activityAt                                    map[string]client.Time
@@ -82,7 +85,7 @@ func dialGateway(page *Page, server browser.Server, query string) *connection {
 	c := &connection{
 		page: page, server: server, mode: browser.ModeStandby, isResponsive: true, isAwaitingPong: true,
 		joinedGroups: map[string]bool{}, activeGroups: map[string]bool{}, activityAt: map[string]client.Time{},
-		pingedAt: client.Now(), healthyAt: client.Now(),
+		hasLargeBatch: map[string]bool{}, pingedAt: client.Now(), healthyAt: client.Now(),
 	}
 	c.lifetime, c.cancel = context.WithCancel(page.lifetime)
 	c.link = newLink(c)
@@ -167,7 +170,11 @@ func (c *connection) receiveMessages(messages []pagelink.Message) {
 func (c *connection) receiveFrame(content []byte) {
 	frame, err := browser.ParseFrame(content)
 	if g := c.page.findGroup(frame.Group); g != nil && err == nil {
+		if c.batchFrameCount++; c.receivedAt.Sub(c.frameAt) > maxBatchSpread {
+			c.batchFrameCount = 1
+		}
 		c.activityAt[g.name], c.frameAt = c.receivedAt, c.receivedAt
+		c.hasLargeBatch[g.name] = c.batchFrameCount > usualBatchFrameCount
 		g.acceptFrame(frame, c.convertToLocal(frame.TimeMillis))
 	}
 }

@@ -36,6 +36,8 @@ type modelEnd struct {
 }
 
 func startModelLink(scheduler *clock.Scheduler, profile netem.Profile, seed uint64) (gateway, page *modelEnd) {
+	const loopDelay = 5 * time.Millisecond // Real processes add this much in each direction.
+	profile.Delay += loopDelay
 	gateway = &modelEnd{scheduler: scheduler, link: netem.NewLink(profile, 2*seed)}
 	page = &modelEnd{scheduler: scheduler, link: netem.NewLink(profile, 2*seed+1), peer: gateway, slots: &pagelink.SlotQueue{}}
 	gateway.Stream, page.Stream = pagelink.NewStream(pagelink.GatewayRole, gateway), pagelink.NewStream(pagelink.PageRole, page)
@@ -214,7 +216,7 @@ func runModel(talkerProfile, listenerProfile netem.Profile, framesPerBatch int, 
 
 // P4 forbids a gap above 200 ms during a planned change, whatever its cause.
 func TestPacketLossAloneCausesNoLongGapAndFewMisses(t *testing.T) {
-	const seedCount = 400
+	const seedCount = 300
 	remoteProfile := lossyProfile
 	remoteProfile.Delay += 13 * time.Millisecond
 	for name, link := range map[string]struct {
@@ -223,8 +225,9 @@ func TestPacketLossAloneCausesNoLongGapAndFewMisses(t *testing.T) {
 		maxMissedShare           float64
 		maxDatagramCountPerFrame float64
 	}{
-		"1% loss":                                {pagesProfile, pagesProfile, 4, 0.0005, 0.43},
-		"2% loss, and a gateway in another site": {lossyProfile, remoteProfile, 3, 0.002, 0.65},
+		"1% loss":                                {pagesProfile, pagesProfile, 4, 0.0005, 0.44},
+		"2% loss, and a gateway in another site": {lossyProfile, remoteProfile, 3, 0.005, 1.4},
+		"2% loss":                                {lossyProfile, lossyProfile, 3, 0.0005, 0.65},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

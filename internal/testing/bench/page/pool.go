@@ -192,6 +192,9 @@ func (c *connection) computeRank(selected *group) (rank int) {
 func (c *connection) isSilent(now client.Time) bool {
 	for name := range c.activeGroups {
 		silence := now.Sub(c.activityAt[name])
+		if c.hasLargeBatch[name] {
+			silence -= client.FrameDuration
+		}
 		isOverdue := !c.isCongested && silence > maxBatchInterval && now.Sub(c.receivedAt) > maxKeepaliveInterval
 		if (isOverdue || silence > maxBurstSilence) && silence < listeningDuration {
 			return true

@@ -13,13 +13,14 @@ import (
 
 // The constants of web/src/core/floor/press.ts and own_bursts.ts.
 const (
-	answerTimeout         = 1900 * time.Millisecond
-	resendWindow          = 300 * time.Millisecond
-	uploadDelay           = 3 * time.Second
-	confirmationAllowance = 115 * time.Millisecond
-	minCopyAge            = 50 * time.Millisecond
-	stallTimeout          = time.Second
-	sealDelay             = 1100 * time.Millisecond
+	answerTimeout                          = 1900 * time.Millisecond
+	resendWindow                           = 300 * time.Millisecond
+	uploadDelay                            = 3 * time.Second
+	confirmationMargin                     = 35 * time.Millisecond
+	minBatchFrameCount, maxBatchFrameCount = 3, 5
+	minCopyAge                             = 50 * time.Millisecond
+	stallTimeout                           = time.Second
+	sealDelay                              = 1100 * time.Millisecond
 )
 
 type pressPhase uint8
@@ -146,8 +147,10 @@ func (p *press) transmitFrame(c *connection, sequence int, capturedAt client.Tim
 
 // hasOverdueFrame reports whether a gateway should have confirmed another frame by now.
 func (p *press) hasOverdueFrame() bool {
+	batchFrameCount := min(max(p.confirmedCount-p.forwardedCount, minBatchFrameCount), maxBatchFrameCount)
+	allowance := time.Duration(batchFrameCount)*client.FrameDuration + confirmationMargin
 	return p.confirmedCount < len(p.payloads) &&
-		p.group.page.invokedAt.Sub(p.captureTimes[p.confirmedCount]) > p.target.roundTripTime+confirmationAllowance
+		p.group.page.invokedAt.Sub(p.captureTimes[p.confirmedCount]) > p.target.roundTripTime+allowance
 }
 
 // isStalled reports whether the target owes an answer or a renewal, as one that is cut off does.

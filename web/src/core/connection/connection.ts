@@ -6,6 +6,7 @@ import {
   decodeFrame,
   encodeFrame,
   formatMessage,
+  FRAME_DURATION_MS,
   parseMessage,
   PROTOCOL_VERSION,
   type Alarm,
@@ -43,6 +44,9 @@ const LONG_CONNECT_TIMEOUT_MS = 20_000;
 const MAX_ROUND_TRIP_EXCESS_MS = 100;
 /** The gateway computes the frames' deadlines from the link's delay, and is told when that changes by more. */
 const MAX_DELAY_ERROR_MS = 2;
+/** The frames of one batch arrive within this time. Servers near their capacity send one more than usual. */
+const MAX_BATCH_SPREAD_MS = 5;
+const USUAL_BATCH_FRAME_COUNT = 4;
 /** A jump of the wall clock shortens leases and the frames' lifetimes until the next pong. A larger one causes a ping. */
 const MAX_UNMEASURED_JUMP_MS = 20;
 const UPLOAD_PAUSE_MS = 100;
@@ -98,8 +102,9 @@ export class Connection {
   readonly alarms = new Map<string, Alarm>();
   /** The groups in which the gateway is delivering a burst. */
   readonly activeGroups = new Set<string>();
-  /** When it last sent a frame of each of those bursts. */
+  /** When it last sent a frame of each of those bursts. A larger batch than usual counts as one frame later. */
   readonly latestFrameAt = new Map<string, number>();
+  private batchFrameCount = 0;
   /** When the gateway last sent anything of each group's bursts. */
   readonly activityAt = new Map<string, number>();
   /** When it last sent a frame of any group. */
@@ -370,9 +375,13 @@ export class Connection {
     this.receivedAt = readClock();
     if (typeof data !== "string") {
       const frame = decodeFrame(data);
+      this.batchFrameCount =
+        this.receivedAt - this.frameAt > MAX_BATCH_SPREAD_MS ? 1 : this.batchFrameCount + 1;
       this.frameAt = this.receivedAt;
       this.activityAt.set(frame.group, this.receivedAt);
-      if (this.activeGroups.has(frame.group)) this.latestFrameAt.set(frame.group, this.receivedAt);
+      const extension = this.batchFrameCount > USUAL_BATCH_FRAME_COUNT ? FRAME_DURATION_MS : 0;
+      if (this.activeGroups.has(frame.group))
+        this.latestFrameAt.set(frame.group, this.receivedAt + extension);
       this.listener.handleFrame(frame, this.offset.convertToLocal(frame.time));
       return;
     }

@@ -1,6 +1,11 @@
 import { readClock, readUptime } from "../base/clock";
 import type { Connection } from "../connection/connection";
-import { MAX_FRAME_LIFETIME_MS, type HandsetEvent, type Priority } from "../protocol/protocol";
+import {
+  FRAME_DURATION_MS,
+  MAX_FRAME_LIFETIME_MS,
+  type HandsetEvent,
+  type Priority,
+} from "../protocol/protocol";
 import { Lease } from "./lease";
 
 /** A request or release that no gateway has answered ends after this long. Tick latency keeps it under 2 s. */
@@ -9,8 +14,10 @@ const ANSWER_TIMEOUT_MS = 1900;
 const RELEASE_TIMEOUT_MS = 60_000;
 /** Frames younger than this are sent again when the press moves; listeners discard the duplicates. */
 const RESEND_WINDOW_MS = 300;
-/** A frame is confirmed within a round trip plus this, which covers its batch, the servers and jitter. */
-const CONFIRMATION_ALLOWANCE_MS = 115;
+/** A frame is confirmed within a round trip, the duration of its batch, and this margin for the servers and jitter. */
+const CONFIRMATION_MARGIN_MS = 35;
+/** The latest confirmation shows the size of a batch, unless that is still growing or had a backlog. */
+const [MIN_BATCH_FRAME_COUNT, MAX_BATCH_FRAME_COUNT] = [3, 5];
 /**
  * A gateway can overestimate a capture time by this much. Each copy is therefore at least this much older than the
  * release, which takes another connection, and so expires before the next hold.
@@ -128,7 +135,12 @@ export class Press {
   private get hasOverdueFrame(): boolean {
     const oldest = this.frames[this.confirmedCount];
     if (!oldest || !this.target) return false;
-    return readClock() - oldest.capturedAt > this.target.roundTripTime + CONFIRMATION_ALLOWANCE_MS;
+    const batchFrameCount = Math.min(
+      Math.max(this.confirmedCount - this.forwardedCount, MIN_BATCH_FRAME_COUNT),
+      MAX_BATCH_FRAME_COUNT,
+    );
+    const allowance = batchFrameCount * FRAME_DURATION_MS + CONFIRMATION_MARGIN_MS;
+    return readClock() - oldest.capturedAt > this.target.roundTripTime + allowance;
   }
 
   /** Returns whether connection owes an answer or a renewal, as a gateway that is cut off does. */

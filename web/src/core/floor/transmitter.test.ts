@@ -158,11 +158,11 @@ test("lease expiry on the local clock is final", async () => {
 
 test("frames go through the standby too while the oldest unconfirmed one is overdue", async () => {
   await first.grantFloor();
-  captureFrames(0, 20, 40, 120);
+  captureFrames(0, 20, 40, 110);
   await first.emitEvent("frames_confirmed", { request: undefined, frameCount: 1 });
   press.copyOverdueFrames(second);
   expect(second.log).toEqual([]);
-  [now, first.isCongested] = [140, true];
+  [now, first.isCongested] = [120, true];
   press.copyOverdueFrames(second);
   expect(second.log).toEqual([]);
   first.isCongested = false;
@@ -174,7 +174,18 @@ test("frames go through the standby too while the oldest unconfirmed one is over
   now = 200;
   press.copyOverdueFrames(second);
   expect(second.log).toEqual([0, 1, 2, 3]);
-  expect(sendFrame.mock.lastCall?.[0].time, "50 ms before the release").toBeLessThanOrEqual(90);
+  expect(sendFrame.mock.lastCall?.[0].time, "50 ms before the release").toBeLessThanOrEqual(70);
+});
+
+test("a confirmation is due later while the batches are larger", async () => {
+  await first.grantFloor();
+  captureFrames(0, 20, 40, 60, 80, 100, 230);
+  await first.emitEvent("frames_confirmed", { request: undefined, frameCount: 5 });
+  press.copyOverdueFrames(second);
+  expect(second.log).toEqual([]);
+  now = 240;
+  press.copyOverdueFrames(second);
+  expect(second.log).toContain(5);
 });
 
 test("the standby gets the batch that was confirmed last, and none before it", async () => {

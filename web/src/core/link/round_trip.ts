@@ -5,8 +5,8 @@ const INITIAL_DEVIATION_MS = 10;
 const MIN_TIMEOUT_MARGIN_MS = 15;
 const MAX_QUEUEING_DELAY_MS = 100;
 const MAX_USABLE_ROUND_TRIP_MS = 800;
-const MAX_FAST_ROUND_TRIP_MS = 100;
-const MAX_FAST_LEAST_ROUND_TRIP_MS = 85;
+const MAX_FAST_ROUND_TRIP_MS = 110;
+const MAX_FAST_LEAST_ROUND_TRIP_MS = 95;
 const MAX_ROUND_TRIP_MS = 2000;
 
 /** Estimates the round trip of the datagram path, without the time for which the peer held its answer. */

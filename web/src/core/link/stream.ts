@@ -24,6 +24,7 @@ const MAX_URGENT_REPORT_COUNT = 8;
 const MAX_REPEAT_AGE_MS = 1000;
 const MIN_COLD_TIME_MS = 1000;
 const COLD_COPY_COUNT = 3;
+const MIN_BACKLOG_COUNT = 5;
 const TAIL_REPEAT_DELAY_MS = 30;
 const MIN_TEST_INTERVAL_MS = 100;
 const MAX_TEST_INTERVAL_MS = 3200;
@@ -262,6 +263,7 @@ export class Stream {
   private sendRecentMessages(now: number): void {
     const unsent = this.entries.slice(this.sentCount, this.flushedCount);
     let [start, byteCount] = [this.sentCount, countBytes(unsent)];
+    if (unsent.length >= MIN_BACKLOG_COUNT) this.coldAt = 0;
     const windowMs = REDUNDANCY_WINDOW_MS + (this.roundTrip.isSlow ? SLOW_LINK_WINDOW_EXTENSION_MS : 0);
     for (let earlier; (earlier = this.entries[start - 1]) && !this.roundTrip.isQueueing; start--) {
       byteCount += earlier.encoded.length;
