@@ -3,6 +3,8 @@ package controller
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
@@ -17,8 +19,8 @@ const (
 	// revocationGrace is how long the frames of a revoked holder are still forwarded. It covers a
 	// lost notice and the holder's next renewal.
 	revocationGrace = time.Second
-	// maxOverduePollCount is how many overdue polls a queued handset sends in about one lease.
-	maxOverduePollCount = 10
+	// The first overdue poll goes to every parent, and gets an offer. From maxOverduePollCount on, no path seems to work.
+	maxOverduePollCount = 2
 	// overdueRenewalAge exceeds the interval of a holder's renewals.
 	overdueRenewalAge = floor.LeaseDuration / 3
 )
@@ -96,7 +98,10 @@ func (a *arbiter) renewLease(request transmission) {
 		return
 	}
 	if !request.Holding && a.isOfferClosed(request) {
-		a.startGrantNotice(a.notice.request) // Its lease is covered by renewedAt.
+		// The lease of the last offer is covered by renewedAt. If it comes too late, the next poll is not overdue.
+		offer := transmission{proto.CloneOf(request.FloorRequest), request.session}
+		offer.Nonce = a.notice.request.Nonce
+		a.startGrantNotice(offer)
 		return
 	}
 	a.renewedAt = a.getTime()
@@ -118,7 +123,7 @@ func (a *arbiter) renewLease(request transmission) {
 }
 
 // isOfferClosed reports whether a grantee that does not hold the floor gets no further lease, because it has had
-// one lease to take its grant, or has received no answer for that long. spec/grant.pml is the model.
+// one lease to take its grant, or receives no answers. spec/grant.pml is the model.
 func (a *arbiter) isOfferClosed(request transmission) bool {
 	if a.notice.token != a.heldToken {
 		return false
