@@ -139,10 +139,13 @@ inline commit_grant(talker_index) {
 
 proctype run_controller(byte controller_index) {
   do
-  :: d_step { /* Win an election or receive the leadership. */
+  :: d_step { /* Win an election or receive the leadership. It acts before its own first commit. */
        log_epoch < MAX_EPOCH ->
        log_epoch++;
-       controller.epoch = log_epoch; controller.token = log_token; controller.holder = log_holder;
+       controller.epoch = log_epoch;
+#ifndef WITHOUT_APPLIED_LOG
+       controller.token = log_token; controller.holder = log_holder;
+#endif
        controller.lease_wait = LEASE + MARGIN; controller.turnover_wait = FRAME_LIFETIME + MARGIN;
 #ifdef WITHOUT_LEASE_WAIT_AFTER_ELECTION
        controller.lease_wait = 0;

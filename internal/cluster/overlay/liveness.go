@@ -53,6 +53,10 @@ type liveness struct {
 	restartSeenAt     clock.Time
 	unansweredCount   int
 	probeTimer        *clock.Timer
+	probeStartedAt    clock.Time
+	// isCorroborated says that Corroborate has been called since the latest answer.
+	isCorroborated bool
+	stall          recentStall
 	// failedAt and previouslyFailedAt are when the peer's process last became unhealthy, or zero.
 	failedAt, previouslyFailedAt clock.Time
 	// awaitedSince is when the first unanswered ping left, or zero. slowAnswers has a bit for each of the last 8 answers.
@@ -130,7 +134,7 @@ func (o *Overlay) HasStallEndedWithin(id wire.ID, period time.Duration) bool {
 }
 
 // IsUnstable reports whether the server keeps alternating between healthy and down or stalled, as a lossy link
-// or a slow disk makes it do.
+// or a slow disk makes it do, or keeps answering late.
 func (o *Overlay) IsUnstable(id wire.ID) bool {
 	link := o.links[id]
 	return link != nil && link.previouslyFailedAt > link.restartSeenAt &&
@@ -165,9 +169,15 @@ func (o *Overlay) announceHealth() {
 // Suspect probes a server now. If it is down, OnMemberChange reports that after about 200 ms plus
 // a round trip. Frequent calls are cheap: they cause at most one ping per probeInterval.
 func (o *Overlay) Suspect(id wire.ID) {
-	if _, link := o.routeMessage(id); link != nil {
-		o.scheduleProbe(link, max(o.env.Scheduler.Now(), link.confirmedAt.Add(o.getProbeInterval())))
+	_, link := o.routeMessage(id)
+	if link == nil {
+		return
 	}
+	aliveAt := link.confirmedAt
+	if o.env.Scheduler.HasStalled(probeInterval) { // The answer may have waited for the whole stall.
+		aliveAt = link.probeStartedAt
+	}
+	o.scheduleProbe(link, max(o.env.Scheduler.Now(), aliveAt.Add(o.getProbeInterval())))
 }
 
 // PollPeer returns how many consecutive polls a server has left unanswered, and sends the next one if it is due.
@@ -198,12 +208,14 @@ func (o *Overlay) continueProbe(link *link) {
 	case session == nil && o.env.Scheduler.Since(link.dialedAt) < handshakeWait:
 		link.probeTimer.ResetAfter(o.getProbeInterval())
 	case link.unansweredCount >= probeCount && o.IsOverloaded(): // The next heartbeat starts another probe.
-	case link.unansweredCount >= probeCount:
+	case link.unansweredCount >= probeCount || o.isCorroboratedProbeOverdue(link):
 		o.setHealth(link, true, link.isDiskStalled)
 		o.replaceDetours(link)
 	default:
 		o.sendPing(link, session, true)
-		link.unansweredCount++
+		if link.unansweredCount++; link.unansweredCount == 1 {
+			link.probeStartedAt = o.env.Scheduler.Now()
+		}
 		delay := o.getProbeInterval()
 		if link.unansweredCount == probeCount {
 			delay += estimateRoundTrip(session)
@@ -333,6 +345,8 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 		link.confirmedSequence, link.confirmedAt = ping.EchoedSequence, now
 		link.pollCount, link.nextPollAt = 0, now.Add(pollInterval)
 		link.probeTimer.Stop()
+		link.isCorroborated = false
+		o.ObserveAnswer(link.id, link.awaitedSince)
 		link.measureAnswer(now)
 	}
 	// One exchange per interval serves both sides, so the side that answers defers its own heartbeat

@@ -227,7 +227,7 @@ func (r *Range) startCampaign() {
 		r.startRecovery(0)
 	case !r.configuration.canVote(r.replicaID):
 		r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
-	case !r.configuration.hasQuorum(r.isReachable):
+	case !r.configuration.hasQuorum(r.mayAnswer):
 		// reviewLeader schedules a campaign when a member returns.
 		r.election.wasCutOff = r.election.attemptCount > maxPreVoteDoublings
 	case r.election.role == raft.StateCandidate && r.host.env.Scheduler.Now() < r.election.voteDeadline:
@@ -271,7 +271,9 @@ func (r *Range) handlePreVote(message *raftpb.Message) {
 		r.sendHeartbeats()
 	case r.node == nil || r.hasLiveLeader():
 		r.election.deferredPreVote, r.election.deferredAt = message, r.host.env.Scheduler.Now()
-		r.SuspectLeader()
+		if r.SuspectLeader(); message.GetTerm() > r.Term() {
+			r.host.overlay.Corroborate(r.Leader())
+		}
 	case r.mayVoteFor(message) && !r.hasPrecedenceOver(message):
 		r.stepNode(message)
 		isCandidateBehind := getCandidatePosition(message).compare(r.log.getLast()) < 0
@@ -285,8 +287,8 @@ func (r *Range) handlePreVote(message *raftpb.Message) {
 // detection of the leader's failure. On a lossy link, one stray message of that leader would
 // otherwise end the campaign. The detection must expire, because a live leader's answer to a pre-vote
 // always arrives during that wait.
-func (r *Range) isReplacingFailedLeader() bool {
-	return r.hasRecentLeaderFailure() && r.isAwaitingPreVotes()
+func (r *Range) isReplacingFailedLeader(leaderID uint64) bool {
+	return r.hasRecentLeaderFailure() && r.isAwaitingPreVotes() && !r.isIndispensable(leaderID)
 }
 
 // hasRecentLeaderFailure reports whether this term's leader was found to be down within detectionLifetime.

@@ -83,6 +83,13 @@ func (r *Range) isLost(m member) bool { return r.getFollower(m.id).lostBootID !=
 
 func (r *Range) isReachable(m member) bool { return r.host.overlay.IsAlive(m.server) && !r.isLost(m) }
 
+func (r *Range) mayAnswer(m member) bool { return r.host.overlay.MayAnswer(m.server) && !r.isLost(m) }
+
+// isIndispensable reports whether the other reachable voters are no quorum.
+func (r *Range) isIndispensable(replicaID uint64) bool {
+	return !r.configuration.hasQuorum(func(m member) bool { return m.id != replicaID && r.isReachable(m) })
+}
+
 // hasBeenCaughtUp reports whether m is reachable and caught up at least duration ago.
 func (r *Range) hasBeenCaughtUp(m member, duration time.Duration) bool {
 	since := r.getFollower(m.id).caughtUpSince
@@ -117,6 +124,10 @@ func (r *Range) recordTransmission(message *raftpb.Message) {
 
 func (r *Range) recordResponse(response *raftpb.Message) {
 	state := r.getFollower(response.GetFrom())
+	// A learner's first answer also waits for its snapshot.
+	if sender, _ := r.configuration.findMember(response.GetFrom()); sender.isVoter && state.answeredAt != 0 {
+		r.host.overlay.ObserveAnswer(sender.server, state.awaitedSince)
+	}
 	state.awaitedSince, state.commit = 0, max(state.commit, response.GetCommit())
 	state.answeredAt = r.host.env.Scheduler.Now()
 	isCaughtUp := state.commit >= r.configuration.entry.index && state.commit+maxCaughtUpLag >= r.hardState.Commit
@@ -149,6 +160,25 @@ func (r *Range) probeFollower(replicaID uint64, delay time.Duration) {
 		l.retransmitTimer.ResetIfEarlier(
 			r.host.env.Scheduler.Now().Add(delay + minRetransmitDelay + r.estimateRoundTrip()))
 	}
+}
+
+// pipelineEntries sends new entries to each follower that a commit needs, and whose log Raft is probing. Raft would
+// send them only after the answer to its probe, which takes a whole stall or write of that follower.
+func (r *Range) pipelineEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 || r.leadership == nil {
+		return
+	}
+	r.visitFollowers(func(m member, progress tracker.Progress) {
+		if progress.State != tracker.StateProbe || progress.Next >= entries[0].GetIndex() ||
+			!r.mayAnswer(m) || !r.isIndispensable(m.id) || measureEntries(entries...) > maxAppendBytes {
+			return
+		}
+		previous := r.log.getPosition(entries[0].GetIndex() - 1)
+		r.sendRaftMessage(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), To: new(m.id), Term: new(r.Term()),
+			Index: &previous.index, LogTerm: &previous.term, Entries: entries, Commit: new(r.hardState.Commit),
+		})
+	})
 }
 
 // handleFollowerAbsence sends a new learner its first snapshot, or marks a replica as lost.

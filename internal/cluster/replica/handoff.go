@@ -71,7 +71,8 @@ func (r *Range) advanceHandoff() {
 		r.continueTransfer()
 	case r.host.writer.isStalled:
 		r.transferIfPreferred(0)
-	case !l.isEstablished:
+	case r.applied.term != r.Term():
+		r.scheduleHandoffStep(handoffPollInterval)
 	case r.applied.index < l.changeIndex:
 		r.scheduleHandoffStep(handoffPollInterval)
 	case r.host.overlay.IsJoined():

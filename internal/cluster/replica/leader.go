@@ -17,13 +17,13 @@ const (
 	// round trip plus a delay that doubles from minRetransmitDelay to maxRetransmitDelay.
 	minRetransmitDelay = 30 * time.Millisecond
 	maxRetransmitDelay = 240 * time.Millisecond
-	// quorumTimeout, plus two round trips, is how long a leader waits for a majority before it resigns.
+	// quorumTimeout, plus two round trips, is the least time for which a leader waits for a majority before it resigns.
 	quorumTimeout = time.Second
 )
 
 // leadership is the state of one term as the leader.
 type leadership struct {
-	// isEstablished means that an entry of this term has been applied.
+	// isEstablished means that every entry of earlier terms has been applied.
 	isEstablished bool
 	followers     map[uint64]*follower
 
@@ -69,8 +69,11 @@ func (r *Range) beginLeadership() {
 	r.host.env.Logger.Debug("elected leader", "range", r.id, "term", r.Term())
 }
 
+// establishLeadership waits for the first entry of the term only after a start. An elected replica has every committed entry,
+// and its commands and reads complete only after that one (spec/lease.pml).
 func (r *Range) establishLeadership() {
-	if r.leadership != nil && !r.leadership.isEstablished && r.applied.term == r.Term() {
+	if r.leadership != nil && !r.leadership.isEstablished &&
+		(r.applied.term == r.Term() || r.IsCurrent() && r.log.getPosition(r.applied.index+1).term == r.Term()) {
 		r.leadership.isEstablished = true
 		r.catchUpIndex = r.applied.index
 	}
@@ -111,7 +114,9 @@ func (r *Range) checkReplication() {
 		}
 		return
 	}
-	isResponsive := func(m member) bool { return r.measureSilence(m) < quorumTimeout+2*roundTrip }
+	isResponsive := func(m member) bool {
+		return r.measureSilence(m) < max(quorumTimeout, r.host.overlay.EstimateStall(m.server))+2*roundTrip
+	}
 	if !r.configuration.hasQuorum(isResponsive) && !mutation.IsRemoved(mutation.EpochFence) {
 		r.resignLeadership()
 		return

@@ -159,6 +159,7 @@ func (r *Range) handleReady(ready *raft.Ready) {
 			r.sendRaftMessage(message)
 		}
 	}
+	r.pipelineEntries(ready.Entries)
 	if r.leadership != nil {
 		r.leadership.omittedFollower = raft.None
 	}

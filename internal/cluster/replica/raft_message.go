@@ -121,7 +121,7 @@ func isFromLeader(message *raftpb.Message) bool {
 
 // prepareStep records and adjusts a peer's message, and reports whether Raft may see it.
 func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
-	if isFromLeader(message) && message.GetTerm() == r.Term() && r.isReplacingFailedLeader() {
+	if isFromLeader(message) && message.GetTerm() == r.Term() && r.isReplacingFailedLeader(message.GetFrom()) {
 		return false
 	}
 	last := r.log.getLast()
@@ -140,6 +140,7 @@ func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
 	case raftpb.MsgTimeoutNow:
 		return r.mayVoteForSelf()
 	case raftpb.MsgApp, raftpb.MsgSnap:
+		trimCommittedEntries(message, r.hardState.Commit)
 		if r.catchUpIndex == 0 && message.GetTerm() >= r.Term() {
 			r.catchUpIndex = max(message.GetCommit(), message.GetSnapshot().GetMetadata().GetIndex())
 		}
@@ -160,6 +161,15 @@ func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
 		}
 	}
 	return true
+}
+
+// trimCommittedEntries removes the entries up to commit from an append that also has later ones. Raft would ignore all
+// of them, which costs a round trip whenever a heartbeat has overtaken the append.
+func trimCommittedEntries(message *raftpb.Message, commit uint64) {
+	if message.GetIndex() < commit && commit < message.GetIndex()+uint64(len(message.Entries)) {
+		count := commit - message.GetIndex()
+		message.Index, message.LogTerm, message.Entries = &commit, message.Entries[count-1].Term, message.Entries[count:]
+	}
 }
 
 // learnConfiguration commits the sender's configuration entry if this replica has it. Raft spreads

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
@@ -163,6 +164,11 @@ func (r *Range) handleMemberChange(server wire.ID) {
 	case r.leadership != nil:
 		for _, m := range r.configuration.members {
 			if m.server != server {
+				continue
+			}
+			if r.host.overlay.IsStalling(server) && r.getProgress(m.id).State == tracker.StateReplicate && r.mayAnswer(m) {
+				// Its entries wait in its socket, and a probe would hold back the later ones.
+				r.scheduleRetransmission()
 				continue
 			}
 			jitter := time.Duration(r.host.env.Random.Int64N(int64(maxProbeJitter)))

@@ -180,7 +180,7 @@ func (r *Range) trimLog() {
 			limit = min(limit, r.cachedSnapshot.last.index)
 		}
 		r.visitFollowers(func(m member, progress tracker.Progress) {
-			if r.isReachable(m) {
+			if r.mayAnswer(m) {
 				limit = min(limit, max(progress.Match, progress.PendingSnapshot))
 			}
 		})

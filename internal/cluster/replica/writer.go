@@ -20,6 +20,10 @@ const (
 	writeRetryInterval = 200 * time.Millisecond
 	// busyWriteInterval separates the writes of a busy server. An fsync costs as much CPU time as 50 datagrams.
 	busyWriteInterval = 10 * time.Millisecond
+	// After a write of minSlowWrite, the next one waits a slowWriteDivisor-th of that time for the entries that the peers
+	// send in reply. They would otherwise wait for two writes, as would each step of an election.
+	minSlowWrite     = 200 * time.Millisecond
+	slowWriteDivisor = 8
 	// Beyond either limit on waiting writes, the server drops replication messages and proposals.
 	maxWaitingBytes     = 32 << 20
 	maxWaitingCallbacks = 32768
@@ -40,6 +44,8 @@ type diskWriter struct {
 	onStallChange func(isStalled bool)
 	isBusy        func() bool
 	startedAt     clock.Time
+	// nextStartAt is the end of the wait after a slow write.
+	nextStartAt clock.Time
 	// waiting and active are nil if there is no such group.
 	waiting, active *writeGroup
 	// spareBatch has the memory of the latest completed group.
@@ -80,11 +86,11 @@ func (w *diskWriter) openGroup() *writeGroup {
 }
 
 func (w *diskWriter) scheduleWrite() {
-	var delay time.Duration
+	startAt := max(w.env.Scheduler.Now(), w.nextStartAt)
 	if w.isBusy() {
-		delay = max(busyWriteInterval-w.env.Scheduler.Since(w.startedAt), 0)
+		startAt = max(startAt, w.startedAt.Add(busyWriteInterval))
 	}
-	w.startTimer.ResetAfter(delay)
+	w.startTimer.ResetAt(startAt)
 }
 
 func (w *diskWriter) isBacklogged() bool {
@@ -119,6 +125,10 @@ func (w *diskWriter) finishWrite(err error) {
 		return
 	}
 	w.stallTimer.Stop()
+	// The steps of stallTimer count no pause of the process, after which the disk is as fast as before.
+	if duration := time.Duration(w.stallStepCount) * diskStallStep; duration >= minSlowWrite {
+		w.nextStartAt = w.env.Scheduler.Now().Add(duration / slowWriteDivisor)
+	}
 	if w.isStalled {
 		w.isStalled = false
 		w.env.Logger.Info("disk writes have resumed")

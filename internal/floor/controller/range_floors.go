@@ -27,6 +27,7 @@ type rangeFloors struct {
 	earlierProxies recentMap[proxyKey, wire.ID]
 	// messageProposals has the time of each talker's latest proposal of a voice message.
 	messageProposals recentMap[proxyKey, clock.Time]
+	heldRequests     []heldRequest
 }
 
 // mustMarshal encodes a message whose strings are known to be valid UTF-8.
@@ -104,7 +105,16 @@ func (f *rangeFloors) Restore(encoded []byte) error {
 }
 
 // HandleStatusChange implements replica.StateMachine.
-func (f *rangeFloors) HandleStatusChange() { f.syncLeadership() }
+func (f *rangeFloors) HandleStatusChange() {
+	if f.syncLeadership() || f.hasOtherLeader() {
+		f.releaseHeldRequests()
+	}
+}
+
+func (f *rangeFloors) hasOtherLeader() bool {
+	leader := f.replica.Leader()
+	return !leader.IsZero() && leader != f.service.ring.SelfID()
+}
 
 // HasPendingTimeout implements replica.TimedStateMachine. A new leader would wait a whole lease for a silent holder.
 func (f *rangeFloors) HasPendingTimeout() bool {

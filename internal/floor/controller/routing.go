@@ -43,6 +43,10 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.FloorR
 		return
 	}
 	s.stats.RequestsReceived++
+	floors := s.ranges[s.getRangeID(group)]
+	if floors != nil && !floors.replica.IsLeader() && !floors.hasOtherLeader() && request.VoiceMessage == nil {
+		floors.holdRequest(transmission{request, session})
+	}
 	if peer := session.Peer(); !peer.IsServer() {
 		request.Entry.Handset, request.Proxy, request.HopCount = peer.Name, nil, 0
 		request.IssuedAtMs, request.SentAt, request.SentAtHopCount = peer.IssuedAt.UnixMilli(), request.Nonce, 0
@@ -63,7 +67,7 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.FloorR
 		s.endpoint.CountDrop(transport.DropReplayed)
 		return
 	}
-	if floors := s.ranges[s.getRangeID(group)]; floors != nil && floors.syncLeadership() {
+	if floors != nil && floors.syncLeadership() {
 		floors.handleRequest(group, transmission{request, session})
 	} else {
 		s.forwardRequest(group, transmission{request, session})

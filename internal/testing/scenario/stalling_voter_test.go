@@ -1,13 +1,15 @@
 package scenario
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -40,11 +42,35 @@ func TestStallingVoterCausesNoRefusalAfterAnIsolationWithoutDurableMarkers(t *te
 }
 
 func TestPressesAreAcceptedDuringAnElectionThatNeedsAStallingVoter(t *testing.T) {
+	for stallingIndex := 1; stallingIndex <= 2; stallingIndex++ {
+		for phase := time.Duration(0); phase < 400*time.Millisecond; phase += 100 * time.Millisecond {
+			t.Run(fmt.Sprint("rank ", stallingIndex, " at ", phase), func(t *testing.T) {
+				f := startRefusalFixture(t, sim.Config{RangeCount: 1}, 10, 2)
+				replicas := f.ListReplicas(f.groups[0])
+				hold := f.startTalking(f.members[0])
+				startStalls(replicas[stallingIndex], 400*time.Millisecond)
+				f.RunFor(3*time.Second + phase)
+				f.InjectServerFault(workload.ActionIsolate, replicas[0])
+				f.runPresses(5 * time.Second)
+				f.RunFor(2 * time.Second)
+				assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum])
+				assert.Empty(t, hold.Reason)
+			})
+		}
+	}
+}
+
+// Its stalls exceed the least time for which a leader waits, and a transfer to it would need three of them.
+func TestLeaderStaysWhileItsOnlyFollowerKeepsStalling(t *testing.T) {
 	f := startRefusalFixture(t, sim.Config{RangeCount: 1}, 10, 2)
 	replicas := f.ListReplicas(f.groups[0])
-	startStalls(replicas[1], 400*time.Millisecond)
-	f.RunFor(3 * time.Second)
-	f.InjectServerFault(workload.ActionIsolate, replicas[0])
+	startStalls(replicas[0], 1300*time.Millisecond)
 	f.runPresses(5 * time.Second)
-	knownissue.ExpectFailure(t, "stall-2", func(t knownissue.T) { assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum]) })
+	leader := f.FindController(f.groups[0])
+	require.NotEqual(t, replicas[0].Name(), leader.Name())
+	term := leader.Node.Host.GetRange(0).Term()
+	f.InjectServerFault(workload.ActionKill, replicas[3-slices.Index(replicas, leader)])
+	f.runPresses(20 * time.Second)
+	assert.Equal(t, term, leader.Node.Host.GetRange(0).Term())
+	assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum])
 }
