@@ -92,6 +92,8 @@ func (n gatewayNode) AddLocalOutput(key uint64, deliver feed.Output) {
 
 func (n gatewayNode) RemoveLocalOutput(key uint64) { n.Forwarder.RemoveLocalOutput(key) }
 
+func (n gatewayNode) HasLinkBacklog() bool { return n.Admission.HasLinkBacklog() }
+
 func (n gatewayNode) GetLoad() (own, typical float64) {
 	return n.Admission.Stats().Load, n.Admission.GetTypicalLoad()
 }

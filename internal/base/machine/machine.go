@@ -77,6 +77,8 @@ type Load struct {
 	// LinkPacketRate is the number of packets per second, sent plus received, that the host's link carried for all
 	// protocols and processes. It is zero if unknown.
 	LinkPacketRate float64
+	// LinkSendRate is the outgoing part of it. LinkDropRate is the rate of further ones that the interface dropped.
+	LinkSendRate, LinkDropRate float64
 }
 
 // RaiseUtilization makes utilization, limited to 1, the Utilization if it is higher.

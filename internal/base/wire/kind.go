@@ -24,6 +24,11 @@ const (
 // IsProtected reports whether every message of this kind travels in a server's protected queue.
 func (k Kind) IsProtected() bool { return k >= firstProtectedKind && k <= lastProtectedKind }
 
+// IsControl reports whether a hold or a session depends on messages of this kind, so that they never wait for a server's link.
+func (k Kind) IsControl() bool {
+	return k >= firstFloorKind && k < firstMediaKind || k == KindTalkAck || k < firstOverlayKind && k != KindFragment
+}
+
 // Module identifies one of the state machines that share a range's log. The values are stored.
 type Module uint8
 

@@ -17,6 +17,9 @@ const (
 	minMissingCount = 5
 	// minCongestedRate is the least rate at which a link counts as full rather than faulty.
 	minCongestedRate = 2000
+	// While bursts explain less than minStreamShare of the datagrams, a queue or drops are those of trains, of a start or
+	// of a fault, and no limit would end them.
+	minStreamShare = 0.15
 	// minCongestedDelay is the estimated delay of a limited link that counts as a queue before any sample shows one.
 	minCongestedDelay = 10 * time.Millisecond
 )
@@ -56,7 +59,8 @@ func measureLink(
 	isLosing := hasLoss(start, end)
 	// A full link loses at least that share of the sent datagrams, which come in bursts.
 	sent, lossShare := float64(end.DatagramsSent-start.DatagramsSent), computeLossShare(missing, received)
-	carriedRate = max((sent*(1-lossShare)+float64(received))/elapsed.Seconds(), linkRate*(1-lossShare/2))
+	carriedShare := 1 - lossShare*sent/max(sent+float64(received), 1)
+	carriedRate = max(float64(end.LinkDatagrams-start.LinkDatagrams)*carriedShare/elapsed.Seconds(), linkRate*(1-lossShare/2))
 	isCongested = (hasQueue || isLosing) && carriedRate >= minCongestedRate
 	return carriedRate, isCongested, isCongested && hasQueue && isLosing
 }

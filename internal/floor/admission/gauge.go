@@ -20,9 +20,9 @@ const (
 	minNominalShare = 0.2
 	// Beyond ownPacketsPerDatagram, a write and its acknowledgement, the packets are those of the host's other servers.
 	ownPacketsPerDatagram = 2
-	// pagePacketsPerDatagram is what a page's stream costs the link, over datagramsPerStream. An idle gateway measures
-	// less, and would admit more bursts than its link carries.
-	pagePacketsPerDatagram = 2.5
+	// pagePacketsPerDatagram is what a page's stream over TCP costs the link, over datagramsPerStream. An idle gateway
+	// measures less, and would admit more bursts than its link carries.
+	pagePacketsPerDatagram = 1.25
 	// maxPacketsPerDatagram keeps the traffic of other programs from leaving a server no capacity at all.
 	maxPacketsPerDatagram = 10
 	// maxRunQueueDelay is the wait for a processor that frames can afford at each server.
@@ -30,6 +30,8 @@ const (
 	// startupShare is what a burst costs beyond its rate during startSampleCount samples. The overhead contains the
 	// usual rate of starts, so only those above it count.
 	startupShare = 1.5
+	// growthShare is the overhead of the bursts that are too recent for its median, over their rate.
+	growthShare = 0.35
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
@@ -39,6 +41,8 @@ type sample struct {
 	machine.Load
 	elapsed      time.Duration
 	datagramRate float64
+	// linkDatagramRate has the datagrams that crossed the link: those of pages, and none within the process.
+	linkDatagramRate float64
 	// bulkRate is the part of datagramRate that is no load, since refusing a press would not reduce it.
 	bulkRate       float64
 	hasLinkBacklog bool
@@ -81,15 +85,15 @@ type gauge struct {
 	lateness window
 	// packetsPerDatagram is the link's packet rate over the datagram rate. TCP and other servers of the host raise it.
 	packetsPerDatagram window
-	bursts             ledger
+	// ownLinkRate is linkDatagramRate, and foreignLinkRate the rest of the link's packet rate.
+	ownLinkRate, foreignLinkRate window
+	bursts                       ledger
 	// recoverySampleCount counts down from windowSize after a stall that the load does not explain.
 	recoverySampleCount int
-	// usualStartingRate has the values of bursts.startingRate during the samples of overhead.
-	usualStartingRate window
+	// These have the values of bursts.rate and bursts.startingRate during the samples of overhead.
+	usualBurstRate, usualStartingRate window
 	// linkCapacity is zero unless the link is known to have a limit.
 	linkCapacity float64
-	// linkInterval is the time that such a link needs per datagram of the current traffic, without any margin.
-	linkInterval time.Duration
 
 	// Ordinary presses leave room for the headroomRate of a preferred burst that did not fit.
 	headroomRate  float64
@@ -97,7 +101,10 @@ type gauge struct {
 }
 
 func (g *gauge) addSample(now clock.Time, next sample) {
-	g.packetsPerDatagram.add(min(max(next.LinkPacketRate/max(next.datagramRate, 1), 1), maxPacketsPerDatagram))
+	offeredRate := next.LinkPacketRate + next.LinkDropRate
+	g.packetsPerDatagram.add(min(max(max(offeredRate, next.linkDatagramRate)/max(next.datagramRate, 1), 1), maxPacketsPerDatagram))
+	g.ownLinkRate.add(next.linkDatagramRate)
+	g.foreignLinkRate.add(max(offeredRate-next.linkDatagramRate, 0))
 	capacity := g.estimateCapacity(next, next.Utilization)
 	if next.SharesOnlyCore {
 		capacity *= usableSharedCoreShare
@@ -121,6 +128,7 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 	}
 	g.utilization.add(max(next.Utilization, next.HostUtilization))
 	g.overhead.add(next.datagramRate - next.bulkRate - float64(g.bursts.rate))
+	g.usualBurstRate.add(float64(g.bursts.rate))
 	g.usualStartingRate.add(float64(g.bursts.startingRate))
 	if now >= g.headroomUntil {
 		g.headroomRate = 0
@@ -160,17 +168,31 @@ func (g *gauge) setLinkLimit(packetRate float64) {
 		packetsPerDatagram = max(packetsPerDatagram, pagePacketsPerDatagram)
 	}
 	g.linkCapacity = usableLinkShare * packetRate / packetsPerDatagram
-	if g.linkInterval = 0; packetRate > 0 {
-		g.linkInterval = time.Duration(float64(time.Second) * g.packetsPerDatagram.median / packetRate)
-	}
 }
 
-func (g *gauge) getCapacity() float64 {
+// getOwnLinkShare returns the share of the link's packets that are this server's datagrams.
+func (g *gauge) getOwnLinkShare() float64 {
+	own := max(g.ownLinkRate.median, 1)
+	return max(own/(own+g.foreignLinkRate.median), 1.0/maxPacketsPerDatagram)
+}
+
+// computeLinkInterval returns the time that a link of packetRate has for each of this server's datagrams, or zero for no
+// limit. They get what the other traffic leaves, and at least their present share.
+func (g *gauge) computeLinkInterval(packetRate float64) time.Duration {
+	if packetRate == 0 {
+		return 0
+	}
+	return time.Duration(float64(time.Second) / max(packetRate-g.foreignLinkRate.getLevel(), packetRate*g.getOwnLinkShare()))
+}
+
+func (g *gauge) getCapacity() float64 { return selectLimit(g.getProcessorCapacity(), g.linkCapacity) }
+
+func (g *gauge) getProcessorCapacity() float64 {
 	capacity := g.processorCapacity.getLevel()
 	if g.latest.SharesOnlyCore && g.utilization.sustained >= ordinaryLimit {
 		capacity = min(capacity, g.processorCapacity.latest) // The median dates from before the neighbors became busy.
 	}
-	return selectLimit(capacity, g.linkCapacity)
+	return capacity
 }
 
 // hasReached reports whether the latest sample, repairs included, reached that share of the capacity.
@@ -204,6 +226,7 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 		return loadEstimate{}
 	}
 	startingRate := float64(g.bursts.startingRate) - g.usualStartingRate.median
+	growthRate := float64(g.bursts.rate) - g.usualBurstRate.median - max(startingRate, 0)
 	incidentRate := max(g.latest.IncidentRate, g.headroomRate)
 	// The start of one large burst is no surge, and has used the headroom that was kept for it. It only queues briefly,
 	// except on a limited link.
@@ -213,7 +236,7 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 	return loadEstimate{
 		load:     g.getCommittedRate() / capacity,
 		capacity: capacity,
-		startup:  startupShare * max(startingRate, 0) / capacity,
+		startup:  (startupShare*max(startingRate, 0) + growthShare*max(growthRate, 0)) / capacity,
 		headroom: incidentRate / capacity,
 	}
 }

@@ -31,15 +31,17 @@ func (s *Service) updateLinkCapacity(sessionCount int) {
 		neededRate = max(neededRate, reachableRate*g.packetsPerDatagram.median)
 	}
 	neededRate = selectLimit(neededRate, s.statedLinkRate)
-	g.setLinkLimit(selectLimit(s.link.getLimit(neededRate), s.statedLinkRate))
+	s.neededLinkRate = neededRate
+	s.applyLinkLimit()
 	isRestricting := (s.reportedLoad >= nearCapacityLoad || isShedding) && g.getCapacity() == g.linkCapacity
 	switch {
-	case isRestricting && isShedding, s.link.congestedCount >= sustainedSampleCount:
+	case isRestricting && isShedding, s.link.congestedCount >= sustainedSampleCount, s.env.Scheduler.Now() < s.link.trialUntil:
 		s.probe.endBackoff(retestInterval)
 	case isRestricting:
 		s.probe.endBackoff(busyRetestInterval)
 	}
-	if max(s.link.rate, minCongestedRate) >= neededRate || s.link.isCongested() || !s.probe.isAttemptDue() {
+	// A train would overflow an interface that has dropped packets.
+	if max(s.link.rate, minCongestedRate) >= neededRate || s.link.isCongested() || s.drops.getLimit() > 0 || !s.probe.isAttemptDue() {
 		return
 	}
 	// A mass connection makes the long trains of all servers of a host due together, and they would keep it saturated.
@@ -51,6 +53,32 @@ func (s *Service) updateLinkCapacity(sessionCount int) {
 	if peers := s.listProbePeers(); len(peers) > 0 && (isRestricting || !s.isFull()) {
 		s.probe.startAttempt(peers, s.IsBusy())
 	}
+}
+
+// applyLinkLimit passes the lowest of the limits to admission and to the output queue.
+func (s *Service) applyLinkLimit() {
+	packetRate := selectLimit(selectLimit(s.link.getLimit(s.neededLinkRate), s.statedLinkRate), s.drops.getLimit())
+	s.gauge.setLinkLimit(packetRate)
+	if s.env.Scheduler.Now() < s.link.trialUntil {
+		packetRate = selectLimit(packetRate, s.link.trialRate)
+	}
+	s.endpoint.SetLinkInterval(s.gauge.computeLinkInterval(packetRate))
+}
+
+// handleCongestion slows the output before the link's queue is full. Behind a full one, frames are too old for any remedy.
+func (s *Service) handleCongestion(congestion transport.LinkCongestion) (isPlausible bool) {
+	packetRate := congestion.CarriedRate / s.gauge.getOwnLinkShare()
+	// At a low rate the link is faulty rather than full, unless it has never carried much more.
+	isFaulty := packetRate < minCongestedRate && packetRate < s.link.getUncongestedLimit()/2
+	if !s.mayHaveQueue || isFaulty || float64(s.gauge.bursts.rate) < minStreamShare*congestion.CarriedRate {
+		return false
+	}
+	if congestion.IsConfirmed {
+		s.env.Logger.Info("the link has a queue; slowing the output", "carried_packet_rate", int(packetRate))
+		s.link.addCongestion(s.env.Scheduler.Now(), packetRate)
+		s.applyLinkLimit()
+	}
+	return true
 }
 
 func (s *Service) listProbePeers() (peers []*transport.Session) {

@@ -18,6 +18,11 @@ const (
 	// A congestion within relapseWindow of a train's gain shows a link that allows bursts above its limit. Each such
 	// relapse doubles the time without trains, from retestInterval to limitDuration.
 	relapseWindow = 10 * time.Second
+	// A queue in the link first slows only the output, for trialDuration. A second one within confirmationWindow sets a limit.
+	trialDuration      = 2 * time.Second
+	confirmationWindow = 4 * time.Second
+	// These shares of the carried rate cover the error of its measurement.
+	trialShare, queuedLimitShare = 0.9, 0.95
 )
 
 // linkLimit estimates the packet rate of the server's link from its traffic and from trains.
@@ -36,6 +41,9 @@ type linkLimit struct {
 	raisedAt clock.Time
 	// retestDelay is zero unless the latest such congestion was a relapse.
 	retestDelay time.Duration
+	// trialRate limits the output until trialUntil. queuedAt is the time of the latest addCongestion, or zero.
+	trialRate            float64
+	trialUntil, queuedAt clock.Time
 }
 
 type linkEstimate struct {
@@ -49,9 +57,18 @@ type linkEstimate struct {
 
 // withdrawCongestion restores the estimate after the latest congestion has proved to have another cause.
 func (l *linkLimit) withdrawCongestion() {
+	l.trialUntil = 0
 	if l.earlier != nil {
 		l.linkEstimate, l.earlier = *l.earlier, nil
 	}
+}
+
+// getUncongestedLimit returns the highest rate before or after the latest congestion.
+func (l *linkLimit) getUncongestedLimit() float64 {
+	if l.earlier == nil {
+		return l.rate
+	}
+	return max(l.rate, l.earlier.rate)
 }
 
 // restartCongestion makes the next sample the first of a congestion, which sets no limit.
@@ -103,6 +120,29 @@ func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested, 
 	l.evidence, l.testableAt, l.expiresAt = l.evidence+1, now.Add(l.retestDelay), now.Add(limitDuration)
 	if l.isConclusive() {
 		l.expiresAt = l.expiresAt.Add(limitDuration)
+	}
+}
+
+// addCongestion records that the link's queue has grown at carriedRate.
+func (l *linkLimit) addCongestion(now clock.Time, carriedRate float64) {
+	isRepeated := l.queuedAt != 0 && now.Sub(l.queuedAt) < confirmationWindow
+	rate := trialShare * carriedRate
+	if now < l.trialUntil {
+		rate = min(rate, l.trialRate)
+	}
+	l.trialRate, l.trialUntil, l.queuedAt = rate, now.Add(trialDuration), now
+	if !isRepeated && l.isConclusive() {
+		return
+	}
+	if l.earlier == nil {
+		l.earlier = new(l.linkEstimate)
+	}
+	if rate = queuedLimitShare * carriedRate; !l.isConclusive() || rate < l.rate {
+		l.rate, l.provenRates = rate, window{}
+	}
+	if isRepeated { // Otherwise trains confirm or refute the rate.
+		l.updateRetestDelay(now)
+		l.evidence, l.testableAt, l.expiresAt = max(l.evidence, conclusiveEvidence), now.Add(l.retestDelay), now.Add(2*limitDuration)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 // addSamples adds samples of 10,000 datagrams per second with the other counts of stats.
 func (l *linkLimit) addSamples(now *clock.Time, duration time.Duration, stats transport.Stats) {
-	stats.DatagramsSent, stats.DatagramsReceived, stats.ServerDatagrams = 1500, 1000, 200
+	stats.DatagramsSent, stats.DatagramsReceived, stats.LinkDatagrams, stats.ServerDatagrams = 1500, 1000, 2500, 200
 	for range duration / sampleInterval {
 		*now = now.Add(sampleInterval)
 		carriedRate, isCongested, _ := measureLink(&transport.Stats{}, &stats, sampleInterval, 0)
@@ -28,7 +28,7 @@ func TestLinkIsFullOnlyWithBothAQueueAndLoss(t *testing.T) {
 	for _, delayedCount := range []uint64{0, 95} {
 		for _, missingCount := range []int64{0, 50} {
 			_, _, isFull := measureLink(&transport.Stats{}, &transport.Stats{
-				DatagramsReceived: 1000, ServerDatagrams: 200, DatagramsTimed: 100, DatagramsDelayed: delayedCount,
+				DatagramsReceived: 1000, LinkDatagrams: 1000, ServerDatagrams: 200, DatagramsTimed: 100, DatagramsDelayed: delayedCount,
 				DatagramsMissing: 5 * missingCount, ServerDatagramsMissing: missingCount,
 			}, sampleInterval, 0)
 			assert.Equal(t, delayedCount > 0 && missingCount > 0, isFull)

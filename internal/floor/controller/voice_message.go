@@ -48,9 +48,10 @@ func (f *rangeFloors) handleVoiceMessage(group wire.ID, request transmission) {
 	switch proposedAt, isFound := f.messageProposals.find(key); {
 	case refusal != wire.Reason_REASON_UNSPECIFIED:
 		f.confirmEpoch(func() { s.refuseVoiceMessage(request, refusal) })
-	case !request.VoiceMessage.IsUrgent && !s.hasCapacityForMessage(group, request.Entry):
+	case isFound && now.Sub(proposedAt) < minMessageInterval:
+	case !request.VoiceMessage.IsUrgent && !s.tryAdmitMessage(group, request.Entry):
 		s.refuseVoiceMessage(request, wire.Reason_REASON_OVERLOADED)
-	case !isFound || now.Sub(proposedAt) >= minMessageInterval:
+	default:
 		f.messageProposals.store(now, minMessageInterval, key, now)
 		f.propose(f.buildMessageCommand(group, request, allowed), func(bool) { f.sendMessageTicket(group, request) })
 	}
@@ -87,10 +88,10 @@ func computeCaptureMillis(nowMillis int64, message *wire.VoiceMessageRequest) in
 	return nowMillis - int64(min(message.AgeMs, uint64(maxMessageAge.Milliseconds())))
 }
 
-// hasCapacityForMessage is false at a lower load than that which refuses an ordinary press.
-func (s *Service) hasCapacityForMessage(group wire.ID, entry *wire.FloorEntry) bool {
+// tryAdmitMessage also requires room on the replicas, which store the message.
+func (s *Service) tryAdmitMessage(group wire.ID, entry *wire.FloorEntry) bool {
 	return !s.admission.IsNearCapacity(s.ring.LocateRange(s.getRangeID(group)).ListServers()...) &&
-		s.admission.CanQueue(admission.Burst{Group: group, Talker: wire.HandsetID(entry.Handset), Class: admission.ClassOrdinary})
+		s.admission.TryAdmitMessage(admission.Burst{Group: group, Talker: wire.HandsetID(entry.Handset), Class: admission.ClassOrdinary})
 }
 
 func (f *rangeFloors) buildMessageCommand(groupID wire.ID, request transmission, allowed permission) *wire.FloorCommand {

@@ -61,6 +61,8 @@ type Node interface {
 	RemoveLocalOutput(key uint64)
 	// GetLoad returns the share of the server's capacity that admission regards as used, and the median of the others'.
 	GetLoad() (own, typical float64)
+	// HasLinkBacklog reports whether output waits for the server's link.
+	HasLinkBacklog() bool
 	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
 	GetCredentials() *identity.Credentials
 	// IsAuthorized reports whether peer has a trusted issuer and is not revoked.

@@ -13,8 +13,8 @@ import (
 type hostLoad struct {
 	// contentionDelay is that of the server's event loop.
 	contentionDelay time.Duration
-	// packetRate is machine.Load.LinkPacketRate.
-	packetRate float64
+	// These are machine.Load.LinkPacketRate, LinkSendRate and LinkDropRate.
+	packetRate, sendRate, dropRate float64
 	// busyShare is the share of the time for which the server's coreCount cores were not idle. Steal time is no load:
 	// most of it is the wait of an idle virtual core for its wake-up. machine.RecoverableStealShare of it counts as idle.
 	busyShare float64
@@ -46,6 +46,8 @@ func (m *hostMeter) sampleLoad(now time.Time) (load hostLoad) {
 		if latest := interfaces[name]; name != "lo" {
 			count := float64(latest.RxPackets+latest.TxPackets) - float64(previous.RxPackets+previous.TxPackets)
 			load.packetRate = max(load.packetRate, count/elapsedSeconds)
+			load.sendRate = max(load.sendRate, (float64(latest.TxPackets)-float64(previous.TxPackets))/elapsedSeconds)
+			load.dropRate = max(load.dropRate, (float64(latest.TxDropped)-float64(previous.TxDropped))/elapsedSeconds)
 		}
 	}
 	allowedCores, _ := affinity.ListCores()

@@ -113,7 +113,7 @@ func (m *loadMeter) addLoad(
 	socketShare := min(float64(socketCount)/float64(dominantSocketCount*coreCount), 1)
 	load.NominalDatagramRate -= socketShare * max(load.NominalDatagramRate-float64(nominalSocketRate*coreCount), 0)
 
-	load.LinkPacketRate = host.packetRate
+	load.LinkPacketRate, load.LinkSendRate, load.LinkDropRate = host.packetRate, host.sendRate, host.dropRate
 
 	utilization := max(load.Utilization, m.loopShare)
 	keepaliveCount := float64(m.keepaliveCount.Swap(0)) / float64(max(socketCount, minSignificantSocketCount))
@@ -139,13 +139,19 @@ func (m *loadMeter) addLoad(
 
 func (g *Gateway) sampleLoad() {
 	var nodeLoad, typicalLoad float64
-	var hasStalled bool
+	var hasStalled, hasLinkBacklog bool
 	err := g.config.CallNode(func() {
 		nodeLoad, typicalLoad = g.config.Node.GetLoad()
+		hasLinkBacklog = g.config.Node.HasLinkBacklog()
 		hasStalled = g.config.Port.Environment().Scheduler.HasStalled(loadSampleInterval)
 	})
 	if err != nil {
 		return
+	}
+	if hasLinkBacklog {
+		g.load.mutex.Lock()
+		g.load.congestedUntil = time.Now().Add(congestionDuration)
+		g.load.mutex.Unlock()
 	}
 	g.applyLoadSample(g.loops.sampleUtilization(), nodeLoad, typicalLoad)
 	// The lateness of a saturated server is its load, for which pages move at a limited rate.

@@ -71,12 +71,12 @@ func (c *subscriber) mayListen() bool {
 }
 
 // sendFrames sends an encoded batch to a subscriber.
-func (c *subscriber) sendFrames(batch []byte) {
+func (c *subscriber) sendFrames(batch []byte, options transport.SendOptions) {
 	if !c.tryRecordDelivery(c.stream.buffer.Burst().Token) {
 		return
 	}
 	if !c.isServer {
-		c.session.Send(wire.KindFrames, batch)
+		c.session.SendWithOptions(wire.KindFrames, batch, options)
 		return
 	}
 	service, required := c.stream.service, c.stream.fence.required

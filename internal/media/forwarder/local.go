@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"ringtalk/internal/media/feed"
 	"ringtalk/internal/media/playout"
 	"ringtalk/internal/media/subscription"
+	"ringtalk/internal/network/transport"
 )
 
 // A local subscriber is the handset of a page on this server's own gateway. It subscribes and is authorized like any
@@ -45,6 +47,8 @@ type localFeed struct {
 	pending feed.Delivery
 	// flushTimer delivers the frames that the player's own timer has released.
 	flushTimer *clock.Timer
+	// paced calls flush when the server's link has room. The gateway sends each page one datagram per delivery.
+	paced *transport.PacedOutput
 	// isPlaying lasts from StartBurst to EndBurst, and isStarting until the first delivery.
 	isPlaying, isStarting bool
 	// outputs is a buffer of deliver.
@@ -55,7 +59,8 @@ func (t *stream) addLocalSubscriber(child *subscriber) {
 	if t.local == nil {
 		scheduler := t.service.env.Scheduler
 		t.local = &localFeed{stream: t}
-		t.local.flushTimer = scheduler.NewTimer(t.local.flush)
+		t.local.flushTimer = scheduler.NewTimer(t.local.requestFlush)
+		t.local.paced = t.service.endpoint.NewPacedOutput(t.local.flush)
 		t.local.player = playout.NewGatewayPlayer(scheduler, &t.buffer, maxPageDelay, t.local)
 		t.local.advance()
 	}
@@ -68,6 +73,7 @@ func (t *stream) removeLocalSubscriber(child *subscriber) {
 	if f.subscribers = slices.Delete(f.subscribers, index, index+1); len(f.subscribers) == 0 {
 		f.player.Close()
 		f.flushTimer.Stop()
+		f.paced.Cancel()
 		t.local = nil
 	}
 }
@@ -75,7 +81,16 @@ func (t *stream) removeLocalSubscriber(child *subscriber) {
 // advance runs after each insertion into the stream's buffer.
 func (f *localFeed) advance() {
 	f.player.Advance()
-	f.flush()
+	f.requestFlush()
+}
+
+func (f *localFeed) requestFlush() {
+	f.flushTimer.Stop()
+	if frames := f.pending.Batch.Frames; len(frames) > 0 && !f.paced.TrySend(len(f.subscribers)) {
+		for index := range frames { // The next burst may overwrite the stream's buffer meanwhile.
+			frames[index].Payload = bytes.Clone(frames[index].Payload)
+		}
+	}
 }
 
 // StartBurst implements playout.Output.
@@ -180,6 +195,7 @@ func (f *localFeed) deliver(kind feed.Kind, recipients []*subscriber, includesSt
 		output.deliver(&f.pending)
 		output.listeners = output.listeners[:0]
 	}
+	f.stream.service.endpoint.AnnounceExternalDatagrams(listenerCount)
 	f.stream.countSentFrames(uint64(listenerCount * len(f.pending.Batch.Frames)))
 	f.outputs, f.pending.Batch.Frames = f.outputs[:0], f.pending.Batch.Frames[:0]
 }

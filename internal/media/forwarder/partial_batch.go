@@ -1,13 +1,15 @@
 package forwarder
 
 import (
+	"time"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
 
 // partialBatchTimeout outlasts the interval between two partial batches, which may have a complete one between them.
-const partialBatchTimeout = 2*wire.FrameDuration + batchJitterAllowance
+const partialBatchTimeout = 2*wire.FrameDuration + 30*time.Millisecond
 
 // partialBatch is a talker's latest wire.KindPartialTalk. To the rest of the system it is a wire.KindTalk that
 // the network has delayed or lost, so it needs no rule of authorization or expiry of its own.

@@ -1,14 +1,12 @@
 package forwarder
 
 import (
-	"time"
-
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/network/transport"
 )
 
 // To a listener, a server that falls behind looks like a burst of losses. Answering every NACK would
-// multiply that server's load, so one that is near its capacity limits repairs to a share of its regular
+// multiply that server's load, so one whose processors are full limits repairs to a share of its regular
 // traffic. See journal/overload.md.
 const (
 	repairsPerDelivery = 0.3
@@ -16,8 +14,8 @@ const (
 	minRepairsPerSecond = 300
 	// maxRepairDebt is how many repairs a server may send ahead of that rate.
 	maxRepairDebt = 640
-	// From maxRepairLinkDelay on, a repair for a handset would displace another datagram.
-	maxRepairLinkDelay = 50 * time.Millisecond
+	// maxProbeDebt leaves the rest to the copies, without which a probe is useless.
+	maxProbeDebt = maxRepairDebt / 4
 
 	// repairQuotaPerSecond bounds the repair datagrams to one handset, or to a server in one group. The probes that a
 	// NACK asks for have the smaller weight: a link with long runs of losses needs many, and they are tiny.
@@ -37,9 +35,10 @@ func (b *repairBudget) recordDeliveries(count int) {
 	b.debt = max(b.debt-repairsPerDelivery*float64(count), 0)
 }
 
-func (b *repairBudget) tryUse(now clock.Time) bool {
+// tryUse reports whether the debt is below maxDebt, and then adds one repair.
+func (b *repairBudget) tryUse(now clock.Time, maxDebt float64) bool {
 	b.debt, b.updatedAt = max(b.debt-minRepairsPerSecond*now.Sub(b.updatedAt).Seconds(), 0), now
-	if b.debt >= maxRepairDebt {
+	if b.debt >= maxDebt {
 		return false
 	}
 	b.debt++
@@ -47,11 +46,10 @@ func (b *repairBudget) tryUse(now clock.Time) bool {
 }
 
 // tryUseRepair reports whether one more repair datagram may be sent to c, and counts it.
-func (c *subscriber) tryUseRepair(now clock.Time, weight int) bool {
+func (c *subscriber) tryUseRepair(now clock.Time, weight int, maxDebt float64) bool {
 	service := c.stream.service
-	isLinkDelayed := !c.isServer && service.endpoint.EstimateLinkDelay(now) >= maxRepairLinkDelay
-	if isLinkDelayed || !c.repairQuota.TryAdd(now, weight, repairQuotaPerSecond) ||
-		service.isNearCapacity() && !service.repairBudget.tryUse(now) {
+	if !c.repairQuota.TryAdd(now, weight, repairQuotaPerSecond) ||
+		service.load.IsProcessorFull() && !service.repairBudget.tryUse(now, maxDebt) {
 		service.endpoint.CountDrop(transport.DropOverloaded)
 		return false
 	}

@@ -13,7 +13,7 @@ import (
 func TestRepairBudgetFollowsDeliveriesAndTime(t *testing.T) {
 	var budget repairBudget
 	countRepairs := func(now time.Duration) (count int) {
-		for budget.tryUse(clock.Time(now)) {
+		for budget.tryUse(clock.Time(now), maxRepairDebt) {
 			count++
 		}
 		return count
@@ -24,19 +24,19 @@ func TestRepairBudgetFollowsDeliveriesAndTime(t *testing.T) {
 	require.InDelta(t, minRepairsPerSecond, countRepairs(2*time.Second), 1)
 }
 
-func TestOnlyAServerNearItsCapacityAppliesTheRepairBudget(t *testing.T) {
+func TestOnlyAServerWithFullProcessorsAppliesTheRepairBudget(t *testing.T) {
 	now := clock.Time(time.Hour)
-	for _, isNearCapacity := range []bool{false, true} {
+	for _, isProcessorFull := range []bool{false, true} {
 		service := &Service{endpoint: &transport.Endpoint{}, repairBudget: repairBudget{debt: maxRepairDebt, updatedAt: now}}
-		service.SetLoad(fixedLoad{isSaturated: isNearCapacity})
+		service.SetLoad(fixedLoad{isProcessorFull: isProcessorFull})
 		child := &subscriber{stream: &stream{service: service}, repairQuota: &clock.WindowLimit{}}
-		require.Equal(t, !isNearCapacity, child.tryUseRepair(now, repairWeight))
+		require.Equal(t, !isProcessorFull, child.tryUseRepair(now, repairWeight, maxRepairDebt))
 	}
 }
 
 type fixedLoad struct {
 	zeroLoad
-	isSaturated bool
+	isProcessorFull bool
 }
 
-func (l fixedLoad) IsSaturated() bool { return l.isSaturated }
+func (l fixedLoad) IsProcessorFull() bool { return l.isProcessorFull }

@@ -69,7 +69,6 @@ type stream struct {
 	announceTimer  *clock.Timer
 	hintTimer      *clock.Timer
 	reminderTimer  *clock.Timer
-	deferralTimer  *clock.Timer
 
 	framesSent, joinsAdmitted uint64
 }
@@ -86,7 +85,6 @@ func (s *Service) getOrCreateStream(group wire.ID) *stream {
 	created.announceTimer = s.env.Scheduler.NewTimer(created.repeatBurstStart)
 	created.hintTimer = s.env.Scheduler.NewTimer(created.sendBurstHints)
 	created.reminderTimer = s.env.Scheduler.NewTimer(created.sendBurstReminders)
-	created.deferralTimer = s.env.Scheduler.NewTimer(created.sendDeferredFrames)
 	s.streams[group] = created
 	s.rangeStreams[created.rangeID] = append(s.rangeStreams[created.rangeID], created)
 	created.refreshRole()
@@ -202,7 +200,6 @@ func (t *stream) close() {
 	t.announceTimer.Stop()
 	t.hintTimer.Stop()
 	t.reminderTimer.Stop()
-	t.deferralTimer.Stop()
 	delete(t.service.streams, t.group)
 	removeElement(t.service.rangeStreams, t.rangeID, t)
 }

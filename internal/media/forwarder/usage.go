@@ -37,9 +37,6 @@ func (s *Service) SampleUsage() (usage admission.Usage) {
 // sampleStream counts the listeners per frame, which neither a stall nor a loss of frames changes.
 func (t *stream) sampleStream() admission.Stream {
 	previous, current := t.burst.sampled, progress{t.buffer.LastArrival(), t.buffer.NextSequence(), t.framesSent}
-	if !t.burst.deferred.IsEmpty() {
-		current.nextSequence = t.burst.deferred.First
-	}
 	t.burst.sampled = current
 	sampled := admission.Stream{Group: t.group, ListenerCount: len(t.subscribers), HasEnded: t.buffer.HasEnded()}
 	if previous.lastArrival != 0 && current.nextSequence > previous.nextSequence {

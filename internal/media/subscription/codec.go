@@ -155,7 +155,7 @@ func HandleLinkProbe(
 
 // SendLinkProbe sends probe in a datagram that no later message shares.
 func SendLinkProbe(session *transport.Session, probe wire.LinkProbe) {
-	session.Send(wire.KindLinkProbe, probe[:])
+	session.SendWithOptions(wire.KindLinkProbe, probe[:], transport.SendOptions{IsRedundant: true})
 	session.Flush()
 }
 

@@ -21,7 +21,7 @@ func (s *Session) flushWhenDue() {
 	case s.buffer == nil:
 	case now >= s.nextFlushAt:
 		s.nextFlushAt = max(s.nextFlushAt, now.Add(-(flushBurst-1)*flushInterval)).Add(interval)
-		s.Flush()
+		s.flushNow()
 	case s.flushTimer == nil:
 		s.flushTimer = s.endpoint.env.Scheduler.AfterFunc(s.nextFlushAt.Sub(now), s.flushWhenDue)
 	default:

@@ -47,9 +47,9 @@ func (e *Endpoint) HandleDetouredDatagram(source netip.AddrPort, datagram []byte
 
 // SendDirectly sends an unfragmented message in a datagram of its own, which takes no detour.
 func (s *Session) SendDirectly(kind wire.Kind, payload []byte) {
-	s.Flush()
+	s.flushNow()
 	s.Send(kind, payload)
 	s.endpoint.detours.isBypassed = true
-	s.Flush()
+	s.flushNow()
 	s.endpoint.detours.isBypassed = false
 }

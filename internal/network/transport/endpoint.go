@@ -43,10 +43,12 @@ type Endpoint struct {
 	// encryptingSender is env.Sender, or nil if that cannot encrypt.
 	encryptingSender machine.EncryptingSender
 	// instanceID tells peers whether this endpoint, and so its clock, is the one they knew.
-	instanceID [instanceIDSize]byte
-	linkQueue  linkQueue
-	detours    detourTable
-	stats      Stats
+	instanceID  [instanceIDSize]byte
+	linkMonitor linkMonitor
+	linkQueue   linkQueue
+	output      outputQueue
+	detours     detourTable
+	stats       Stats
 
 	handlers             handlerTable
 	establishedObservers []func(*Session)
@@ -128,7 +130,7 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 func (e *Endpoint) HandleDatagram(now clock.Time, source netip.AddrPort, datagram []byte) {
 	e.env.Scheduler.SetTime(now)
 	e.stats.DatagramsReceived++
-	e.linkQueue.addDatagram(now, source, datagram)
+	e.chargeDatagram(source, datagram)
 	e.stats.BytesReceived += uint64(len(datagram))
 	e.dispatchDatagram(source, datagram)
 }
@@ -244,7 +246,7 @@ func (e *Endpoint) sendDatagram(destination netip.AddrPort, datagram []byte) {
 		return
 	}
 	e.stats.countSent(len(datagram))
-	e.linkQueue.addDatagram(e.now(), destination, datagram)
+	e.chargeDatagram(destination, datagram)
 	e.env.Sender.SendDatagram(destination, datagram)
 }
 

@@ -67,7 +67,7 @@ func (e *Endpoint) sendEncrypted(destination netip.AddrPort, keys *sessionKeys, 
 		return
 	}
 	e.stats.countSent(len(buffer) + authTagSize)
-	e.linkQueue.addDatagram(e.now(), destination, buffer)
+	e.chargeDatagram(destination, buffer)
 	e.encryptingSender.SendPlaintext(destination, buffer, &e.encryption)
 }
 

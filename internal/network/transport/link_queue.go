@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -17,51 +16,100 @@ const (
 	minOverflowDelay = 45 * time.Millisecond
 	// backlogMemory is how long both states outlast their delay. It covers several batches of every stream.
 	backlogMemory = 500 * time.Millisecond
+	// A queue that drains at usableShare of the rate shows a sustained excess before the real one does.
+	usableShare = 0.75
 	// maxPredictedDelay is the assumed length of the link's queue.
 	maxPredictedDelay = 100 * time.Millisecond
-	// The least excess delay of delaySampleCount consecutive timed datagrams is that of the link which they share.
-	delaySampleCount = 8
-	// delaySampleLifetime is the age from which a sample says nothing about the current queue.
-	delaySampleLifetime = 250 * time.Millisecond
+	// Announced datagrams that have not been sent after announcementLifetime have taken another path, such as TCP.
+	announcementLifetime = 50 * time.Millisecond
 )
 
-// LinkLimit describes the packet limit of an endpoint's own link. The zero value means no known limit.
-type LinkLimit struct {
-	// Interval is the time that the link needs per datagram, sent or received. UsableInterval includes a margin.
-	Interval, UsableInterval time.Duration
-	// MayCauseDelay is false while a delay that all peers have in common must have another cause.
-	MayCauseDelay bool
-}
-
-// virtualQueue is a link's queue as the endpoint's own datagram counts predict it.
-type virtualQueue struct{ emptyAt clock.Time }
-
-func (q *virtualQueue) addDatagram(now clock.Time, interval time.Duration) {
-	q.emptyAt = now.Add(min(q.getDelay(now)+interval, maxPredictedDelay))
-}
-
-func (q *virtualQueue) getDelay(now clock.Time) time.Duration { return max(q.emptyAt.Sub(now), 0) }
-
-// linkQueue estimates the queueing delay of the endpoint's own link.
+// linkQueue predicts the queueing delay of the endpoint's own link from the datagrams that cross it.
 type linkQueue struct {
-	limit                       LinkLimit
-	atFullRate, atUsableRate    virtualQueue
+	// interval is the time that the link needs per datagram, sent or received, or zero if it has no known limit.
+	interval time.Duration
+	emptyAt  clock.Time
+	// usableEmptyAt is emptyAt at usableShare of the rate.
+	usableEmptyAt clock.Time
+	// peakDelay is the highest prediction since peakAt, which is at most delaySampleLifetime before the latest datagram.
+	peakDelay                   time.Duration
+	peakAt                      clock.Time
 	backlogUntil, overflowUntil clock.Time
 
-	delays      [delaySampleCount]time.Duration
-	sampledAt   [delaySampleCount]clock.Time
-	oldestIndex int
+	// countExternal is the argument of SetExternalCounter, or nil. externalCount is its latest result.
+	countExternal func() uint64
+	externalCount uint64
+	// announcedCount external datagrams have been charged before they were sent.
+	announcedCount int
+	announcedUntil clock.Time
 }
 
-// addDatagram ignores the trains that measure the limit, whose queue is brief.
-func (q *linkQueue) addDatagram(now clock.Time, peer netip.AddrPort, datagram []byte) {
-	if q.limit.Interval == 0 || machine.IsInProcess(peer) || len(datagram) > 0 && packetType(datagram[0]) == packetOpening {
+func (q *linkQueue) predictDelay(now clock.Time) time.Duration { return max(q.emptyAt.Sub(now), 0) }
+
+func (q *linkQueue) getPeakDelay(now clock.Time) time.Duration {
+	if now.Sub(q.peakAt) > delaySampleLifetime {
+		return q.predictDelay(now)
+	}
+	return q.peakDelay
+}
+
+// SetLinkInterval states the time that the link needs per datagram, sent or received. Initially it is zero, for no limit.
+func (e *Endpoint) SetLinkInterval(interval time.Duration) { e.linkQueue.interval = interval }
+
+// SetExternalCounter sets the source of the number of datagrams that other parts of the process have sent over the
+// link, or received from it.
+func (e *Endpoint) SetExternalCounter(count func() uint64) { e.linkQueue.countExternal = count }
+
+// AnnounceExternalDatagrams charges the link now for count datagrams that the external counter is about to include.
+func (e *Endpoint) AnnounceExternalDatagrams(count int) {
+	if q := &e.linkQueue; q.interval > 0 {
+		e.chargeExternalDatagrams()
+		q.announcedCount, q.announcedUntil = q.announcedCount+count, e.now().Add(announcementLifetime)
+		e.chargeLink(count)
+	}
+}
+
+func (e *Endpoint) chargeExternalDatagrams() {
+	q := &e.linkQueue
+	if q.countExternal == nil {
 		return
 	}
-	q.atFullRate.addDatagram(now, q.limit.Interval)
-	q.atUsableRate.addDatagram(now, q.limit.UsableInterval)
-	delay := q.estimateDelay(now)
-	if max(delay, q.atUsableRate.getDelay(now)) >= minBacklogDelay {
+	total := q.countExternal()
+	count := int(total - q.externalCount)
+	q.externalCount, e.stats.LinkDatagrams = total, e.stats.LinkDatagrams+uint64(count)
+	chargedCount := min(count, q.announcedCount)
+	if q.announcedCount -= chargedCount; e.now() >= q.announcedUntil {
+		q.announcedCount = 0
+	}
+	e.chargeLink(count - chargedCount)
+}
+
+// chargeDatagram ignores the trains that measure the limit, whose queue is brief.
+func (e *Endpoint) chargeDatagram(peer netip.AddrPort, datagram []byte) {
+	switch {
+	case machine.IsInProcess(peer):
+	case len(datagram) > 0 && packetType(datagram[0]) == packetOpening:
+		e.linkMonitor.drainedAt = max(e.linkMonitor.drainedAt, e.now().Add(maxPredictedDelay))
+	default:
+		e.stats.LinkDatagrams++
+		e.chargeLink(1)
+	}
+}
+
+func (e *Endpoint) chargeLink(datagramCount int) {
+	q := &e.linkQueue
+	if q.interval == 0 || datagramCount == 0 {
+		return
+	}
+	now := e.now()
+	q.emptyAt = now.Add(min(q.predictDelay(now)+time.Duration(datagramCount)*q.interval, maxPredictedDelay))
+	usableDelay := min(max(q.usableEmptyAt.Sub(now), 0)+time.Duration(float64(datagramCount)*float64(q.interval)/usableShare), maxPredictedDelay)
+	q.usableEmptyAt = now.Add(usableDelay)
+	if predicted := q.predictDelay(now); predicted >= q.peakDelay || now.Sub(q.peakAt) > delaySampleLifetime {
+		q.peakDelay, q.peakAt = predicted, now
+	}
+	delay := e.EstimateLinkDelay(now)
+	if max(delay, usableDelay) >= minBacklogDelay {
 		q.backlogUntil = now.Add(backlogMemory)
 	}
 	if delay >= minOverflowDelay {
@@ -69,37 +117,21 @@ func (q *linkQueue) addDatagram(now clock.Time, peer netip.AddrPort, datagram []
 	}
 }
 
-func (q *linkQueue) addDelaySample(now clock.Time, excessDelay time.Duration) {
-	q.delays[q.oldestIndex], q.sampledAt[q.oldestIndex] = excessDelay, now
-	q.oldestIndex = (q.oldestIndex + 1) % delaySampleCount
-}
-
-func (q *linkQueue) estimateDelay(now clock.Time) time.Duration {
-	predicted := q.atFullRate.getDelay(now)
-	if q.limit.Interval == 0 || !q.limit.MayCauseDelay || now.Sub(q.sampledAt[q.oldestIndex]) > delaySampleLifetime {
-		return predicted
-	}
-	return max(predicted, slices.Min(q.delays[:])) // The limit may have fallen.
-}
-
-// SetLinkLimit replaces the limit, which is initially the zero value.
-func (e *Endpoint) SetLinkLimit(limit LinkLimit) { e.linkQueue.limit = limit }
-
 // ComputeRoundSize returns how many of messageCount messages to send in each of at most roundCount rounds. That is
 // at least minSize, except on a link with a known limit, where such rounds would displace audio.
 func (e *Endpoint) ComputeRoundSize(messageCount, roundCount, minSize int) int {
-	if e.linkQueue.limit.Interval > 0 {
+	if e.linkQueue.interval > 0 {
 		minSize = 1
 	}
 	return max(messageCount/roundCount+1, minSize)
 }
 
-// EstimateLinkDelay returns how long a datagram now waits in the link, or zero if that has no known limit.
+// EstimateLinkDelay returns how long a datagram now waits for the link and in it, or zero if that has no known limit.
 func (e *Endpoint) EstimateLinkDelay(now clock.Time) time.Duration {
-	return e.linkQueue.estimateDelay(now)
+	return e.linkQueue.predictDelay(now) + time.Duration(e.output.ordinaryCount)*e.linkQueue.interval
 }
 
-// HasLinkBacklog reports whether the link's delay at its usable rate has reached minBacklogDelay within backlogMemory.
+// HasLinkBacklog reports whether EstimateLinkDelay, or the delay at the usable rate, has reached minBacklogDelay within backlogMemory.
 func (e *Endpoint) HasLinkBacklog() bool { return e.now() < e.linkQueue.backlogUntil }
 
 // IsLinkOverflowing reports whether EstimateLinkDelay has reached minOverflowDelay within backlogMemory, and no stall of

@@ -112,6 +112,11 @@ func (c *peerClock) appendRecord(buffer []byte, now clock.Time) []byte {
 	if c.initialRecordsLeft == 0 {
 		c.nextRecordAt = now.Add(clockRecordInterval)
 	}
+	return c.appendTimes(buffer, now, echo)
+}
+
+// appendTimes appends a record. One whose echo is zero makes the peer send a record with its next datagram.
+func (c *peerClock) appendTimes(buffer []byte, now, echo clock.Time) []byte {
 	// An upper bound on the local clock is, seen from the peer, a lower bound on its own clock.
 	mirrored := clockBound{peer: c.upper.local, local: c.upper.peer}
 	return appendTime(appendTime(appendTime(buffer, now), mirrored.projectLower(now)), echo)

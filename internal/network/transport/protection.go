@@ -10,6 +10,7 @@ func (o SendOptions) mergeOptions(other SendOptions) SendOptions {
 		IsDeferrable: o.IsDeferrable && other.IsDeferrable,
 		IsProtected:  o.IsProtected || other.IsProtected,
 		isAudio:      o.isAudio || other.isAudio,
+		priority:     max(o.priority, other.priority),
 	}
 }
 

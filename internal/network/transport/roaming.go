@@ -41,13 +41,13 @@ func (s *Session) observeSource(source netip.AddrPort, datagramSize int) {
 	path := s.candidate
 	isChallengeDue := e.now() >= path.nextChallengeAt
 	if isChallengeDue {
-		s.Flush() // Pending messages must not consume the credit that the challenge needs.
+		s.flushNow() // Pending messages must not consume the credit that the challenge needs.
 	}
 	path.creditBytes += amplificationFactor * datagramSize
 	if isChallengeDue {
 		path.nextChallengeAt = e.now().Add(pathChallengeInterval)
 		s.Send(wire.KindPathChallenge, path.challenge[:])
-		s.Flush()
+		s.flushNow()
 	}
 }
 

@@ -1,14 +1,20 @@
 package transport
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 )
 
-// maxUnflushedSessions bounds the datagram buffers of an endpoint. Reaching it flushes early.
-const maxUnflushedSessions = 1024
+const (
+	// maxUnflushedSessions bounds the datagram buffers of an endpoint whose link has room. Reaching it flushes early.
+	maxUnflushedSessions = 1024
+	// maxRedundantFill is the size up to which redundant messages join a datagram that waits for the link.
+	maxRedundantFill = maxUnsealedSize * 3 / 4
+)
 
 // SendOptions modifies the delivery of one message.
 type SendOptions struct {
@@ -18,7 +24,10 @@ type SendOptions struct {
 	// IsProtected puts the datagram in a queue of the receiving server that an overload does not
 	// fill. All datagrams between servers, and the kinds of wire.Kind.IsProtected, are protected anyway.
 	IsProtected bool
+	// IsRedundant marks a repair or a copy. On a full link it joins a later message's datagram, or is dropped.
+	IsRedundant bool
 	isAudio     bool
+	priority    priority
 }
 
 // Send queues one message and does not retain payload. Messages to one session share a datagram
@@ -42,16 +51,30 @@ func (s *Session) SendWithOptions(kind wire.Kind, payload []byte, options SendOp
 	case len(payload) > MaxUnfragmentedSize:
 		s.sendFragmented(kind, payload)
 	default:
-		if len(s.buffer)+maxRecordHeaderSize+len(payload) > maxUnsealedSize {
-			s.Flush()
-		}
-		options.IsProtected, options.isAudio = options.IsProtected || kind.IsProtected(), kind == wire.KindTalk
-		if s.buffer != nil {
-			options = s.options.mergeOptions(options)
-		}
-		s.beginDatagram()
-		s.buffer, s.options = appendRecord(s.buffer, kind, payload), options
+		s.appendMessage(kind, payload, options)
 	}
+}
+
+func (s *Session) appendMessage(kind wire.Kind, payload []byte, options SendOptions) {
+	options.IsProtected, options.isAudio = options.IsProtected || kind.IsProtected(), kind == wire.KindTalk
+	options.priority = s.selectPriority(kind, options)
+	size := len(s.buffer) + maxRecordHeaderSize + len(payload)
+	// A waiting datagram keeps room for the next batch, and a second copy in it would be lost with the first.
+	if options.IsRedundant && s.buffer != nil && s.mustWait() && (size > maxRedundantFill || bytes.Contains(s.buffer, payload)) {
+		s.endpoint.CountDrop(DropOverloaded)
+		return
+	}
+	if size > maxUnsealedSize {
+		s.flushNow()
+	}
+	if s.ticket != 0 && options.priority > s.options.priority {
+		s.ticket, s.endpoint.unflushed = 0, append(s.endpoint.unflushed, s)
+	}
+	if s.buffer != nil {
+		options = s.options.mergeOptions(options)
+	}
+	s.beginDatagram()
+	s.buffer, s.options = appendRecord(s.buffer, kind, payload), options
 }
 
 // SendProto encodes message and passes it to Send.
@@ -74,15 +97,26 @@ func (s *Session) SendProtoWithOptions(kind wire.Kind, message proto.Message, op
 	s.SendWithOptions(kind, payload, options)
 }
 
-// Flush ends the current datagram now, so that the next message travels in another one.
+// Flush ends the current datagram, so that the next message travels in another one, unless the link has no room for that.
 func (s *Session) Flush() {
+	if !s.isPeerServer || s.endpoint.hasRoom(priorityRedundant) {
+		s.flushOrEnqueue()
+	}
+}
+
+func (s *Session) flushNow() {
 	buffer, options := s.buffer, s.options
 	if buffer == nil {
 		return
 	}
-	s.buffer, s.options = nil, SendOptions{}
+	s.buffer, s.options, s.ticket = nil, SendOptions{}, 0
 	s.transmit(s.sendKeys, buffer, options)
 	s.endpoint.freeBuffers = append(s.endpoint.freeBuffers, buffer)
+}
+
+func (s *Session) discardDatagram() {
+	s.endpoint.freeBuffers = append(s.endpoint.freeBuffers, s.buffer)
+	s.buffer, s.options, s.ticket = nil, SendOptions{}, 0
 }
 
 func (s *Session) transmit(keys *sessionKeys, buffer []byte, options SendOptions) {
@@ -94,6 +128,8 @@ func (s *Session) transmit(keys *sessionKeys, buffer []byte, options SendOptions
 	packetType := packetData
 	if s.peerClock.isRecordDue(e.now()) || s.IsDialed() && s.peerClock.isWide() {
 		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(buffer, e.now())
+	} else if s.needsPeerRecord() {
+		packetType, buffer, s.recordRequestedAt = packetDataWithClock, s.peerClock.appendTimes(buffer, e.now(), 0), e.now()
 	}
 	e.sendEncrypted(s.selectDestination(len(buffer)+authTagSize), keys, packetType|s.selectFlags(options), buffer)
 	s.checkCounter(keys, keys.sendCounter)
@@ -112,7 +148,7 @@ func (s *Session) beginDatagram() {
 		return
 	}
 	e := s.endpoint
-	if len(e.unflushed) == maxUnflushedSessions {
+	if len(e.unflushed) >= maxUnflushedSessions {
 		e.flushSessions()
 	}
 	e.unflushed = append(e.unflushed, s)
@@ -128,11 +164,12 @@ func (s *Session) beginDatagram() {
 func newDatagramBuffer() []byte { return make([]byte, dataHeaderSize, machine.MaxDatagramSize) }
 
 func (e *Endpoint) flushSessions() {
+	e.chargeExternalDatagrams()
 	for _, session := range e.unflushed {
 		if e.isServer && session.isPeerServer {
 			session.flushWhenDue()
 		} else {
-			session.Flush()
+			session.flushOrEnqueue()
 		}
 	}
 	clear(e.unflushed)

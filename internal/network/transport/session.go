@@ -32,7 +32,9 @@ type Session struct {
 	options         SendOptions
 	protocolVersion wire.ProtocolVersion
 	isPeerServer    bool
-	address         netip.AddrPort
+	// ticket is zero unless buffer waits in the endpoint's outputQueue.
+	ticket  uint64
+	address netip.AddrPort
 	// candidate is a new address of the peer that is not yet validated, or nil.
 	candidate *candidatePath
 	peerClock peerClock
@@ -60,6 +62,8 @@ type Session struct {
 	asymmetry          asymmetry
 	// nextFlushAt is when a session between servers may next send a datagram that is not full.
 	nextFlushAt clock.Time
+	// recordRequestedAt is when needsPeerRecord last held, and timedAt when a received clock record last counted in Stats.
+	recordRequestedAt, timedAt clock.Time
 	// handshakeNumber orders the handshakes of this session.
 	handshakeNumber uint32
 
@@ -126,7 +130,7 @@ func (s *Session) Close() {
 	}
 	if s.IsEstablished() {
 		s.Send(wire.KindSessionClose, nil)
-		s.Flush()
+		s.flushNow()
 	}
 	s.terminate()
 }

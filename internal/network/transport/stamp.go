@@ -23,7 +23,7 @@ func (e *Endpoint) RaiseStamp(stamp Stamp) {
 	if stamp.isAfter(e.stamp) {
 		// The datagrams under construction have the previous stamp.
 		for _, session := range e.listSessions(func(s *Session) bool { return s.isPeerServer && s.buffer != nil }) {
-			session.Flush()
+			session.flushNow()
 		}
 		e.stamp = stamp
 	}

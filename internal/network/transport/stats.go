@@ -49,6 +49,8 @@ type Stats struct {
 	HandshakesCompleted uint64
 	DatagramsSent       uint64
 	DatagramsReceived   uint64
+	// LinkDatagrams counts those that have crossed the link in either direction, with the external ones and without trains.
+	LinkDatagrams uint64
 	// DatagramsMissing counts those that peers have sent before a received one, and that have not arrived.
 	// A server omits those of another server that was silent for minOutageDuration.
 	DatagramsMissing int64

@@ -119,7 +119,13 @@ func TestRestartOnAFasterLinkEndsTheStoredLimit(t *testing.T) {
 	f.requireWithin(10*time.Second, func() bool { return admission.GetLinkInterval() == 0 })
 }
 
-// This seed was the expected failure of fix-131.
+func TestStopOfAServerOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
+	longestGaps := measureSeeds(t, 4, func(t *testing.T, seed uint64) float64 {
+		return measureGapOfRollingRestartOnLimitedLinks(t, seed, 1200, 3*time.Second)
+	})
+	assert.LessOrEqual(t, slices.Max(longestGaps), 200.0, longestGaps)
+}
+
 func TestStopOfAServerOnLinksOf2000PacketsPerSecondCausesNoLongGap(t *testing.T) {
 	t.Parallel()
 	assert.LessOrEqual(t, measureGapOfRollingRestartOnLimitedLinks(t, 2, 2000, 3*time.Second), 200.0)

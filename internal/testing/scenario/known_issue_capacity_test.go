@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,13 +13,8 @@ import (
 	"ringtalk/internal/testing/sim"
 )
 
-func TestFallingLinkLimitOfOneFanoutServerCostsNoAudio(t *testing.T) {
-	f, _, press := startCongestedBurst(t)
-	f.RunFor(4 * time.Second)
-	press.ReleaseButton()
-	f.RunFor(time.Second)
-	missedShare := f.checkHistory().MissedBurstRate
-	knownissue.ExpectFailure(t, "capacity-1", func(t knownissue.T) { assert.LessOrEqual(t, missedShare, maxMissedShare) })
+func expectCongestedBurstsToLoseAudio(t *testing.T, missedCounts []int) {
+	knownissue.ExpectFailure(t, "capacity-1", func(t knownissue.T) { assert.Zero(t, slices.Max(missedCounts)) })
 }
 
 func TestMassConnectionOnSharedCoresCostsNoAudio(t *testing.T) {

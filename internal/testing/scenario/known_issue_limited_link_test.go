@@ -17,14 +17,3 @@ func TestBurstThatNearlyFillsALinkLosesNoAudio(t *testing.T) {
 	violationCount := f.checkHistory().Violations["P3"]
 	knownissue.ExpectFailure(t, "fix-130", func(t knownissue.T) { assert.Zero(t, violationCount) })
 }
-
-// The gaps start 0.1 s after a server begins to stop. Any change of the execution selects other seeds.
-func TestStopOfAServerOnBusyLimitedLinksCausesNoLongGap(t *testing.T) {
-	t.Parallel()
-	longestMs := 0.0
-	for seed := uint64(1); seed <= 30 && longestMs <= 200; seed++ {
-		longestMs = measureGapOfRollingRestartOnLimitedLinks(t, seed, 1200, 3*time.Second)
-		t.Logf("seed %d: the longest gap is %.0f ms", seed, longestMs)
-	}
-	knownissue.ExpectFailure(t, "fix-131", func(t knownissue.T) { assert.LessOrEqual(t, longestMs, 200.0) })
-}

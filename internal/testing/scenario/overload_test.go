@@ -43,6 +43,7 @@ type fullLoad struct{}
 
 func (fullLoad) Stats() admission.Stats           { return admission.Stats{Load: 1} }
 func (fullLoad) IsBusy() bool                     { return true }
+func (fullLoad) IsProcessorFull() bool            { return true }
 func (fullLoad) IsSaturated() bool                { return true }
 func (fullLoad) IsCongested() bool                { return true }
 func (fullLoad) IsLinkFull() bool                 { return false }

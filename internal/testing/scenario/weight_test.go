@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -61,9 +62,9 @@ func TestSlowServerRefusesNoPress(t *testing.T) {
 }
 
 // startCongestedBurst returns a fan-out server whose link has just become too slow for the burst in progress.
-func startCongestedBurst(t *testing.T) (f *fixture, congested *sim.Server, press *sim.Press) {
+func startCongestedBurst(t *testing.T, seed uint64) (f *fixture, congested *sim.Server, press *sim.Press) {
 	f = startConfiguredCluster(t, sim.Config{
-		ServerCount: 6, ServerPacketsPerSecond: fullPacketRate, FramesPerDatagram: 1,
+		Seed: seed, ServerCount: 6, ServerPacketsPerSecond: fullPacketRate, FramesPerDatagram: 1,
 		Acceleration: sim.Acceleration{StubsCryptography: true},
 	})
 	f.createGroup(true, f.AddHandsets(190, handset.RelayConfig{}))
@@ -74,9 +75,26 @@ func startCongestedBurst(t *testing.T) (f *fixture, congested *sim.Server, press
 	return f, congested, press
 }
 
-// The burst that reveals a new limit loses audio, and the later ones must not.
+// measureLossOfCongestedBursts returns the number of listeners that miss such a burst, for each of several seeds.
+func measureLossOfCongestedBursts(t *testing.T) []int {
+	return measureSeeds(t, medianSeedCount, func(t *testing.T, seed uint64) int {
+		f, _, press := startCongestedBurst(t, seed)
+		f.RunFor(4 * time.Second)
+		press.ReleaseButton()
+		f.RunFor(time.Second)
+		return int(math.Round(f.checkHistory().MissedBurstRate * float64(len(f.members)-1)))
+	})
+}
+
+func TestFallingLinkLimitOfOneFanoutServerUsuallyCostsNoAudio(t *testing.T) {
+	missedCounts := measureLossOfCongestedBursts(t)
+	t.Log(missedCounts)
+	assert.LessOrEqual(t, computeMedian(missedCounts), 5, missedCounts)
+	expectCongestedBurstsToLoseAudio(t, missedCounts)
+}
+
 func TestListenersLeaveALimitedLinkAndStayAway(t *testing.T) {
-	f, congested, press := startCongestedBurst(t)
+	f, congested, press := startCongestedBurst(t, *defaultSeed)
 	f.requireWithin(5*time.Second, func() bool { return f.describeGroup(congested).ListenerCount == 0 })
 	press.ReleaseButton()
 	for _, talker := range f.members[1:9] {
@@ -91,7 +109,7 @@ func TestListenersLeaveALimitedLinkAndStayAway(t *testing.T) {
 func TestCapacityReturnsWithinFiveSecondsOfACongestion(t *testing.T) {
 	for _, duration := range []time.Duration{3 * time.Second, 20 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
-			f, congested, press := startCongestedBurst(t)
+			f, congested, press := startCongestedBurst(t, *defaultSeed)
 			f.RunFor(3 * time.Second)
 			press.ReleaseButton()
 			f.RunFor(duration - 3*time.Second)

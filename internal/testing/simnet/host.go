@@ -36,6 +36,8 @@ type Host struct {
 	Access *netem.Access
 	// PacketLimit applies to both directions, outside the host's sockets. A test may change its rate.
 	PacketLimit netem.PacketLimit
+	// Tunnel, if not nil, follows PacketLimit.
+	Tunnel *Tunnel
 	// NominalDatagramRate is reported in machine.Load. Unlike SetCapacity, it slows nothing.
 	NominalDatagramRate float64
 
@@ -45,6 +47,9 @@ type Host struct {
 	index    int
 	address  netip.AddrPort
 	counters Counters
+	// sampledTunnel has the counters of Tunnel at tunnelSampledAt.
+	sampledTunnel   tunnelCounters
+	tunnelSampledAt time.Duration
 
 	clockOrigin     clock.Time
 	wallClockOffset time.Duration
@@ -238,6 +243,9 @@ func (h *Host) deliverDatagram(arrival *event) {
 		return
 	}
 	h.counters.PacketsReceived++
+	if h.Tunnel != nil {
+		h.Tunnel.counters.receivedCount++
+	}
 	h.counters.BytesReceived += int64(len(arrival.datagram))
 	h.inMachine = true
 	h.machine.HandleDatagram(h.Now(), arrival.source, arrival.datagram)

@@ -138,6 +138,7 @@ func (h *Host) runIteration() {
 // sample can exceed 1.
 func (h *Host) sampleLoad(scheduler *clock.Scheduler) machine.Load {
 	load := machine.Load{NominalDatagramRate: h.NominalDatagramRate}
+	h.sampleTunnel(&load)
 	if p := h.processor; p != nil {
 		load.Utilization = float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))
 		coreUtilization := load.Utilization

@@ -79,8 +79,9 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 
 	source.chargeHandshake(datagram)
 	limitWait, isWithinLimit := source.PacketLimit.Transmit(local.now)
-	delay := n.BaseDelay + max(source.chargeCost(1), limitWait)
-	if !isWithinLimit {
+	tunnelWait, fitsTunnel := source.Tunnel.transmit(local.now)
+	delay := n.BaseDelay + max(source.chargeCost(1), limitWait+tunnelWait)
+	if !isWithinLimit || !fitsTunnel {
 		return
 	}
 	destination := n.findDestination(address)
