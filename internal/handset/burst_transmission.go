@@ -146,11 +146,17 @@ func (s *burstSender) proveLoss(sequence uint32) {
 	}
 }
 
+// maxBacklogProbeCount limits the probes of one attempt while the server's link has a queue.
+const maxBacklogProbeCount = 2
+
 // repeatFrames makes an attempt. The paths take turns, so that their number does not multiply the bytes.
 func (s *burstSender) repeatFrames(targets []path.Candidate, attempt repair.Attempt, flags wire.BatchFlags) {
 	s.attemptCount++
 	best, session := targets[0].Session(), targets[s.attemptCount%len(targets)].Session()
 	session.Flush()
+	if targets[0].HasBacklog() { // That queue delays the acknowledgements of all talkers at once.
+		attempt.ProbeCount = min(attempt.ProbeCount, maxBacklogProbeCount)
+	}
 	for range attempt.ProbeCount {
 		subscription.SendLinkProbe(session, wire.NewLinkProbe(s.batch.Group, s.acknowledgedEnd))
 	}
