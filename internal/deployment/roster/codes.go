@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,12 +31,20 @@ func (c Code) IsUsable(handset directory.HandsetInfo) bool {
 	return c.ExpiresAt == handset.CodeExpiresAt.Format(time.RFC3339) && handset.CodeExpiresAt.After(time.Now())
 }
 
-// removeCutLine removes what an interrupted write has left of a line, or of the header.
-func removeCutLine(content []byte) []byte {
+// repairLastLine terminates a last line that lacks only its line break. It removes what an interrupted write has left of
+// any other line, or of the header.
+func repairLastLine(content []byte) []byte {
 	if !bytes.HasPrefix(content, []byte(codeFileHeader)) && !strings.HasPrefix(codeFileHeader, string(content)) {
 		return content
 	}
-	return content[:bytes.LastIndexByte(content, '\n')+1]
+	lineStart := bytes.LastIndexByte(content, '\n') + 1
+	if fields, err := csv.NewReader(bytes.NewReader(content[lineStart:])).Read(); err == nil {
+		// The expiry is the last field, and no prefix of it is valid.
+		if _, err := time.Parse(time.RFC3339, fields[len(fields)-1]); err == nil && len(fields) > 1 {
+			return append(slices.Clip(content), '\n')
+		}
+	}
+	return content[:lineStart]
 }
 
 // ReadCodes returns the latest code of each handset in the file, which need not exist. It refuses
@@ -45,7 +54,7 @@ func (f CodeFile) ReadCodes() (map[string]Code, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read enrollment codes: %w", err)
 	}
-	content = removeCutLine(content)
+	content = repairLastLine(content)
 	body, hasHeader := bytes.CutPrefix(content, []byte(codeFileHeader))
 	reader := csv.NewReader(bytes.NewReader(body))
 	reader.FieldsPerRecord = strings.Count(codeFileHeader, ",") + 1
@@ -82,13 +91,15 @@ func (f CodeFile) appendRecords(records [][]string) error {
 		return fmt.Errorf("write enrollment codes: %w", err)
 	}
 	content, err := io.ReadAll(file)
-	size := len(removeCutLine(content))
+	size := len(repairLastLine(content))
 	if err == nil && size < len(content) {
 		err = file.Truncate(int64(size))
 	}
 	var lines strings.Builder
 	if size == 0 {
 		lines.WriteString(codeFileHeader)
+	} else if size > len(content) {
+		lines.WriteByte('\n')
 	}
 	for _, record := range records {
 		lines.WriteString(strings.Join(sliceutil.ConvertAll(record, csvtable.FormatField), ",") + "\n")

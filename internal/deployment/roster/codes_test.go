@@ -14,7 +14,7 @@ import (
 
 func TestCodeFileContinuesAfterAnInterruptedWrite(t *testing.T) {
 	content := codeFileHeader + "alice,CODE-1,2030-01-02T00:00:00Z\n"
-	for size := range len(content) {
+	for size := range len(content) - 1 {
 		file := CodeFile{Path: filepath.Join(t.TempDir(), "codes.csv")}
 		require.NoError(t, os.WriteFile(file.Path, []byte(content[:size]), 0o600))
 		_, err := file.ReadCodes()
@@ -32,4 +32,19 @@ func TestOnlyTheLatestUnexpiredCodeIsUsable(t *testing.T) {
 		assert.Equal(t, lifetime > 0, Code{"CODE", handset.CodeExpiresAt.Format(time.RFC3339)}.IsUsable(handset))
 		assert.False(t, Code{"CODE", handset.CodeExpiresAt.Add(-time.Minute).Format(time.RFC3339)}.IsUsable(handset))
 	}
+}
+
+func TestCodeFileKeepsALastRowWithoutALineBreak(t *testing.T) {
+	file := CodeFile{Path: filepath.Join(t.TempDir(), "codes.csv")}
+	require.NoError(t, os.WriteFile(file.Path, []byte(codeFileHeader+"alice,CODE-1,2030-01-02T00:00:00Z"), 0o600))
+	expected := map[string]Code{"alice": {"CODE-1", "2030-01-02T00:00:00Z"}}
+	codes, err := file.ReadCodes()
+	require.NoError(t, err)
+	assert.Equal(t, expected, codes)
+
+	require.NoError(t, file.appendRecords([][]string{{"bob", "CODE-2", "2030-01-03T00:00:00Z"}}))
+	expected["bob"] = Code{"CODE-2", "2030-01-03T00:00:00Z"}
+	codes, err = file.ReadCodes()
+	require.NoError(t, err)
+	assert.Equal(t, expected, codes)
 }
