@@ -213,3 +213,14 @@ func TestMemoryDiskFaults(t *testing.T) {
 	require.Empty(t, listKeys(t, clone))
 	require.NotEqual(t, disk.Lineage(), clone.Lineage())
 }
+
+func TestCreationOnAFullDiskReturnsAnError(t *testing.T) {
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	_, err := openPebbleOn(fileSystem, "store", nil, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, syscall.ENOSPC.Error())
+}

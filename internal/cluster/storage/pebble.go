@@ -138,7 +138,16 @@ func (d *Database) WaitForCompactions() error {
 // GetFailure returns the I/O error or corruption after which any further operation may block, or nil.
 func (d *Database) GetFailure() error { return d.fileSystem.getFailure() }
 
-func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (_ *pebble.DB, err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			fatal, isFatal := recovered.(fatalError)
+			if !isFatal {
+				panic(recovered)
+			}
+			err = fmt.Errorf("open store in %s: %w", directory, fatal.error)
+		}
+	}()
 	options.FS, options.FormatMajorVersion, options.Logger = f, pebble.FormatWALSyncChunks, pebbleLogger{f}
 	// The operation that finds corruption also returns it as an error.
 	options.EventListener = &pebble.EventListener{
@@ -241,7 +250,10 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.fileSystem.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
 }
 
+// fatalError is the value of a panic of Fatalf.
+type fatalError struct{ error }
+
 // Fatalf reports a state in which Pebble must not continue.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(l.fileSystem.haltOnError(fmt.Errorf(format, arguments...)))
+	panic(fatalError{l.fileSystem.haltOnError(fmt.Errorf(format, arguments...))})
 }
