@@ -75,6 +75,9 @@ func newRecordingListCommand() *cobra.Command {
 		if len(page.UnreachableServers) > 1 {
 			names := strings.Join(page.UnreachableServers, ", ")
 			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may be incomplete: %s did not answer\n", names)
+		} else if len(page.UnreachableSites) > 0 {
+			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may lack bursts of a fallback group: site %s did not answer\n",
+				page.UnreachableSites.FormatNames())
 		}
 		defer warnOfLoss(s, page.LostBefore)
 		for _, entry := range page.UnstoredRecordings {

@@ -15,6 +15,16 @@ func (o *Overlay) GetLastContact() (contactAt clock.Time) {
 	return contactAt
 }
 
+// GetLastSiteContact is GetLastContact for the servers of site.
+func (o *Overlay) GetLastSiteContact(site string) (contactAt clock.Time) {
+	for id, link := range o.links {
+		if member, _ := o.GetMember(id); member.Site == site {
+			contactAt = max(contactAt, link.confirmedAt)
+		}
+	}
+	return contactAt
+}
+
 // HasAnsweredWithin reports whether id is this server, or a live one that has answered a ping within period.
 func (o *Overlay) HasAnsweredWithin(id wire.ID, period time.Duration) bool {
 	link := o.links[id]

@@ -36,6 +36,7 @@ const (
 	lineagePrefix = 'l' // -> AwaitedPeers.Lineage
 	failedPrefix  = 'v' // -> server ID and record version of each failed peer
 	expiredPrefix = 'e' // -> expiredBounds
+	scopesPrefix  = 'k' // -> the key from which AddMissingScopes continues
 	outagePrefix  = 'o' // -> Write.Outages
 	lengthPrefix  = 'z' // segment -> the length of its file, had it never been truncated
 )
@@ -143,10 +144,21 @@ func buildScope(group, talker string) [scopeSize]byte {
 	return [scopeSize]byte(scope[:])
 }
 
-// buildMessageScope is buildScope for the voice messages alone. Those that an earlier release stored lack its keys.
+// buildMessageScope is buildScope for the voice messages alone.
 func buildMessageScope(group, talker string) [scopeSize]byte {
 	scope := wire.HashID("voice messages of "+group, talker)
 	return [scopeSize]byte(scope[:])
+}
+
+// buildEmptyScope is buildScope for the bursts of isAwaitingAudio.
+func buildEmptyScope(group, talker string) [scopeSize]byte {
+	scope := wire.HashID("empty bursts of "+group, talker)
+	return [scopeSize]byte(scope[:])
+}
+
+// isAwaitingAudio reports whether record is a burst without audio, which its talker may still upload.
+func isAwaitingAudio(record *wire.ArchiveRecord) bool {
+	return record.GetInfo() != nil && record.AudioSize == 0 && !record.Info.IsComplete()
 }
 
 func buildExpiryKey(expiresAtMillis int64, key []byte) []byte {
@@ -155,18 +167,20 @@ func buildExpiryKey(expiresAtMillis int64, key []byte) []byte {
 
 // appendSearchChanges sets the keys by which a search finds record to value.
 func appendSearchChanges(changes []Change, record *wire.ArchiveRecord, value []byte) []Change {
-	if record.GetAudioSize() == 0 {
-		return changes
-	}
-	position := GetPosition(record.Info)
-	for _, group := range []string{"", record.Info.Group} {
-		for _, talker := range []string{"", record.Info.Talker} {
-			scope := buildScope(group, talker)
-			changes = append(changes, Change{buildKey(searchPrefix, scope[:], position), value})
-			if record.Info.IsVoiceMessage() {
-				scope = buildMessageScope(group, talker)
+	addKeys := func(build func(group, talker string) [scopeSize]byte) {
+		position := GetPosition(record.Info)
+		for _, group := range []string{"", record.Info.Group} {
+			for _, talker := range []string{"", record.Info.Talker} {
+				scope := build(group, talker)
 				changes = append(changes, Change{buildKey(searchPrefix, scope[:], position), value})
 			}
+		}
+	}
+	if isAwaitingAudio(record) {
+		addKeys(buildEmptyScope)
+	} else if record.GetAudioSize() > 0 {
+		if addKeys(buildScope); record.Info.IsVoiceMessage() {
+			addKeys(buildMessageScope)
 		}
 	}
 	return changes

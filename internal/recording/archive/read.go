@@ -107,15 +107,43 @@ func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*w
 			return err == nil && len(bursts) < int(query.Limit)
 		})
 	}
-	scanErr := scanScope(buildMessageScope(query.Group, query.Talker), query.Before, query.MessagesBefore,
-		func(info *wire.BurstInfo) bool {
-			return info.GetCapturedAtMs() >= query.FromMs && info.GetCapturedAtMs() <= query.CapturedToMs
-		})
+	messageScope := buildMessageScope(query.Group, query.Talker)
+	cursor, cursorErr := a.readScopeCursor()
+	if cursor != nil { // Until AddMissingScopes has finished, only the scope of all bursts has every message.
+		messageScope = buildScope(query.Group, query.Talker)
+	}
+	scanErr := scanScope(messageScope, query.Before, query.MessagesBefore, func(info *wire.BurstInfo) bool {
+		return info.IsVoiceMessage() && info.CapturedAtMs >= query.FromMs && info.CapturedAtMs <= query.CapturedToMs
+	})
 	if err == nil && scanErr == nil {
 		scanErr = scanScope(buildScope(query.Group, query.Talker), encodeNumber(max(query.FromMs, 0)), query.Before,
 			func(*wire.BurstInfo) bool { return true })
 	}
-	return bursts, latestExpiry, cmp.Or(boundsErr, err, scanErr)
+	return bursts, latestExpiry, cmp.Or(boundsErr, cursorErr, err, scanErr)
+}
+
+// ListEmptyBursts returns the newest limit bursts of isAwaitingAudio that match query, in the period of found, which is
+// the result of Search.
+func (a *Archive) ListEmptyBursts(
+	query *wire.ArchiveCall_Search, found []*wire.BurstInfo, limit int, now int64,
+) (bursts []*wire.BurstInfo, err error) {
+	scope, first := buildEmptyScope(query.Group, query.Talker), encodeNumber(max(query.FromMs, 0))
+	if len(found) > 0 && len(found) >= int(query.Limit) {
+		first = GetPosition(found[len(found)-1])
+	}
+	if bytes.Compare(first, query.Before) >= 0 {
+		return nil, nil
+	}
+	lower, upper := buildKey(searchPrefix, scope[:], first), buildKey(searchPrefix, scope[:], query.Before)
+	scanErr := a.volume.Scan(lower, upper, Descending, func(key, _ []byte) bool {
+		var record *wire.ArchiveRecord
+		record, err = readRecord(a.volume, buildKey(burstPrefix, key[len(key)-burstIDSize:]))
+		if isAwaitingAudio(record) && GetExpiry(record) > now {
+			bursts = append(bursts, record.Info)
+		}
+		return err == nil && len(bursts) < limit
+	})
+	return bursts, cmp.Or(err, scanErr)
 }
 
 // Selection selects records, expired or not.

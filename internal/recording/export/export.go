@@ -31,6 +31,7 @@ const maxReportDelay = 30 * time.Second
 
 // These values of item.Failure describe a limit of the servers' data, and fail no export.
 const (
+	noAudioNotice         = "not exported: none of its audio has reached the servers; a later export adds what its talker uploads"
 	expiredAudioNotice    = "not exported: it expired during the export"
 	expiredAudienceNotice = "who heard it is not exported: it expired during the export"
 )
@@ -54,7 +55,7 @@ type item struct {
 
 // hasFailed reports whether a repetition may export more of i.
 func (i *item) hasFailed() bool {
-	return !slices.Contains([]string{"", expiredAudioNotice, expiredAudienceNotice}, i.Failure)
+	return !slices.Contains([]string{"", noAudioNotice, expiredAudioNotice, expiredAudienceNotice}, i.Failure)
 }
 
 // isExpiryError reports whether err says that the servers no longer have i, at the end of its retention.
@@ -132,6 +133,8 @@ func assignNames(items []*item) {
 func (i *item) fetchAudio(source Source, create createFunc, minFrameCount int) error {
 	fetched, err := source.Fetch(i.Group, i.Token)
 	switch {
+	case getStatus(err) == http.StatusNotFound && countPresentFrames(i.Entry) == 0:
+		i.Failure = noAudioNotice
 	case i.isExpiryError(err):
 		i.Failure = expiredAudioNotice
 	case err != nil:

@@ -14,6 +14,10 @@ const maxClockOffset = 5 * time.Minute
 // unfinishedFailure is stored before an export fetches anything, and remains if it does not reach its end.
 const unfinishedFailure = "recordings may be absent, because an export did not finish"
 
+// silentSitePrefix starts a SearchFailure that later exports repeat until the site answers. Like a burst in progress, it
+// fails only the export of a period that has ended.
+const silentSitePrefix = "bursts of a fallback group may be absent until a later export reaches its site: "
+
 // No repetition can resolve these values of SearchFailure.
 const (
 	expiredFailure = "recordings may be absent, because some expired while their servers did not answer"
@@ -38,7 +42,11 @@ type incompleteExport struct {
 
 // isWarning reports whether e describes a limit of the servers' data, which fails no export.
 func (e incompleteExport) isWarning() bool {
-	return slices.Contains([]string{lostFailure, expiredNotice, callsNotice}, e.SearchFailure)
+	return e.awaitsSite() || slices.Contains([]string{lostFailure, expiredNotice, callsNotice}, e.SearchFailure)
+}
+
+func (e incompleteExport) awaitsSite() bool {
+	return strings.HasPrefix(e.SearchFailure, silentSitePrefix)
 }
 
 // closePeriod sets a missing To, so that a repetition does not select all later bursts.
@@ -61,6 +69,8 @@ func (s Selection) listExports() []incompleteExport {
 		exports[0].FailedAt = time.Now().UTC()
 		exports[0].SearchFailure = "recordings may be absent, because these servers did not answer: " +
 			strings.Join(s.UnreachableServers, " ")
+	} else if len(s.unreachableSites) > 0 {
+		exports[0].FailedAt, exports[0].SearchFailure = time.Now().UTC(), silentSitePrefix+s.unreachableSites.FormatNames()
 	}
 	if s.omitsCalls {
 		exports = append(exports, incompleteExport{Filter: filter, SearchFailure: callsNotice})
@@ -90,7 +100,7 @@ func (s Selection) listExportsWithExpiry(source Source, saved savedPeriods) []in
 // repeatSearch returns e with a new search result. If the search returns an error, the earlier failure remains. If a
 // recording that the failed search omitted may have expired since, a further element has expiredFailure.
 func (e incompleteExport) repeatSearch(source Source, saved savedPeriods) []incompleteExport {
-	if e.SearchFailure == expiredFailure || e.isWarning() {
+	if e.SearchFailure == expiredFailure || e.isWarning() && !e.awaitsSite() {
 		return []incompleteExport{e}
 	}
 	selection, err := selectRecordings(source, e.Filter, true)
@@ -99,8 +109,8 @@ func (e incompleteExport) repeatSearch(source Source, saved savedPeriods) []inco
 	}
 	exports := selection.listExports()
 	switch {
-	case e.SearchFailure == "":
-	case exports[0].SearchFailure != "":
+	case e.SearchFailure == "" || e.awaitsSite():
+	case exports[0].SearchFailure != "" && !exports[0].awaitsSite():
 		exports[0].FailedAt = e.FailedAt
 	default:
 		if expiry := saved.findUnsavedExpiry(source, selection); !expiry.IsZero() && expiry.After(e.FailedAt.Add(-maxClockOffset)) {

@@ -141,3 +141,49 @@ func TestIndexKeepsOneNoticeOfLostServersWithoutFailingTheExport(t *testing.T) {
 		assert.Contains(t, indexErrors[0], lostFailure)
 	}
 }
+
+func TestLaterExportAddsTheBurstsOfASilentSite(t *testing.T) {
+	source, outputDirectory := newOutageSource(), t.TempDir()
+	healedPage := source.linesPage
+	cutAt := time.Now().Add(-time.Hour)
+	source.linesPage = query.Page{UnreachableServers: []string{"west-1"}, UnreachableSites: query.SilentSites{"west": cutAt}}
+	beforeCut, duringCut := Filter{Groups: linesFilter.Groups, To: cutAt}, Filter{Groups: linesFilter.Groups, To: cutAt.Add(time.Minute)}
+	for _, filter := range []Filter{beforeCut, duringCut, linesFilter, depotFilter} {
+		failureCount, indexErrors := source.exportFilter(t, outputDirectory, filter)
+		assert.Equal(t, filter.To.After(cutAt), failureCount > 0, "export to %v", filter.To)
+		require.Len(t, indexErrors, 1)
+		assert.Contains(t, indexErrors[0], silentSitePrefix+"west")
+	}
+	source.linesPage = healedPage
+	_, indexErrors := source.exportFilter(t, outputDirectory, depotFilter)
+	assert.Empty(t, indexErrors)
+	assert.Len(t, readTable(t, outputDirectory, IndexName), 3)
+}
+
+// emptyBurstSource has no audio of "lines" while its linesPage lists that burst as unstored.
+type emptyBurstSource struct{ *outageSource }
+
+func (s emptyBurstSource) Fetch(group string, token uint64) (query.Recording, error) {
+	if group == "lines" && len(s.linesPage.UnstoredRecordings) > 0 {
+		return query.Recording{}, query.NewNotFoundError(group, token, false)
+	}
+	return s.outageSource.Fetch(group, token)
+}
+
+func TestLaterExportAddsTheAudioOfAnEmptyBurst(t *testing.T) {
+	source, outputDirectory := emptyBurstSource{newOutageSource()}, t.TempDir()
+	runExport := func(filter Filter) Summary {
+		selection, err := Select(source, filter)
+		require.NoError(t, err)
+		summary, err := selection.WriteDirectory(t.Context(), source, outputDirectory, func(int) {})
+		require.NoError(t, err)
+		require.Zero(t, summary.FailureCount)
+		return summary
+	}
+	uploadedPage, empty := source.linesPage, source.recordings[1].Entry
+	empty.FrameCount, empty.ExpiresAt = 0, time.Now().Add(time.Hour)
+	source.linesPage = query.Page{UnstoredRecordings: []query.Entry{empty}}
+	assert.Equal(t, []string{"a recording: " + noAudioNotice}, runExport(linesFilter).Warnings)
+	source.linesPage = uploadedPage
+	assert.Equal(t, 2, runExport(depotFilter).FetchedCount)
+}

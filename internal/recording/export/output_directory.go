@@ -86,7 +86,7 @@ type Summary struct {
 	IndexPath           string `json:"index"`
 	// InProgressCount counts the bursts that had not ended. The next export into the directory fetches them.
 	InProgressCount int `json:"in_progress_count,omitempty"`
-	// Warnings says which recordings of the selection no export can fetch. The index has them too.
+	// Warnings says which recordings of the selection no export can fetch at present. The index has them too.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -157,7 +157,7 @@ func (s Selection) WriteDirectory(
 	if err != nil {
 		return Summary{}, errors.Join(err, d.manifest.Sync())
 	}
-	if exports[0].SearchFailure == "" {
+	if exports[0].SearchFailure == "" || exports[0].awaitsSite() {
 		d.SavedPeriods = d.SavedPeriods.addSelection(s)
 	}
 	if err := errors.Join(d.saveExportList(exports), d.readManifest()); err != nil {
@@ -166,6 +166,9 @@ func (s Selection) WriteDirectory(
 	d.describeProblems(&summary, exports[0])
 	if isPastPeriod {
 		summary.FailureCount += summary.InProgressCount
+		if exports[0].awaitsSite() && s.unreachableSites.HasSilenceBefore(s.filter.To) {
+			summary.FailureCount++
+		}
 	}
 	return summary, d.writeTables(ctx)
 }

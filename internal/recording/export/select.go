@@ -109,6 +109,7 @@ func SearchPage(source Source, filter Filter, limit int, cursor string) (query.P
 		hasMore = hasMore || page.NextCursor != "" || len(entries) > search.Limit
 		merged.Recordings = entries[:min(len(entries), search.Limit)]
 		merged.UnreachableServers = append(merged.UnreachableServers, page.UnreachableServers...)
+		merged.UnreachableSites = merged.UnreachableSites.Merge(page.UnreachableSites)
 		merged.UnstoredRecordings = append(merged.UnstoredRecordings, page.UnstoredRecordings...)
 		merged.OmitsCalls = merged.OmitsCalls || page.OmitsCalls
 		merged.LatestExpiry = selectLaterTime(merged.LatestExpiry, page.LatestExpiry)
@@ -131,9 +132,10 @@ type Selection struct {
 	// LostBefore is that of query.Page.
 	LostBefore time.Time
 
-	filter       Filter
-	latestExpiry time.Time
-	omitsCalls   bool
+	filter           Filter
+	latestExpiry     time.Time
+	omitsCalls       bool
+	unreachableSites query.SilentSites
 	// inProgress has the bursts that match and have not ended, oldest first. Entries lacks them.
 	inProgress []query.Entry
 }
@@ -165,6 +167,7 @@ func selectRecordings(source Source, filter Filter, isRepetition bool) (Selectio
 				return Selection{}, &apierror.Error{Code: apierror.CodeInvalid, Message: message}
 			}
 			selection.UnreachableServers = sortUnique(append(selection.UnreachableServers, page.UnreachableServers...))
+			selection.unreachableSites = selection.unreachableSites.Merge(page.UnreachableSites)
 			unstored, selection.omitsCalls = append(unstored, page.UnstoredRecordings...), selection.omitsCalls || page.OmitsCalls
 			selection.latestExpiry = selectLaterTime(selection.latestExpiry, page.LatestExpiry)
 			selection.LostBefore = selectLaterTime(selection.LostBefore, page.LostBefore)
@@ -196,6 +199,7 @@ func (s Selection) waitForBursts(ctx context.Context, source Source) Selection {
 		}
 		s.Entries, s.inProgress = removeDuplicateEntries(slices.Concat(later.Entries, s.Entries)), later.inProgress
 		s.UnreachableServers = sortUnique(slices.Concat(s.UnreachableServers, later.UnreachableServers))
+		s.unreachableSites = s.unreachableSites.Merge(later.unreachableSites)
 		slices.SortFunc(s.Entries, compareEntries)
 	}
 	return s

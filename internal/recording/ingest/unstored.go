@@ -34,8 +34,8 @@ func (s *Service) ListUnstoredBursts(search *wire.ArchiveCall_Search) (found []*
 	return found[:min(len(found), replication.MaxSearchCount)]
 }
 
-// isUnstored reports whether the burst is held, or has frames that this server has yet to store.
+// isUnstored reports whether the burst is held, or this server has yet to store it.
 func (b *Burst) isUnstored() bool {
 	return b.info.IsRecorded() && b.archived == nil && !b.service.Store.HasExpired(b.info) &&
-		(b.isHeld() || b.info.PresentFrameCount > 0 && b.needsStoring())
+		(b.isHeld() || (b.info.PresentFrameCount > 0 || b.phase == phaseSettling || b.phase == phaseStoring) && b.needsStoring())
 }

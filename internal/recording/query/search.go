@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"ringtalk/internal/base/apierror"
@@ -60,8 +62,8 @@ type Entry struct {
 // Page is one page of a search, newest first.
 type Page struct {
 	Recordings []Entry `json:"recordings"`
-	// UnstoredRecordings has the matching bursts of this page's period that the servers have only in memory: they are in
-	// progress, have just ended, or the stores have refused them.
+	// UnstoredRecordings has the matching bursts of this page's period whose audio no store has: they are in
+	// progress or have just ended, the stores have refused them, or their talker has delivered no frame yet.
 	UnstoredRecordings []Entry `json:"unstored_recordings,omitempty"`
 	// OmitsCalls means that the caller may not find the private calls of others, whether or not there are any.
 	OmitsCalls bool `json:"omits_calls,omitempty"`
@@ -70,11 +72,35 @@ type Page struct {
 	// UnreachableServers did not answer, or have lost copies that one which did not has yet to replace.
 	// A recording is absent only if both of its servers are listed.
 	UnreachableServers []string `json:"unreachable_servers"`
+	// UnreachableSites is set if the search covers fallback groups.
+	UnreachableSites SilentSites `json:"unreachable_sites,omitempty"`
 	// LatestExpiry is the latest time at which a recording that may have matched has expired, or zero.
 	LatestExpiry time.Time `json:"latest_expiry,omitzero"`
 	// LostBefore is zero unless recordings of this page's period may have been lost together with both of their
 	// servers. They began before that time.
 	LostBefore time.Time `json:"lost_before,omitzero"`
+}
+
+// SilentSites has the last contact, or zero, of each site of which no server answered. A site that is cut off has the only
+// copy of its fallback group's bursts.
+type SilentSites map[string]time.Time
+
+// Merge returns the sites of both, and modifies neither.
+func (s SilentSites) Merge(other SilentSites) SilentSites {
+	if len(s) == 0 {
+		return other
+	}
+	merged := maps.Clone(s)
+	maps.Insert(merged, maps.All(other))
+	return merged
+}
+
+// FormatNames returns the sorted names, separated by spaces.
+func (s SilentSites) FormatNames() string { return strings.Join(slices.Sorted(maps.Keys(s)), " ") }
+
+// HasSilenceBefore reports whether a site may have been cut off before instant.
+func (s SilentSites) HasSilenceBefore(instant time.Time) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s)), instant.After)
 }
 
 // Recording is an Entry with its frames. A missing frame is nil.
@@ -171,6 +197,9 @@ func (s *Service) Search(query Request, done func(Page, error)) {
 		unreachable, err := s.Store.NameServers(silent)
 		keepNewest()
 		page := Page{Recordings: []Entry{}, UnreachableServers: unreachable}
+		if query.Group == "" || wire.GroupID(query.Group).IsFallbackGroup() {
+			page.UnreachableSites = s.Store.ListSilentSites(silent)
+		}
 		if latestExpiryMillis != 0 {
 			page.LatestExpiry = time.UnixMilli(latestExpiryMillis).UTC()
 		}

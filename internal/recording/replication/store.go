@@ -167,9 +167,12 @@ func (s *Store) serveSearch(search *wire.ArchiveCall_Search, reply ReplyFunc) {
 	unstored := s.cache.ListUnstoredBursts(search) // In this order, a burst that is stored meanwhile is in either list.
 	s.readUnexpired(group, func(result *wire.ArchiveResult, now int64) (err error) {
 		result.Bursts, result.LatestExpiryMs, err = s.archive.Search(search, now)
+		if err == nil {
+			result.UnstoredBursts, err = s.archive.ListEmptyBursts(search, result.Bursts, MaxSearchCount, now)
+		}
 		return err
 	}, func(result *wire.ArchiveResult) {
-		result.UnstoredBursts = unstored
+		result.UnstoredBursts = append(result.UnstoredBursts, unstored...)
 		reply(result)
 	})
 }

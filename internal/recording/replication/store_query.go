@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
@@ -250,6 +251,28 @@ func (s *Store) NameServers(silent []wire.ID) (names []string, err error) {
 	}
 	slices.Sort(names)
 	return names, err
+}
+
+// ListSilentSites returns the sites whose servers are all in silent, each with the time of its last answer to a ping. That
+// is zero if it is unknown.
+func (s *Store) ListSilentSites(silent []wire.ID) map[string]time.Time {
+	if len(silent) == 0 {
+		return nil
+	}
+	hasResponder, lastContacts := map[string]bool{}, map[string]time.Time{}
+	for _, member := range s.Overlay.ListCurrentMembers() {
+		hasResponder[member.Site] = hasResponder[member.Site] || !slices.Contains(silent, member.ID)
+	}
+	for site := range hasResponder {
+		if hasResponder[site] {
+			continue
+		}
+		lastContacts[site] = time.Time{}
+		if contactAt := s.Overlay.GetLastSiteContact(site); contactAt != 0 {
+			lastContacts[site] = time.UnixMilli(s.getWallMillis() - s.env.Scheduler.Since(contactAt).Milliseconds()).UTC()
+		}
+	}
+	return lastContacts
 }
 
 // NewDispatcherQuery returns a query of all stores of group, or of every server if group is empty.

@@ -49,7 +49,9 @@ type writer struct {
 	fault error
 	// isOpen permits reads. isMigrated says that the digests and reports are complete too.
 	isOpen, isMigrated bool
-	earlyReads         []func()
+	// hasAllScopes is the result of archive.Archive.AddMissingScopes.
+	hasAllScopes bool
+	earlyReads   []func()
 
 	pending, committing writeBatch
 	timer, stallTimer   *clock.Timer
@@ -75,6 +77,7 @@ type writeWaiter struct {
 type commitResult struct {
 	openErr, writeErr error
 	isMigrated        bool
+	hasAllScopes      bool
 	freeBytes         int64
 	// confirmedPeers is set after openErr.
 	confirmedPeers []wire.ID
@@ -135,7 +138,7 @@ func (s *Store) commit() {
 	w.committing, w.pending, w.isCommitting, w.commitStartedAt = w.pending, writeBatch{}, true, s.getTime()
 	w.stallTimer.ResetAfter(min(max(2*w.commitDuration, minStallTimeout), maxStallTimeout))
 	writes, wasOpen, now := w.committing.writes, w.isOpen, s.getWallMillis()
-	result, confirmedPeers := commitResult{isMigrated: w.isMigrated}, s.lost.requests.listConfirmed()
+	result, confirmedPeers := commitResult{isMigrated: w.isMigrated, hasAllScopes: w.hasAllScopes && wasOpen}, s.lost.requests.listConfirmed()
 	s.volume.RunWrite(func() {
 		if result.openErr = s.volume.Open(); result.openErr == nil && !wasOpen {
 			result.lineage, result.openErr = s.volume.Lineage(), result.readOpenedArchive(s.archive)
@@ -146,6 +149,9 @@ func (s *Store) commit() {
 		}
 		if result.writeErr = s.archive.Apply(writes); result.writeErr == nil && !result.isMigrated {
 			result.isMigrated, result.writeErr = s.archive.Migrate(now)
+		}
+		if result.writeErr == nil && !result.hasAllScopes {
+			result.hasAllScopes, result.writeErr = s.archive.AddMissingScopes()
 		}
 		result.freeBytes = s.volume.MeasureFreeBytes()
 	}, func() { s.finishCommit(result) })
@@ -164,7 +170,7 @@ func (s *Store) finishCommit(result commitResult) {
 	if result.openErr == nil && !w.isOpen || result.isMigrated && !w.isMigrated {
 		s.beginCatchUp(len(result.intervals) > 0)
 	}
-	w.isOpen, w.isMigrated = result.openErr == nil, result.isMigrated
+	w.isOpen, w.isMigrated, w.hasAllScopes = result.openErr == nil, result.isMigrated, result.hasAllScopes
 	if w.isOpen {
 		clear(s.lost.requests)
 	} else {
@@ -187,9 +193,9 @@ func (s *Store) finishCommit(result commitResult) {
 		}
 		waiter.done(outcome)
 	}
-	if w.isDue || err == nil && !w.isMigrated {
+	if isConverted := w.isMigrated && w.hasAllScopes; w.isDue || err == nil && !isConverted {
 		w.timer.ResetAfter(0)
-	} else if !w.isOpen || !w.isMigrated || s.stats.IsDiskFull {
+	} else if !w.isOpen || !isConverted || s.stats.IsDiskFull {
 		w.timer.ResetIfEarlier(s.getTime().Add(reopenInterval))
 	}
 }

@@ -150,6 +150,7 @@ func (r *request) searchVisible(service *query.Service, search query.Request, do
 				}
 				page.OmitsCalls = search.Group == "" && r.caller.Role < identity.RoleOperator
 				page.UnreachableServers = append(page.UnreachableServers, earlier.UnreachableServers...)
+				page.UnreachableSites = page.UnreachableSites.Merge(earlier.UnreachableSites)
 				if earlier.LatestExpiry.After(page.LatestExpiry) {
 					page.LatestExpiry = earlier.LatestExpiry
 				}
