@@ -63,9 +63,7 @@ type IncidentList struct {
 type Substitutes struct {
 	// IsNameUnknown means that no group has had the name itself.
 	IsNameUnknown bool
-	// IsNameStanding means that a standing group has it now.
-	IsNameStanding bool
-	Incidents      []Substitute
+	Incidents     []Substitute
 	// Unreadable has the substitute names whose ranges did not answer.
 	Unreadable []string
 }

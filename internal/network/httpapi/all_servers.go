@@ -79,5 +79,5 @@ func (c *Caller) WithPartialViewObserver(observe func(cause string)) *Caller {
 
 // isFinalRefusal reports whether another server would refuse the request too.
 func isFinalRefusal(err error) bool {
-	return IsRefusal(err) && GetStatus(err) != http.StatusTooManyRequests
+	return IsRefusal(err) && GetStatus(err) != http.StatusTooManyRequests && !IsPartialView(err)
 }

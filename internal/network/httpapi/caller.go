@@ -38,7 +38,7 @@ const (
 	// maxErrorSize bounds the error body that a client reads, in bytes.
 	maxErrorSize = 64 << 10
 	// maxUnavailableResponses is how many servers must report a missing majority before a call
-	// fails. A single one may be on the minority side of a partition.
+	// fails. Those with a partial view do not count.
 	maxUnavailableResponses = 2
 	// maxSupersededRetries is how often a call repeats a request after ReasonSuperseded, per server.
 	maxSupersededRetries = 8
@@ -149,7 +149,9 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 			return err
 		})
 		countAttempt(ctx)
-		if err == nil || isFinalRefusal(err) || HasOutdatedBase(err) {
+		// A refusal would deny a change that a server with a partial view has stored.
+		isStored := fallback != nil && method != http.MethodGet
+		if err == nil || isFinalRefusal(err) && !isStored || HasOutdatedBase(err) {
 			return err
 		}
 		if stall, isStall := errors.AsType[*stallError](err); isStall && slices.Contains(pending, stall.responsiveURL) {
@@ -171,11 +173,20 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 		}
 	}
 	if fallback == nil {
-		return errors.Join(failures...)
+		return joinFailures(failures)
 	}
 	c.preferredIndex.Store(int64(fallbackIndex))
 	c.ReportPartialView(fallback.cause)
 	return decodeResponse(bytes.NewReader(fallback.body), path, output)
+}
+
+// joinFailures omits repeated messages.
+func joinFailures(failures []error) error {
+	isListed := map[string]bool{}
+	return errors.Join(slices.DeleteFunc(failures, func(err error) (isRepeated bool) {
+		isRepeated, isListed[err.Error()] = isListed[err.Error()], true
+		return isRepeated
+	})...)
 }
 
 // GetName returns the name in the caller's credentials, which must not be nil.

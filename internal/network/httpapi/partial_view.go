@@ -6,6 +6,7 @@ const (
 	// PartialViewHeader marks a response that other servers may know better. Its value says why.
 	PartialViewHeader = "Ringtalk-Partial-View"
 	// ReasonPartialView is the Reason of a server that cannot know the answer, because it is removed or cut off.
+	// With status 404 it means that a server which this one does not reach may have the resource.
 	ReasonPartialView = "partial_view"
 )
 

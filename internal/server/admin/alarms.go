@@ -5,14 +5,17 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 
 	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/apierror"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/status"
 )
 
@@ -82,8 +85,32 @@ func (a AlarmReference) encodeAction(isResolution bool) *wire.AlarmAction {
 
 func generateNoteID() string { return strings.ToLower(rand.Text()) }
 
-// applyAlarmAction returns the alarm once a second site has confirmed action, or else with IsUnconfirmed.
+// applyAlarmAction denies the alarm only after this server has the open alarms of a majority.
 func (h *Handler) applyAlarmAction(r *request, action *wire.AlarmAction) (any, error) {
+	stored, err := h.storeAlarmAction(r, action)
+	if !apierror.HasCode(err, apierror.CodeNotFound) {
+		return stored, err
+	}
+	viewErr := awaitError(r, h.config.Node.Status.ConfirmAlarms)
+	if stored, err = h.storeAlarmAction(r, action); !apierror.HasCode(err, apierror.CodeNotFound) {
+		return stored, err
+	} else if viewErr != nil {
+		return nil, fmt.Errorf("this server has not received alarm %q of handset %q: %w", action.Id, action.Handset, viewErr)
+	}
+	// A list of alarms includes those that only a cut-off server has, so the client must reach that server too.
+	denial := convertError(err)
+	hasSilentPeer, err := awaitValue(r, func(done func(bool)) {
+		ring := h.config.Node.Overlay
+		done(len(slices.DeleteFunc(ring.ListPeers(), ring.IsAlive)) > 0)
+	})
+	if hasSilentPeer {
+		denial.Reason = httpapi.ReasonPartialView
+	}
+	return nil, cmp.Or[error](err, denial)
+}
+
+// storeAlarmAction returns the alarm once a second site has confirmed action, or else with IsUnconfirmed.
+func (h *Handler) storeAlarmAction(r *request, action *wire.AlarmAction) (alarm.Info, error) {
 	alarms, key := h.config.Node.Alarms, alarm.Key{Handset: action.Handset, ID: action.Id}
 	return await(r, func(done func(alarm.Info, error)) {
 		alarms.ApplyAction(r.caller, action, func(stored alarm.Info, err error) {
@@ -106,20 +133,25 @@ func (h *Handler) addGroupAlarms(r *request, groupStatus *status.Group) {
 
 // acknowledgeGroup needs neither the group nor a majority if the group has an alarm.
 func (h *Handler) acknowledgeGroup(r *request) (any, error) {
-	name, alarms, hadAlarm := r.PathValue("name"), h.config.Node.Alarms, false
-	result, err := await(r, func(done func(GroupAcknowledgement, error)) {
+	name, alarms := r.PathValue("name"), h.config.Node.Alarms
+	hasAlarm, err := awaitValue(r, func(done func(bool)) { done(len(alarms.ListGroupAlarms(name)) > 0) })
+	if err == nil && !hasAlarm {
+		// The statement that no alarm remains needs the alarms of a majority.
+		if err = awaitError(r, h.config.Node.Status.ConfirmAlarms); err == nil {
+			_, err = h.getGroup(r)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return await(r, func(done func(GroupAcknowledgement, error)) {
 		keys := alarms.ListGroupAlarms(name)
-		hadAlarm = len(keys) > 0
 		alarms.AcknowledgeGroup(r.caller, name, func(remainingCount int, err error) {
 			alarms.WaitForConfirmation(keys, func(isConfirmed bool) {
 				done(GroupAcknowledgement{RemainingCount: remainingCount, IsUnconfirmed: !isConfirmed}, err)
 			})
 		})
 	})
-	if err == nil && !hadAlarm {
-		_, err = h.getGroup(r)
-	}
-	return result, err
 }
 
 // listAlarms returns the alarms that this server knows even from a partial view, but never states from

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +88,25 @@ func TestListsRefuseAMisspelledFilter(t *testing.T) {
 	for _, path := range []string{"handsets?tags=a", "audit?acter=a", "groups?member=true", "alarms?al=true", "recordings?groups=a"} {
 		assert.Equal(t, http.StatusBadRequest, httpapi.GetStatus(f.Call(t.Context(), http.MethodGet, "/v1/"+path, nil, nil)), path)
 	}
+}
+
+func TestRequestWithAnIgnorableParameterChangesNothing(t *testing.T) {
+	f := startDirectoryFixture(t, localcluster.Config{})
+	ctx, server := t.Context(), f.cluster.Servers()[0].Name
+	for _, request := range []string{
+		"POST groups/south?dry_run=true", "POST groups/south?step=", "POST groups/south?step=prepare;x", "POST groups/south?wait=1s",
+		"PUT servers/" + server + "/drain?step=prepare", "PUT servers/" + server + "/drain?base_version=",
+		"GET handsets?tag=a;b", "GET handsets?tag=100%", "GET status?site=north", "GET incidents?name=storm",
+		"GET recordings/export?limit=1", "POST enrollment?code=1",
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		err := f.Call(ctx, method, "/v1/"+path, struct{}{}, nil)
+		assert.Equal(t, http.StatusBadRequest, httpapi.GetStatus(err), request)
+		assert.ErrorContains(t, err, "query", request)
+	}
+	_, err := f.GetGroup(ctx, "south")
+	assert.Equal(t, http.StatusNotFound, httpapi.GetStatus(err))
+	status, err := f.GetServerStatus(ctx, server)
+	require.NoError(t, err)
+	assert.Equal(t, "active", status.State)
 }

@@ -25,6 +25,9 @@ type RevokeResult struct {
 	Holder string `json:"holder"`
 }
 
+// groupTree is a status.Group that does not describe the floor.
+type groupTree struct{ status.Group }
+
 func (h *Handler) addFloorRoutes() {
 	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
 	h.route("GET "+groupPath+"/status", role, h.getGroupStatus)
@@ -32,9 +35,10 @@ func (h *Handler) addFloorRoutes() {
 		if err := r.checkCallAccess(r.PathValue("name")); err != nil {
 			return nil, err
 		}
-		return awaitValue(r, func(done func(status.Group)) {
+		tree, err := awaitValue(r, func(done func(status.Group)) {
 			h.config.Node.Status.FetchGroupTree(r.PathValue("name"), done)
 		})
+		return groupTree{tree}, err
 	})
 	h.route("POST "+groupPath+"/revoke-holder", role, withBody(h.revokeHolder))
 }

@@ -49,6 +49,10 @@ type Handler struct {
 	mux                      *http.ServeMux
 	adminLimit, handsetLimit requestLimit
 	listings                 *semaphore.Weighted
+	// changePatterns has the patterns of routeChange.
+	changePatterns map[string]bool
+	// viewWaiters await the current round of confirmView. Only the event loop uses it.
+	viewWaiters []func(error)
 }
 
 type requestLimit struct {
@@ -62,11 +66,12 @@ type serveFunc func(*request) (any, error)
 // NewHandler returns a Handler with the routes of the directory.
 func NewHandler(config Config) *Handler {
 	h := &Handler{
-		config:       config,
-		listings:     semaphore.NewWeighted(maxListings),
-		mux:          http.NewServeMux(),
-		adminLimit:   requestLimit{make(chan struct{}, maxAdminRequests), maxAdminBodySize},
-		handsetLimit: requestLimit{make(chan struct{}, maxHandsetRequests), maxHandsetBodySize},
+		config:         config,
+		listings:       semaphore.NewWeighted(maxListings),
+		mux:            http.NewServeMux(),
+		changePatterns: map[string]bool{},
+		adminLimit:     requestLimit{make(chan struct{}, maxAdminRequests), maxAdminBodySize},
+		handsetLimit:   requestLimit{make(chan struct{}, maxHandsetRequests), maxHandsetBodySize},
 	}
 	h.addGroupRoutes()
 	h.addHandsetRoutes()
@@ -133,6 +138,7 @@ func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 		r.restartTimeout()
 		defer func() { r.cancelContext() }()
 		response, err := serve(r)
+		err = h.markPartialView(r, response, err)
 		r.markConnectionIdle()
 		status := http.StatusOK
 		if file, isFile := response.(attachment); isFile && err == nil {

@@ -3,6 +3,7 @@ package admin_test
 import (
 	"encoding/json"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,9 +12,11 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/recording/query"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/serverconfig"
 )
@@ -153,4 +156,90 @@ func TestRemovedServerRefusesRequests(t *testing.T) {
 	alarms, err := newClient(removed, removed, servers[2]).ListAlarms(ctx, false)
 	require.NoError(t, err)
 	assert.Len(t, alarms, 1)
+}
+
+func TestClientSkipsEveryServerWithAPartialView(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, servers := t.Context(), f.cluster.Servers()
+	if status, err := f.GetServerStatus(ctx, servers[0].Name); assert.NoError(t, err) && status.LeaderCount > 0 {
+		servers[0], servers[1] = servers[1], servers[0]
+	}
+	isolated, healthy := servers[0], servers[1]
+	require.NoError(t, isolated.Isolate(ctx))
+	importOpenAlarm(t, healthy)
+	require.NoError(t, healthy.Admin.ChangeGroup(ctx, directory.GroupChange{Name: "line"}))
+	_, err := healthy.Admin.OpenIncident(ctx, directory.IncidentSpec{Name: "storm", Handsets: []string{"dana"}}, 0)
+	require.NoError(t, err)
+	seen := admin.AlarmReference{Handset: "alice", ID: "0123456789abcdef", Sequence: 1}
+
+	// Each check waits for the timeouts of the isolated server.
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() {
+		_, err := newClient(isolated).AcknowledgeAlarm(ctx, seen)
+		assert.Equal(t, http.StatusServiceUnavailable, httpapi.GetStatus(err))
+		info, err := newClient(isolated, healthy).AcknowledgeAlarm(ctx, seen)
+		assert.True(t, err == nil && info.IsAcknowledged(), "acknowledgement: %v", err)
+	})
+	checks.Go(func() {
+		group, err := newClient(isolated, healthy).ShowGroupFloor(ctx, "line")
+		assert.True(t, err == nil && group.HasMajority, "floor: %v", err)
+	})
+	checks.Go(func() {
+		list, err := newClient(isolated, healthy).ListIncidents(ctx)
+		assert.True(t, err == nil && len(list.Incidents) == 1, "incidents: %v", err)
+	})
+	checks.Go(func() {
+		result, err := newClient(isolated, healthy).SearchHandsets(ctx, "dana")
+		assert.True(t, err == nil && len(result.Matches) == 1, "search: %v", err)
+	})
+	checks.Go(func() {
+		page, err := newClient(isolated, healthy).SearchRecordings(ctx, query.Request{})
+		assert.NoError(t, err)
+		assert.Equal(t, []string{isolated.Name}, page.UnreachableServers)
+		assert.Len(t, page.UnreachableSites, 1)
+	})
+	checks.Go(func() {
+		_, err := newClient(isolated, healthy).SearchRecordings(ctx, query.Request{Group: "misspelled"})
+		assert.Equal(t, http.StatusNotFound, httpapi.GetStatus(err))
+	})
+	checks.Go(func() {
+		_, err := newClient(isolated).GetServerStatus(ctx, "added-during-the-cut")
+		assert.True(t, httpapi.GetStatus(err) == http.StatusNotFound && httpapi.IsPartialView(err), "server: %v", err)
+	})
+	checks.Go(func() {
+		_, err := newClient(isolated, isolated, healthy).GetHandset(ctx, "dana")
+		assert.NoError(t, err, "a read after two servers without a majority")
+	})
+	checks.Go(func() {
+		err := newClient(isolated, isolated, healthy).ChangeGroup(ctx, directory.GroupChange{Name: "south"})
+		assert.NoError(t, err, "a change after two servers without a majority")
+	})
+}
+
+func TestActionReachesTheOnlyServerThatHasTheAlarm(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, servers := t.Context(), f.cluster.Servers()
+	seen := admin.AlarmReference{Handset: "alice", ID: "0123456789abcdef", Sequence: 1}
+	_, err := newClient(servers...).AcknowledgeAlarm(ctx, seen)
+	require.Equal(t, http.StatusNotFound, httpapi.GetStatus(err))
+	require.NoError(t, servers[0].Isolate(ctx))
+	importOpenAlarm(t, servers[0])
+	f.waitUntil("the majority has detected the cut", func() bool {
+		_, err := newClient(servers[1]).AcknowledgeAlarm(ctx, seen)
+		return httpapi.IsPartialView(err)
+	})
+	for _, order := range [][]*localcluster.Server{{servers[1], servers[0]}, servers} {
+		info, err := newClient(order...).AcknowledgeAlarm(ctx, seen)
+		require.NoError(t, err)
+		assert.True(t, info.IsAcknowledged())
+	}
+}
+
+func TestCancelledDrainFailsUntilTheOtherServersReachItsServer(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, server := t.Context(), f.cluster.Servers()[0]
+	require.NoError(t, newClient(server).CancelDrain(ctx, server.Name))
+	require.NoError(t, server.Isolate(ctx))
+	assert.ErrorContains(t, newClient(server).CancelDrain(ctx, server.Name), "the other servers do not reach it")
 }

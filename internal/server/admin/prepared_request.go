@@ -44,6 +44,7 @@ func withFixedScope(scope directoryservice.Scope) scopeFunc {
 
 // routeChange is routeWrite for a change that a client may prepare.
 func (h *Handler) routeChange(pattern string, requiredRole identity.Role, getScope scopeFunc, serve serveFunc) {
+	h.changePatterns[pattern] = true
 	h.routeWrite(pattern, requiredRole, func(r *request) (any, error) {
 		switch step := r.URL.Query().Get(stepParameter); step {
 		case "":

@@ -40,8 +40,8 @@ func (s recordingSource) Search(search query.Request) (query.Page, error) {
 	}
 	substitutes, err := s.request.fetchSubstitutes(search.Group)
 	var probe groupProbe
-	if err == nil && substitutes.IsNameStanding {
-		// The outage of an unrelated range must not delay each search of a standing group.
+	if err == nil {
+		// A search of each unreadable name would wait for its range, one after the other.
 		probe, err = s.request.probeGroups(substitutes.Unreadable, search)
 		substitutes.Unreadable = probe.groupsWithRecordings
 	}

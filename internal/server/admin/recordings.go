@@ -39,6 +39,7 @@ type DeliveryList struct {
 // attachment is a response that is a file instead of JSON.
 type attachment struct {
 	name, contentType string
+	mayBeIncomplete   bool
 	write             func(io.Writer) error
 }
 
@@ -68,7 +69,7 @@ func (h *Handler) addRecordingRoutes() {
 	h.route("GET "+burstPath+"/audio", role, withToken(func(r *request, token uint64) (any, error) {
 		fetched, err := recordingSource{r}.Fetch(r.PathValue("name"), token)
 		file := export.Encode(fetched)
-		return attachment{file.Name, file.ContentType, func(writer io.Writer) error {
+		return attachment{file.Name, file.ContentType, !fetched.IsComplete, func(writer io.Writer) error {
 			_, err := writer.Write(file.Data)
 			return err
 		}}, err
@@ -183,7 +184,7 @@ func exportRecordings(r *request) (any, error) {
 		return nil, err
 	}
 	selection, err := export.Select(recordingSource{r}, filter)
-	return attachment{"recordings.zip", "application/zip", func(io.Writer) error {
+	return attachment{"recordings.zip", "application/zip", len(selection.UnreachableServers) > 0, func(io.Writer) error {
 		return r.streamWhileAuthorized(func(output io.Writer) error {
 			return selection.WriteZIP(r.Context(), recordingSource{r}, output)
 		})

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"ringtalk/internal/base/apierror"
@@ -120,33 +119,6 @@ func withBody[Body any](serve func(*request, Body) (any, error)) serveFunc {
 		}
 		return serve(r, body)
 	}
-}
-
-// listParameters names the query parameters that may be repeated.
-var listParameters = []string{"group", "name", "tag", "talker"}
-
-// filterParameters has the query parameters of each list, which a misspelled filter would otherwise return whole.
-var filterParameters = map[string][]string{
-	"GET " + alarmsPath:                 {"all", "unresolved"},
-	"GET " + auditPath:                  {"actor", "target", "since", "before", "limit", "short_pages"},
-	"GET " + groupsPath:                 {"members", "page", restoredOnlyParameter},
-	"GET " + handsetsPath:               {"tag", "page", restoredOnlyParameter},
-	"GET " + recordingsPath:             {"group", "talker", "from", "to", "limit", "cursor"},
-	"GET " + recordingsPath + "/export": {"group", "talker", "from", "to", "limit", "cursor"},
-	"GET /v1/search":                    {"kind", "text", "after", "limit", "former"},
-}
-
-func (r *request) checkParameters() error {
-	for name, values := range r.URL.Query() {
-		if known, isList := filterParameters[r.Pattern]; isList && !slices.Contains(known, name) {
-			return httpapi.NewError(http.StatusBadRequest, "query parameter %.40q is unknown, expected one of %v", name, known)
-		}
-		if len(values) > 1 && !slices.Contains(listParameters, name) {
-			return httpapi.NewError(http.StatusBadRequest, "query parameter %.40q has %d values, expected 1",
-				name, len(values))
-		}
-	}
-	return nil
 }
 
 // parseParameter converts a query parameter. An absent parameter yields the zero value.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	drainPollInterval = 200 * time.Millisecond
 	// drainContactTimeout is how long a draining server may be unreachable before the wait fails.
 	drainContactTimeout = 30 * time.Second
+	// returnTimeout is how long the other servers may take to reach one whose drain was cancelled.
+	returnTimeout = 10 * time.Second
 )
 
 // Isolation is an injected fault that cuts a server off from the other servers.
@@ -58,9 +61,11 @@ func (h *Handler) getServerStatus(r *request) (any, error) {
 		h.config.Node.Status.FetchServer(r.PathValue("name"), done)
 	})
 	if status.IsReachable {
-		return status, err
+		return status, nil
+	} else if err != nil {
+		return nil, r.qualifyNotFound(err)
 	}
-	return withConfirmedView(h.config.Node.Majority.Confirm, func(*request) (any, error) { return status, err })(r)
+	return withConfirmedView(h.config.Node.Majority.Confirm, func(*request) (any, error) { return status, nil })(r)
 }
 
 func (h *Handler) removeServer(r *request) (any, error) {
@@ -87,7 +92,7 @@ func (h *Handler) getDrain(r *request) (any, error) {
 	if err == nil && !server.IsReachable {
 		err = fmt.Errorf("server %s does not answer", server.Name)
 	}
-	return server, err
+	return server, r.qualifyNotFound(err)
 }
 
 func (h *Handler) setDraining(r *request) (any, error) {
@@ -113,7 +118,7 @@ func (h *Handler) setDraining(r *request) (any, error) {
 	if result == nil {
 		return h.getServerStatus(r)
 	}
-	return result, err
+	return result, r.qualifyNotFound(err)
 }
 
 func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
@@ -166,7 +171,37 @@ func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(s
 // CancelDrain returns a draining or drained server to service.
 func (c *Client) CancelDrain(ctx context.Context, name string) error {
 	_, err := c.setDraining(ctx, http.MethodDelete, name)
+	for startedAt := time.Now(); err == nil; {
+		// The server itself accepts the request even if the others refuse it, or do not reach it.
+		var cluster status.Cluster
+		if cluster, err = c.fetchMajorityStatus(ctx); err != nil || slices.ContainsFunc(cluster.Servers, func(server status.Server) bool {
+			return server.Name == name && server.IsReachable
+		}) {
+			break
+		}
+		if time.Since(startedAt) > returnTimeout || !clock.Sleep(ctx, drainPollInterval) {
+			return fmt.Errorf("server %s has cancelled its drain, but the other servers do not reach it; "+
+				"check its network, and upgrade it if it runs an earlier release", name)
+		}
+	}
 	return err
+}
+
+// fetchMajorityStatus is GetStatus that, after a partial view, also asks the URLs of the servers that the view lists.
+func (c *Client) fetchMajorityStatus(ctx context.Context) (status.Cluster, error) {
+	cluster, err := c.GetStatus(ctx)
+	if err != nil || cluster.PartialView == "" {
+		return cluster, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, serverProbeTimeout)
+	defer cancel()
+	for _, server := range cluster.Servers {
+		var complete status.Cluster
+		if !server.IsReachable && c.CallServer(ctx, server.URL, http.MethodGet, statusPath, &complete) == nil {
+			return complete, nil
+		}
+	}
+	return cluster, nil
 }
 
 // setDraining reads the server's drain version once, so that all attempts have the same precondition.

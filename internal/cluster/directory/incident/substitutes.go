@@ -40,7 +40,7 @@ func (m *Manager) FetchSubstitutes(name string, done func(directory.Substitutes)
 		isStanding := own.IsOpen && !own.IsIncident
 		cancel := m.FetchSubstitutesByName([]string{name}, func(byName map[string]directory.Substitutes) {
 			found := byName[name]
-			found.IsNameUnknown, found.IsNameStanding = own.IsUnknownGroup, isStanding
+			found.IsNameUnknown = own.IsUnknownGroup
 			done(found)
 		})
 		if isStanding {
