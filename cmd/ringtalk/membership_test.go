@@ -146,3 +146,25 @@ func TestImportReportsAndRevokesHandsetsWithoutARow(t *testing.T) {
 	assert.Contains(t, s.runCommand(2, "roster import crews.csv"), "exceeds the limit")
 	assert.Contains(t, s.runCommand(2, "roster cards crews.csv"), "exceeds the limit")
 }
+
+func TestImportAppliesNothingDoubtfulUntilItIsConfirmed(t *testing.T) {
+	s := startOperatorShell(t)
+	const header, otherRows = "name,groups,receive_only_groups,expires_at\n", "bob,,,\ncy,,,\ndi,,,\n"
+	s.writeRoster(header + "alice,,north,2900-01-01\n" + otherRows)
+	s.runCommand(0, "roster import crews.csv")
+	s.runCommand(0, "member add north newcomer")
+	for _, test := range []struct{ content, command, expected string }{
+		{header + "alice,north,,2900-01-01\n" + otherRows, "roster import crews.csv", "alice: it is no longer receive-only in group north"},
+		{header + "alice,north,,\n" + otherRows, "roster import crews.csv", "alice: its access no longer expires"},
+		{"name\nalice\n", "roster import crews.csv --revoke-unlisted", "3 of 4 handsets have no row and are revoked"},
+		{"name\nnewcomer\n", "mutual-aid start acme crews.csv --expires 2900-01-01", "newcomer: a contractor takes the name of a member of north"},
+	} {
+		s.writeRoster(test.content)
+		before := s.runCommand(0, "roster export")
+		assert.Contains(t, s.runCommand(0, test.command+" --dry-run"), test.expected)
+		assert.Contains(t, s.runCommand(2, test.command), test.expected)
+		require.Equal(t, before, s.runCommand(0, "roster export"))
+		s.runCommand(0, test.command+" --confirm")
+		require.NotEqual(t, before, s.runCommand(0, "roster export"))
+	}
+}

@@ -12,11 +12,14 @@ import (
 	"ringtalk/internal/deployment/roster"
 )
 
+const confirmationTitle = "changes that need --confirm"
+
 // rosterImport holds the flags of the commands that import a file.
 type rosterImport struct {
 	codesPath, encoding     string
 	mapping                 roster.Mapping
 	isDryRun, reissuesCodes bool
+	isConfirmed             bool
 	unlisted                roster.UnlistedPolicy
 	// completeRows may change the rows before they are compared with the directory.
 	completeRows func([]roster.Row, roster.Snapshot) error
@@ -46,6 +49,8 @@ func (f *rosterImport) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has no usable one in the codes file")
 	flags.BoolVar(&f.unlisted.Revokes, "revoke-unlisted", false,
 		"revoke the handsets that have no row: for an import, all but operators and those with an expiry date; for mutual aid, only those with the tag")
+	flags.BoolVar(&f.isConfirmed, "confirm", false,
+		"apply a file that lifts restrictions, revokes over a tenth of the handsets, or gives a member's name to a contractor")
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
 	flags.Func("column", "`COLUMN=HEADING` reads a column from another heading; repeat it to join headings, and omit HEADING to ignore the column", f.mapping.Add)
 }
@@ -65,6 +70,10 @@ func (f *rosterImport) importFile(s *adminSession, path string) error {
 			printImportSummary(w, plan)
 			fmt.Fprintln(w, "dry run: nothing was applied")
 		})
+	}
+	if len(plan.Confirmations) > 0 && !f.isConfirmed {
+		printSection(s.command.ErrOrStderr(), confirmationTitle, plan.Confirmations, strings.Clone)
+		return fmt.Errorf("import %s: nothing was applied; check those changes, and repeat the command with --confirm", path)
 	}
 	if err := plan.Apply(s.ctx, s.client, codes); err != nil {
 		return fmt.Errorf("import %s is incomplete; run it again with --reissue-codes to finish: %w", path, err)
@@ -127,6 +136,7 @@ func printImportSummary(w io.Writer, plan roster.Plan) {
 	for _, removal := range plan.Removals {
 		fmt.Fprintf(w, "removed from\t%s\n", removal)
 	}
+	printSection(w, confirmationTitle, plan.Confirmations, strings.Clone)
 	printSection(w, "WARNING: listed handsets that cannot work as their row says", plan.Warnings, strings.Clone)
 	printSection(w, fmt.Sprintf("%d handsets have no row and are revoked", len(plan.Revoked)),
 		plan.Revoked, strings.Clone)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
@@ -25,6 +26,9 @@ type Plan struct {
 	Revoked  []string `json:"revoked"`
 	// Promotions names each handset that becomes a dispatcher or an operator, sorted.
 	Promotions []string `json:"promotions"`
+	// Confirmations names the changes that the file's author may not have meant, sorted: each lifted restriction, each
+	// member whose name a contractor takes, and a mass revocation. The user must confirm them before Apply.
+	Confirmations []string `json:"confirmations,omitempty"`
 	// Warnings names each listed handset that stays without access, or keeps a profile that it cannot follow, sorted.
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -53,10 +57,11 @@ type planner struct {
 	handsets map[wire.ID]directory.HandsetChange
 	groups   map[wire.ID]*directory.GroupChange
 
-	promotions  []string
-	warnings    []string
-	isListed    map[string]bool
-	addedGroups map[string][]string
+	promotions    []string
+	confirmations []string
+	warnings      []string
+	isListed      map[string]bool
+	addedGroups   map[string][]string
 }
 
 // BuildPlan compares rows with the directory. Handsets without a row, and columns that the file
@@ -77,6 +82,9 @@ func BuildPlan(rows []Row, current Snapshot, contractorTag string, needsCode fun
 		if !isDefined(current.handsets[row.Name]) {
 			if err := checkNewHandset(row, unlistedNumbers, contractorTag); err != nil {
 				failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
+			}
+			if groups := slices.Sorted(maps.Keys(current.memberships[row.Name])); contractorTag != "" && len(groups) > 0 {
+				p.requireConfirmation(row.Name, "a contractor takes the name of a member of "+strings.Join(groups, ", "))
 			}
 		}
 		for _, group := range slices.Concat(row.Groups, row.ReceiveOnlyGroups) {
@@ -100,6 +108,7 @@ func BuildPlan(rows []Row, current Snapshot, contractorTag string, needsCode fun
 	slices.Sort(plan.Removals)
 	slices.Sort(p.promotions)
 	plan.Warnings = slices.Compact(slices.Sorted(slices.Values(p.warnings)))
+	plan.Confirmations = slices.Sorted(slices.Values(p.confirmations))
 	plan.Promotions, plan.addedGroups = p.promotions, p.addedGroups
 	for _, id := range wire.SortedIDs(p.handsets) {
 		plan.Handsets = append(plan.Handsets, p.handsets[id])
@@ -169,6 +178,10 @@ func (p *planner) nameHandsetRemovals(existing directory.HandsetInfo, change dir
 	}
 	if change.ExpiresAt != nil && change.ExpiresAt.IsZero() {
 		p.nameRemoval(change.Name, "expiry date")
+		p.requireConfirmation(change.Name, "its access no longer expires")
+	}
+	if change.Profile != nil && existing.Profile.IsSelectionLocked && !change.Profile.IsSelectionLocked {
+		p.requireConfirmation(change.Name, "its selection is no longer locked")
 	}
 	if change.Profile != nil && !existing.Profile.IsZero() {
 		p.nameRemoval(change.Name, fmt.Sprintf("profile %s, replaced by %s", existing.Profile, change.Profile))
@@ -182,6 +195,10 @@ func (p *planner) nameHandsetRemovals(existing directory.HandsetInfo, change dir
 
 func (p *planner) nameRemoval(handset, removed string) {
 	p.removals = append(p.removals, handset+": "+removed)
+}
+
+func (p *planner) requireConfirmation(handset, effect string) {
+	p.confirmations = append(p.confirmations, handset+": "+effect)
 }
 
 // planMemberships returns the standing groups that the handset will have.
@@ -206,6 +223,8 @@ func (p *planner) planMemberships(row Row) map[string]directory.MemberSpec {
 			p.summary.MembershipsModified++
 			if expected.ReceiveOnly {
 				p.nameRemoval(row.Name, "permission to talk in group "+group)
+			} else if existing.ReceiveOnly {
+				p.requireConfirmation(row.Name, "it is no longer receive-only in group "+group)
 			}
 		case isInRecord:
 			// Otherwise storing the member again repairs the copy in the handset's record.

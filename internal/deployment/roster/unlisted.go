@@ -2,11 +2,19 @@ package roster
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+)
+
+// A revocation of more than maxUnconfirmedCount handsets needs a confirmation if they are more than
+// maxUnconfirmedPercent of those that the roster covers. The file is then probably a part of the roster.
+const (
+	maxUnconfirmedCount   = 2
+	maxUnconfirmedPercent = 10
 )
 
 // UnlistedPolicy says what an import does about the handsets that have access but no row.
@@ -45,5 +53,11 @@ func (p *Plan) AddUnlisted(rows []Row, current Snapshot, policy UnlistedPolicy) 
 		}
 	}
 	p.Summary.HandsetsUnlisted, p.Summary.HandsetsRevoked = len(p.Unlisted), len(p.Revoked)
+	revokedCount := len(p.Revoked)
+	coveredCount := revokedCount + len(rows) - p.Summary.HandsetsCreated
+	if revokedCount > maxUnconfirmedCount && 100*revokedCount > maxUnconfirmedPercent*coveredCount {
+		p.Confirmations = append(p.Confirmations, fmt.Sprintf("%d of %d handsets have no row and are revoked", revokedCount, coveredCount))
+		slices.Sort(p.Confirmations)
+	}
 	return nil
 }
