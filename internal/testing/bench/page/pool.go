@@ -24,6 +24,7 @@ const (
 	maxKnownServers        = 32
 	minBackoff             = 50 * time.Millisecond
 	maxBackoff             = 3 * time.Second
+	maxUrgentBackoff       = 250 * time.Millisecond
 	spareDialSpread        = 3 * time.Second
 	congestedSpareInterval = 10 * time.Second
 	minSpareDialDelay      = 500 * time.Millisecond
@@ -49,7 +50,7 @@ type pool struct {
 	// formerPrimaries has the connections that have been replaced as the primary one.
 	formerPrimaries []*connection
 	// lateAt is when the primary connection was last late, and completeAt when no connection was missing.
-	tickedAt, nextDialAt, nextCongestedDialAt, lateAt, completeAt client.Time
+	tickedAt, nextDialAt, nextUrgentDialAt, nextCongestedDialAt, lateAt, completeAt client.Time
 }
 
 func (p *pool) broadcast(fields message) {
@@ -288,7 +289,11 @@ func (p *pool) addServers(listed []browser.Server) {
 
 // dialServer prefers a server that was not dialed within redialWindow, and among those one in an unused site.
 func (p *pool) dialServer(now client.Time) {
-	if now < p.nextDialAt || len(p.connections) >= 2*connectionCount || p.awaitsPlacement(now) {
+	dueAt := p.nextDialAt
+	if p.isUserWaiting() && !slices.ContainsFunc(p.connections, (*connection).hasAnswered) {
+		dueAt = min(dueAt, p.nextUrgentDialAt)
+	}
+	if now < dueAt || len(p.connections) >= 2*connectionCount || p.awaitsPlacement(now) {
 		return
 	}
 	isSpare, windowStart := slices.ContainsFunc(p.connections, (*connection).isStaying), now.Add(-redialWindow)
@@ -326,7 +331,7 @@ func (p *pool) dialServer(now client.Time) {
 		return
 	}
 	p.openConnection(server, isSpare, now)
-	p.nextDialAt = now.Add(p.backoff/2 + rand.N(p.backoff))
+	p.nextDialAt, p.nextUrgentDialAt = now.Add(p.backoff/2+rand.N(p.backoff)), now.Add(maxUrgentBackoff)
 	p.backoff = min(p.backoff*3/2, maxBackoff)
 }
 

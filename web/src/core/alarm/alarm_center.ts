@@ -70,6 +70,7 @@ export class AlarmCenter {
   /** Runs on the worker's tick, which a background tab does not throttle. */
   handleTick(isTransmitting: boolean, isDispatcher: boolean, hasLostAccess: boolean): void {
     const connections = this.pool.alarmConnections;
+    this.pool.isConsole = isDispatcher;
     if (isDispatcher) connections.forEach((connection) => connection.watchAlarms());
     connections.forEach((connection) => this.queryUnlistedAlarms(connection));
     for (const connection of connections)

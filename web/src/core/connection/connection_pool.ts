@@ -39,6 +39,8 @@ const SITE_SEARCH_INTERVAL_MS = 4000;
 const MAX_SEARCHED_SERVERS = 3;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
+/** Applies while a press, an alarm or a console waits for the first gateway. */
+const MAX_URGENT_BACKOFF_MS = 250;
 /** After this many refused attempts, a server is dialed only when a probe is not refused. */
 const MAX_UNPROBED_ATTEMPTS = 3;
 /** A WebSocket that lasts longer was not refused, even if it then times out. */
@@ -67,6 +69,8 @@ export class ConnectionPool {
   connections: Connection[] = [];
   /** Carries presses and admin calls. */
   primary: Connection | undefined;
+  /** An alarm may be waiting for a console at any time. */
+  isConsole = false;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly formerPrimaries = new WeakSet<Connection>();
   private readonly secondAttempts = new WeakSet<Connection>();
@@ -84,6 +88,7 @@ export class ConnectionPool {
   private readonly placement: Placement;
   private lastTickAt = readClock();
   private nextDialAt = 0;
+  private nextUrgentDialAt = 0;
   private nextSpareDialAt = 0;
   private nextCongestedDialAt = 0;
   private readonly lastSearchedAt = new Map<string, number>();
@@ -389,7 +394,12 @@ export class ConnectionPool {
 
   /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, then one in an unused site, then the placement. */
   private dialServer(now: number): void {
-    if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
+    const isUrgent =
+      (this.isUserWaiting || this.isConsole) &&
+      !this.listener.rejection &&
+      !this.connections.some(hasAnswered);
+    const dueAt = isUrgent ? Math.min(this.nextDialAt, this.nextUrgentDialAt) : this.nextDialAt;
+    if (now < dueAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
     if (this.placement.isAwaited(this.connections) && !this.isUserWaiting) return;
     const isSpare = this.connections.some(({ isUsable, isDraining }) => isUsable && !isDraining);
     if (isSpare && now < this.nextSpareDialAt) return;
@@ -419,6 +429,7 @@ export class ConnectionPool {
     if (!server) return;
     this.probedUrl = undefined;
     this.nextDialAt = now + this.backoff * (0.5 + Math.random());
+    this.nextUrgentDialAt = now + MAX_URGENT_BACKOFF_MS;
     this.backoff = Math.min(this.backoff * 1.5, MAX_BACKOFF_MS);
     const attemptCount = (this.attemptCounts.get(server.url) ?? 0) + 1;
     this.attemptCounts.set(server.url, attemptCount);

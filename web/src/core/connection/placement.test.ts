@@ -141,6 +141,19 @@ test.each([undefined, STORED])("a press or an alarm waits for no silent placemen
   expect(await page.runTicks(200)).toEqual(["a1"]);
 });
 
+test.each([
+  ["press", 10_000],
+  ["press", 12_000],
+  ["console", 11_000],
+  ["console", 13_000],
+])("a %s does not wait for the backoff of an outage of %i ms", async (kind, outageMs) => {
+  states = Object.fromEntries(SERVERS.map(({ name }) => [name, "refusing"]));
+  const page = new TestPage(STORED);
+  expect(await page.runTicks(outageMs)).toEqual([]);
+  [states, page.isUserWaiting, page.pool.isConsole] = [{}, kind === "press", kind === "console"];
+  expect(await page.runTicks(400)).not.toEqual([]);
+});
+
 test("a page connects although all servers are full", async () => {
   states = Object.fromEntries(SERVERS.map(({ name }) => [name, name.endsWith("2") ? "full" : "refusing"]));
   expect(await new TestPage(STORED).runTicks(10_000)).not.toEqual([]);
