@@ -18,6 +18,8 @@ const (
 	// maxPause is the longest that a missing frame delays a later one that has arrived. It keeps
 	// the gap below the 200 ms that are promised during planned changes.
 	maxPause = 190 * time.Millisecond
+	// The timer that ends a pause may be as late as the recent ones. maxPauseMargin limits the allowance for that.
+	maxPauseMargin = 50 * time.Millisecond
 	// safeDelay is the delay from which any frame that meets its deadline also meets maxPause.
 	safeDelay = subscription.PlayoutDeadline + wire.FrameDuration - maxPause
 	// maxHoldDelay is the age until which a frame may wait for a missing successor.
@@ -180,7 +182,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 	if now < dueAt {
 		return dueAt
 	}
-	p.nextSequence, p.pauseEnd = frame.Sequence+1, now.Add(maxPause)
+	p.nextSequence, p.pauseEnd = frame.Sequence+1, now.Add(maxPause-min(p.scheduler.PeakLateness(), maxPauseMargin))
 	p.adaptDelay(frame, max(dueAt, frame.Arrival).Sub(frame.Capture))
 	p.output.PlayFrame(p.token, frame)
 	return now

@@ -199,3 +199,14 @@ func TestFrameCloseToItsDeadlineIsSkippedAfterAStall(t *testing.T) {
 	f.scheduler.Advance(startTime.Add(wire.FrameDuration + subscription.PlayoutDeadline - time.Millisecond))
 	require.Equal(t, []uint32{0, 2}, f.sequences)
 }
+
+func TestLateTimersDoNotLengthenAPause(t *testing.T) {
+	const lateness = 25 * time.Millisecond
+	f := newFixture()
+	f.scheduleFrame(0, 0, time.Second)
+	f.scheduleFrame(2, 0, time.Second)
+	for f.scheduler.NextDeadline() != clock.Never {
+		f.scheduler.Advance(f.scheduler.NextDeadline().Add(lateness))
+	}
+	require.LessOrEqual(t, f.delays[1]+2*wire.FrameDuration-f.delays[0], maxPause)
+}

@@ -215,15 +215,22 @@ func (e *Episode) extendForRecovery(now clock.Time, attempt *Attempt, situation 
 		return math.MaxInt64
 	case now < e.recoveryAt:
 		return e.recoveryAt.Sub(now)
-	case !e.hasRecoveryTrain && now >= budget.nextRecoveryTrainAt:
+	case !e.hasRecoveryTrain && now >= budget.nextRecoveryTrainAt && situation.permitsRecoveryTrain():
 		// One train ends the run of losses for all groups and parents.
 		attempt.ProbeCount, attempt.RequestCount = recoveryProbeCount, recoveryRequestCount
 		e.hasRecoveryTrain, budget.nextRecoveryTrainAt = true, now.Add(recoveryDuration)
 	case !e.hasRecoveryTrain:
-		attempt.ProbeCount, attempt.RequestCount = maxProbesPerRequest, 1
+		// A server omits the probes for which it has no room, but a talker's would all wait in its link's queue.
+		attempt.ProbeCount, attempt.RequestCount, e.hasRecoveryTrain = maxProbesPerRequest, 1, !situation.IsRequest
 	}
 	attempt.FrameCount = max(attempt.FrameCount, copyFrameCount)
 	return 2 * finalInterval
+}
+
+// permitsRecoveryTrain requires the more evidence of runs of losses, the more a needless train would cost. It would add to
+// a busy server's load, or delay a talker's frames for all of its listeners.
+func (s *Situation) permitsRecoveryTrain() bool {
+	return s.LossRunLength >= ordinaryRunLength || s.Intensity == Full && (s.IsRequest || s.LossRunLength > 0)
 }
 
 // limitToMinimal reduces attempt, and returns the time until the next. Only a link that has lost datagrams, or whose

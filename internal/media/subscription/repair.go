@@ -33,6 +33,8 @@ const (
 	// maxFirstNackDelay is the longest wait after a frame is overdue. On a fast link the playout delay is short, so
 	// an answer in the final phase would end a pause of more than 200 ms.
 	maxFirstNackDelay = 130 * time.Millisecond
+	// retryReserve leaves time for a second NACK at the least intensity, since the first may be lost.
+	retryReserve = 40 * time.Millisecond
 	// queueGrowthAllowance is by how much a growing queue may lengthen the interval between two batches.
 	queueGrowthAllowance = 100 * time.Millisecond
 	// lackReportLifetime outlasts the interval between two reports of a parent that lacks the requested frames.
@@ -207,7 +209,7 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	}
 	if r.GetMaxRepairAge != nil {
 		situation.GapSlack = situation.Slack + r.GetMaxRepairAge(missing.First) - PlayoutDeadline
-		situation.HasRecoveryPhase = r.mayBeInRunOfLosses(now, missing) && !target.IsClearlyOvertaken()
+		situation.HasRecoveryPhase = r.mayBeInRunOfLosses(now, missing) && !target.IsClearlyOvertaken() && !target.ReportsStalls()
 	}
 	// Without any loss on this link, the queue that has delayed the latest batch explains a silence.
 	isQueued := (r.isLatestBatchLate || link.IsMostlyLate()) && situation.LossRunLength == 0 && !missing.hasSuccessor
@@ -242,10 +244,13 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		// On a fast link, the player skips the gap before the last useful instant.
 		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))
 	}
-	// A server that is near its capacity probably has the frames in a queue only if earlier ones were late.
-	mayBeQueued := isQueued || target.IsLoaded() && situation.Intensity == repair.Minimal
+	// On a link that loses datagrams, only a server's backlog makes a queue likelier than a loss.
+	mayBeQueued := isQueued || target.HasBacklog() || target.HasFullLink()
 	if episode.NextAttempt == 0 && !mayBeQueued && (isSource || situation.Intensity == repair.Full && !r.isSpare(target)) {
 		dueAt = min(dueAt, missing.overdueAt.Add(maxFirstNackDelay))
+		if situation.Intensity == repair.Minimal && situation.LossRunLength > 0 {
+			dueAt = min(dueAt, missing.overdueAt.Add(maxFirstNackDelay-retryReserve))
+		}
 	}
 	if isQueued && episode.NextAttempt == 0 {
 		batchInterval := GetBatchingDelay(r.buffer.burst.FramesPerDatagram) + wire.FrameDuration

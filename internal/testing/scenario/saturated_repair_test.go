@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/media/forwarder"
+	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -38,4 +39,18 @@ func TestLossOfLastBatchesFromSaturatedServerCausesNoLongGap(t *testing.T) {
 	maxGap := f.checkHistory().MaxGap.NoFault
 	assert.Positive(t, maxGap)
 	assert.LessOrEqual(t, maxGap, 200.0)
+}
+
+func TestLossAfterPauseOfSaturatedServersCausesNoLongGap(t *testing.T) {
+	f := startGroupOnSaturatedServers(t, sim.Config{HandsetLink: netem.Profile{LossPercent: 5}})
+	for index := range 60 {
+		f.members[index%len(f.members)].PressButton(f.group, sim.PressConfig{Duration: time.Second})
+		f.RunFor(500 * time.Millisecond)
+		for _, server := range f.Servers {
+			server.Pause()
+			f.AfterFunc(120*time.Millisecond, server.Resume)
+		}
+		f.RunFor(1500 * time.Millisecond)
+	}
+	assert.LessOrEqual(t, f.checkHistory().MaxGap.NoFault, 200.0)
 }
