@@ -208,5 +208,5 @@ func (t *stream) needsEveryBatch(child *subscriber) bool {
 // reachesAllListeners reports whether the frames that the local replica accepts need no other replica. A talker
 // with other parents decides that itself, from the same facts.
 func (t *stream) reachesAllListeners() bool {
-	return t.estimateWarmUp() == 0 && slices.ContainsFunc(t.layout.replicas, t.service.isSelf) && !t.isIsolated()
+	return t.estimateWarmUp() == 0 && slices.ContainsFunc(t.layout.replicas, t.service.isSelf) && !t.isIsolated(isolationPollCount)
 }

@@ -61,8 +61,8 @@ func TestCrashOfAReplicaLosesNoAcknowledgedBatchOfAPage(t *testing.T) {
 
 // The constants of web/src/core/floor/press.ts and connection.ts.
 const (
-	pageResendWindow          = 300 * time.Millisecond
-	pageConfirmationAllowance = 115 * time.Millisecond
+	pageResendWindow       = 300 * time.Millisecond
+	pageConfirmationMargin = 35 * time.Millisecond
 	// pageMoveTimeout is when a page leaves a gateway that answers its pings, but renews no lease.
 	pageMoveTimeout = time.Second
 )
@@ -107,7 +107,8 @@ func (p *placedTalker) sendFrame(isSocketClosed bool) {
 	require.Less(f.t, now, p.leaseExpiry)
 	p.captureTimes = append(p.captureTimes, now-p.linkDelay)
 	windowStart, _ := slices.BinarySearch(p.captureTimes, now-p.linkDelay-pageResendWindow)
-	isOverdue := now-p.linkDelay-p.captureTimes[p.confirmedCount] > 2*p.linkDelay+pageConfirmationAllowance
+	allowance := time.Duration(min(max(p.confirmedCount-p.forwardedCount, 3), 5))*wire.FrameDuration + pageConfirmationMargin
+	isOverdue := now-p.linkDelay-p.captureTimes[p.confirmedCount] > 2*p.linkDelay+allowance
 	switch {
 	case p.hasMoved:
 	case isSocketClosed || now-p.renewedAt > 2*p.linkDelay+pageMoveTimeout:
@@ -183,7 +184,7 @@ func TestPlacedPageKeepsItsHoldWhenItsGatewayAndControllerFail(t *testing.T) {
 		if action == workload.ActionKill {
 			require.Zero(t, lostCount)
 		}
-		require.LessOrEqual(t, time.Duration(lostCount)*wire.FrameDuration, time.Second)
+		require.Less(t, time.Duration(lostCount)*wire.FrameDuration, 480*time.Millisecond)
 	})
 }
 
