@@ -14,6 +14,11 @@ const (
 	// needlessly, since an idle server has too few timers to know its host's stalls before a mass connection.
 	ambientSampleCount = 8
 	risingSampleCount  = 3
+	// A driver has a backlog for backlogMemory after minLateRunLength consecutive waits of minBacklogLateness. A stall
+	// causes one, and the work that has queued meanwhile one or two more.
+	minBacklogLateness = 8 * time.Millisecond
+	minLateRunLength   = 4
+	backlogMemory      = 500 * time.Millisecond
 )
 
 // contentionMeter averages the age of the oldest due timer over time. That is how long a datagram which arrives at a
@@ -27,6 +32,9 @@ type contentionMeter struct {
 	waitingSince Time
 	// wasDelaying says that the previous sample had spare time and a ContentionDelay. A single stall has one such sample.
 	wasDelaying bool
+	// lateRunLength counts the latest waits of at least minBacklogLateness.
+	lateRunLength int
+	backlogUntil  Time
 }
 
 func (m *contentionMeter) beginWait(dueAt Time) { m.waitingSince = cmp.Or(m.waitingSince, dueAt) }
@@ -35,6 +43,11 @@ func (m *contentionMeter) beginWait(dueAt Time) { m.waitingSince = cmp.Or(m.wait
 func (m *contentionMeter) endWait(now Time) {
 	if m.waitingSince != 0 {
 		lateness := now.Sub(m.waitingSince)
+		if m.lateRunLength++; lateness < minBacklogLateness {
+			m.lateRunLength = 0
+		} else if m.lateRunLength >= minLateRunLength {
+			m.backlogUntil = now.Add(backlogMemory)
+		}
 		increase := min(lateness, latenessWindow) * min(lateness, maxLatenessSample) / (2 * latenessWindow)
 		m.mean, m.updatedAt, m.waitingSince = m.getMean(now)+increase, now, 0
 	}
@@ -51,6 +64,9 @@ func (s *Scheduler) MeanLateness() time.Duration { return s.contention.getMean(s
 func (s *Scheduler) ContentionDelay() time.Duration {
 	return max(s.MeanLateness()-s.contention.ambient*3/2, 0) // The margin covers the variation of stalls.
 }
+
+// HasBacklog reports whether the driver has recently had more work than time. Unlike a stall, that delays every event.
+func (s *Scheduler) HasBacklog() bool { return s.now < s.contention.backlogUntil }
 
 // SampleAmbientLateness takes whether the driver and its cores had spare time since the previous call, so that no
 // shortage explains MeanLateness. A server's driver calls it a few times per second.

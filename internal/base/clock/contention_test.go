@@ -55,3 +55,23 @@ func TestLatenessBesideSpareTimeIsNoContention(t *testing.T) {
 	runIterations(scheduler, 50*time.Millisecond, 500*time.Millisecond, false)
 	assert.Greater(t, scheduler.ContentionDelay(), 15*time.Millisecond, "a shortage shows above the stalls")
 }
+
+func TestOnlyConsecutiveLateIterationsAreABacklog(t *testing.T) {
+	scheduler := clock.NewScheduler(1)
+	timer := scheduler.NewTimer(func() {})
+	runLateIterations := func(latenesses ...time.Duration) {
+		for _, lateness := range latenesses {
+			timer.ResetAfter(time.Millisecond)
+			scheduler.Advance(scheduler.NextDeadline().Add(lateness))
+		}
+	}
+	const late, prompt = 10 * time.Millisecond, 100 * time.Microsecond
+	for range 10 {
+		runLateIterations(150*time.Millisecond, late, prompt)
+		assert.False(t, scheduler.HasBacklog())
+	}
+	runLateIterations(late, late, late, late, prompt)
+	assert.True(t, scheduler.HasBacklog())
+	scheduler.Advance(scheduler.Now().Add(time.Second))
+	assert.False(t, scheduler.HasBacklog())
+}

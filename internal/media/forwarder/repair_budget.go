@@ -48,8 +48,8 @@ func (b *repairBudget) tryUse(now clock.Time, maxDebt float64) bool {
 // tryUseRepair reports whether one more repair datagram may be sent to c, and counts it.
 func (c *subscriber) tryUseRepair(now clock.Time, weight int, maxDebt float64) bool {
 	service := c.stream.service
-	if !c.repairQuota.TryAdd(now, weight, repairQuotaPerSecond) ||
-		service.load.IsProcessorFull() && !service.repairBudget.tryUse(now, maxDebt) {
+	isLimited := service.load.IsProcessorFull() || service.repairDemand.isExcessive(now)
+	if !c.repairQuota.TryAdd(now, weight, repairQuotaPerSecond) || isLimited && !service.repairBudget.tryUse(now, maxDebt) {
 		service.endpoint.CountDrop(transport.DropOverloaded)
 		return false
 	}

@@ -34,6 +34,14 @@ func TestOnlyAServerWithFullProcessorsAppliesTheRepairBudget(t *testing.T) {
 	}
 }
 
+func TestExcessiveRepairsApplyTheRepairBudget(t *testing.T) {
+	now := clock.Time(time.Hour)
+	service := &Service{endpoint: &transport.Endpoint{}, load: zeroLoad{}, repairBudget: repairBudget{debt: maxRepairDebt, updatedAt: now}}
+	service.repairDemand.excessiveUntil = now.Add(demandWindow)
+	child := &subscriber{stream: &stream{service: service}, repairQuota: &clock.WindowLimit{}}
+	require.False(t, child.tryUseRepair(now, repairWeight, maxRepairDebt))
+}
+
 type fixedLoad struct {
 	zeroLoad
 	isProcessorFull bool

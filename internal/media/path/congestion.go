@@ -56,8 +56,11 @@ func (e *Estimator) ReportBacklog(hasBacklog bool) {
 	}
 }
 
-// HasBacklog reports whether the peer's recent statement explains why its frames or acknowledgements are late.
-func (e *Estimator) HasBacklog() bool { return e.link.scheduler.Now() < e.congestion.backlogUntil }
+// HasBacklog reports whether a queue at the peer, by its recent statement, or at this node explains why frames or
+// acknowledgements are late.
+func (e *Estimator) HasBacklog() bool {
+	return e.link.scheduler.Now() < e.congestion.backlogUntil || e.link.scheduler.HasBacklog()
+}
 
 // HasFullLink reports whether a repeated request to the peer would displace another datagram.
 func (e *Estimator) HasFullLink() bool { return e.link.scheduler.Now() < e.congestion.linkFullUntil }
