@@ -123,7 +123,7 @@ func (c Candidate) needsSubstitute(substitute Candidate) bool {
 	}
 	mayBeStalled := c.link.IsDelayed() && c.link.IsProneToStalls() && !c.IsOvertaken()
 	mayBothBeSlow := substitute.mayBeCongested() && (c.isNearCapacity() || c.link.IsDelayed())
-	isSubstitutePrompt := now >= substitute.congestion.delayedUntil && substitute.stall < MinReportedBusyStall && !substitute.HasFullLink()
+	isSubstitutePrompt := now >= substitute.congestion.delayedUntil && substitute.stall <= MaxHarmlessStall && !substitute.HasFullLink()
 	if !mayBeStalled && isSubstitutePrompt && now >= c.GetStopTime() && !c.HasFullLink() {
 		return true
 	}
