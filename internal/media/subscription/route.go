@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// minRouteInterval keeps two servers that disagree from moving a subscriber back and forth.
+	// minRouteInterval keeps two servers that disagree from moving a subscriber back and forth. The first
+	// correction of a route is immediate, since an entry server's may be outdated.
 	minRouteInterval = time.Second
 	// maxEntryCount is how many silent entries a node without a route retries, as many as a route has parents.
 	maxEntryCount = 3
@@ -114,12 +115,14 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 		}
 		if s.needsStandby() {
 			s.addEntryFromRoute(route)
-		} else if !route.Delegated && !s.route.Delegated {
+		} else {
 			s.addOmittedReplicas(route)
 		}
-	case now.Sub(s.routeChangedAt) < minRouteInterval && !removesOnlyReplicas(route, s.route):
-		sender.nextSend = s.routeChangedAt.Add(minRouteInterval)
+	case now < s.nextReassignment && !removesOnlyReplicas(route, s.route):
+		sender.nextSend = s.nextReassignment
+		s.addOmittedReplicas(route)
 	default:
+		s.nextReassignment = now.Add(minRouteInterval)
 		s.adoptRoute(route)
 	}
 }

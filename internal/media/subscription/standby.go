@@ -32,6 +32,9 @@ func (s *Subscription) isSelfAssignment(server wire.ID, route *wire.Route) bool 
 
 // addOmittedReplicas subscribes to the replicas that route has and the one in force omits, until they omit themselves.
 func (s *Subscription) addOmittedReplicas(route *wire.Route) {
+	if route.Delegated || s.route.Delegated {
+		return
+	}
 	for _, named := range route.Parents {
 		id := wire.ParseID(named.Id)
 		if address, err := netip.ParseAddrPort(named.Address); err == nil && id != s.config.Self && s.findParent(id) == nil {

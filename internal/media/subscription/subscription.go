@@ -80,12 +80,14 @@ type Subscription struct {
 	parents        []*parent
 	route          *wire.Route
 	routeChangedAt clock.Time
-	hasNewRoute    bool
-	settledSince   clock.Time
-	lastNonce      clock.Time
-	refreshPhase   time.Duration
-	probedAt       clock.Time
-	nextProbe      clock.Time
+	// nextReassignment is minRouteInterval after the primary last replaced the route with one of the same version.
+	nextReassignment clock.Time
+	hasNewRoute      bool
+	settledSince     clock.Time
+	lastNonce        clock.Time
+	refreshPhase     time.Duration
+	probedAt         clock.Time
+	nextProbe        clock.Time
 	// silentBurstUntil is when a burst that has stopped arriving counts as ended.
 	silentBurstUntil clock.Time
 	// urgentUntil is urgencyDuration after the latest sign that a user waits.
