@@ -77,6 +77,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 			continue
 		}
 		// Silent parents take turns as the best one, and the backlog of each would wait in the same queue.
+		// The repetitions to a stopped server must not use up what its first substitute needs.
+		isRequired = isRequired || index == requiredCount && spanFlags != 0 && !link.IsQueueing()
 		isOptional := !isRequired || spanFlags != 0 && link.IsStalled()
 		if isOptional && !link.GetBudget(path.Uplink).TryCharge(span.End-span.First) {
 			if now > deadline { // Without frames, a substitute cannot answer and show that the best path has failed.
@@ -98,6 +100,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	interval := repeatInterval
 	if last := targets[len(targets)-1]; !last.IsOverdue() {
 		interval = min(interval, last.GetOverdueTime().Sub(now))
+	} else if stopTime := last.GetStopTime(); stopTime > now {
+		interval = min(interval, stopTime.Sub(now))
 	}
 	switch isNewBatch := flags&wire.BatchIsRepair == 0; {
 	case hasSlack:
