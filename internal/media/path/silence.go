@@ -20,10 +20,10 @@ const (
 )
 
 // GetStopTime returns when the peer counts as stopped instead of slow unless a datagram of it arrives, or clock.Never
-// if it owes no answer.
+// if it owes no answer or this node may not have read it.
 func (e *Estimator) GetStopTime() clock.Time {
 	session := e.Session()
-	if session == nil || len(e.requests) == 0 {
+	if session == nil || len(e.requests) == 0 || e.link.scheduler.HasBacklog() {
 		return clock.Never
 	}
 	oldest := e.requests[0]

@@ -159,6 +159,18 @@ func (r *Receiver) getSourceIntensity() repair.Intensity {
 	return repair.Full
 }
 
+// getSourceStopTime returns until when the source's backlog explains a silence, or zero. A queue delays batches, but they keep arriving.
+func (r *Receiver) getSourceStopTime() clock.Time {
+	source := r.findParent(r.source)
+	switch {
+	case source == nil || !source.HasBacklog():
+		return 0
+	case r.env.Scheduler.HasBacklog() || source.HasFullLink():
+		return clock.Never
+	}
+	return source.deliveredAt.Add(GetBatchingDelay(r.buffer.burst.FramesPerDatagram) + wire.FrameDuration + maxArrivalExcess)
+}
+
 func (r *Receiver) hasSourceBacklog() bool {
 	source := r.findParent(r.source)
 	return source != nil && source.HasBacklog()
@@ -195,8 +207,8 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	if target.HasFullLink() && (!missing.hasSuccessor || episode.NextAttempt != 0) {
 		return clock.Never // Each NACK displaces a frame, so a proven loss gets one and a silence none.
 	}
-	if r.hasSourceBacklog() && !missing.hasSuccessor && target.Peer() != r.source {
-		return now.Add(maxRoundTime) // The source's queue explains the silence.
+	if stopAt := r.getSourceStopTime(); now < stopAt && !missing.hasSuccessor && target.Peer() != r.source {
+		return min(stopAt, now.Add(maxRoundTime))
 	}
 	isStandby := target.requestedMode == ModeStandby
 	isSource := target.Peer() == r.source ||

@@ -21,6 +21,11 @@ type busyLoad struct{ forwarder.Load }
 func (busyLoad) IsBusy() bool      { return true }
 func (busyLoad) IsSaturated() bool { return true }
 
+// backlogLoad makes a forwarder report a queue in its link.
+type backlogLoad struct{ forwarder.Load }
+
+func (backlogLoad) HasLinkBacklog() bool { return true }
+
 func (f *fixture) makeServersBusy() {
 	for _, server := range f.Servers {
 		server.Node.Forwarder.SetLoad(busyLoad{server.Node.Admission})
@@ -116,4 +121,19 @@ func TestStallsOfAFanoutServerAndOfAKnownStallingStandbyCostNoFrame(t *testing.T
 	f.stallServer(primary, 500*time.Millisecond)
 	f.RunFor(4 * time.Second)
 	assert.Zero(t, f.checkHistory().LostFrames)
+}
+
+func TestStallOfAServerThatHasReportedABacklogCostsNoFrame(t *testing.T) {
+	for name, memberCount := range map[string]int{"talker's replica": 6, "fan-out server": 100} {
+		t.Run(name, func(t *testing.T) {
+			f := startSettledGroupInThreeSites(t, 3, memberCount)
+			stalling := f.Servers[0]
+			stalling.Node.Forwarder.SetLoad(backlogLoad{stalling.Node.Admission})
+			f.findMemberInSite(stalling.Site()).PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
+			f.RunFor(2 * time.Second)
+			f.stallServer(stalling, 500*time.Millisecond)
+			f.RunFor(4 * time.Second)
+			assert.Zero(t, f.checkHistory().LostFrames)
+		})
+	}
 }
