@@ -155,29 +155,50 @@ func (p *historyPuller) startPull() {
 		return
 	}
 	p.isPulling, source.nextPullAt = true, now.Add(peerPullInterval)
-	p.pullPage(source, 0)
-}
-
-func (p *historyPuller) pullPage(source *peer, firstBucket uint8) {
-	s, query := p.service, historyQuery{FirstBucket: firstBucket}
-	for _, bucket := range s.table.history.buckets[firstBucket:] {
-		query.Digests = append(query.Digests, bucket.digest)
-	}
-	historyMethod.Call(p.methods, source.id, query, func(page historyPage, err error) {
-		s.forgetTombstones(page.ForgottenUpToMs)
-		for _, encoded := range page.Records {
-			if record := new(wire.AlarmRecord); proto.Unmarshal(encoded, record) == nil && alarm.Validate(record) == nil {
-				s.mergeHistoryRecord(record, source.id)
-			}
-		}
-		if page.NextBucket > firstBucket {
-			s.env.Scheduler.AfterFunc(pageInterval, func() { p.pullPage(source, page.NextBucket) })
-			return
-		}
+	p.pullPages(source.id, 0, func(err error) {
 		if p.isPulling = false; err == nil {
 			source.historyDigest = 0
 		}
 		p.scheduleNextPull()
+	})
+}
+
+// CopyHistory calls done once the resolved alarms and tombstones of servers are on this server's disk, or with false.
+func (s *Service) CopyHistory(servers []wire.ID, done func(isStored bool)) {
+	switch {
+	case len(servers) > 0:
+		s.puller.pullPages(servers[0], 0, func(err error) {
+			if session := s.ring.GetSession(servers[0]); err == nil ||
+				session != nil && session.IsEstablished() && session.ProtocolVersion() < wire.ProtocolVersion5 {
+				s.CopyHistory(servers[1:], done)
+			} else {
+				done(false)
+			}
+		})
+	case len(s.store.dirty) > 0 || s.store.isWriting:
+		s.store.commitRecords(nil, done)
+	default:
+		done(true)
+	}
+}
+
+func (p *historyPuller) pullPages(source wire.ID, firstBucket uint8, done func(error)) {
+	s, query := p.service, historyQuery{FirstBucket: firstBucket}
+	for _, bucket := range s.table.history.buckets[firstBucket:] {
+		query.Digests = append(query.Digests, bucket.digest)
+	}
+	historyMethod.Call(p.methods, source, query, func(page historyPage, err error) {
+		s.forgetTombstones(page.ForgottenUpToMs)
+		for _, encoded := range page.Records {
+			if record := new(wire.AlarmRecord); proto.Unmarshal(encoded, record) == nil && alarm.Validate(record) == nil {
+				s.mergeHistoryRecord(record, source)
+			}
+		}
+		if page.NextBucket > firstBucket {
+			s.env.Scheduler.AfterFunc(pageInterval, func() { p.pullPages(source, page.NextBucket, done) })
+		} else {
+			done(err)
+		}
 	})
 }
 

@@ -126,3 +126,19 @@ func TestWipedHubsGetTheTombstonesFromTheirSubscribers(t *testing.T) {
 		require.Zero(t, hub.Node.Alarms.Stats().OpenCount, hub.Name())
 	}
 }
+
+func TestReadyServerHasStoredTheResolvedAlarms(t *testing.T) {
+	const alarmCount = 600
+	s := grouptest.Start(t, grouptest.Config{})
+	resolveRequestAlarms(t, s, s.Servers[0], alarmCount)
+	restartAfter(s, 3*clock.Day)
+	for _, server := range s.Servers {
+		s.InjectServerFault(workload.ActionWipe, server).End()
+		s.RequireWithin(time.Minute, func() bool { return server.Node.Status.CheckReadiness() == nil })
+		alarms := server.Node.Alarms.ListAlarms(true)
+		require.Equal(t, alarmCount, len(alarms), server.Name())
+		for _, listed := range alarms {
+			require.Equal(t, listed.Sequence, server.Node.Alarms.GetStoredSequence(alarm.Key{Handset: listed.Handset, ID: listed.ID}))
+		}
+	}
+}

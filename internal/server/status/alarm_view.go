@@ -88,12 +88,12 @@ func (s *Service) waitForAlarms(expected map[alarm.Key]uint64, deadline clock.Ti
 
 func (s *Service) checkAlarmCatchUp() error {
 	if !s.hasStoredAlarms && s.Alarms.StoreFault() == nil {
-		return errors.New("the open alarms of the other servers are not yet on this server's disk")
+		return errors.New("the alarms of the other servers are not yet on this server's disk")
 	}
 	return nil
 }
 
-// catchUpAlarms polls one live peer in each site, until all their open alarms are on this server's disk.
+// catchUpAlarms polls one live peer in each site, until all their alarms are on this server's disk.
 func (s *Service) catchUpAlarms() {
 	retry := func(delay time.Duration) { s.env.Scheduler.AfterFunc(delay, s.catchUpAlarms) }
 	if !s.Overlay.IsJoined() || s.Alarms.StoreFault() != nil {
@@ -113,13 +113,20 @@ func (s *Service) catchUpAlarms() {
 		}
 		if len(results) < len(peers) {
 			retry(alarmPollInterval)
-		} else if s.hasStoredAlarms = len(missing) == 0; !s.hasStoredAlarms {
-			s.env.Scheduler.AfterFunc(alarmWriteDuration, func() {
-				if s.hasStoredAlarms = len(slices.DeleteFunc(missing, s.isAlarmStored)) == 0; !s.hasStoredAlarms {
-					s.catchUpAlarms()
-				}
-			})
+			return
 		}
+		// The history comes second, so that it has the alarms that are resolved between the two requests.
+		s.Alarms.CopyHistory(peers, func(isStored bool) {
+			if !isStored {
+				retry(alarmPollInterval)
+			} else if s.hasStoredAlarms = len(missing) == 0; !s.hasStoredAlarms {
+				s.env.Scheduler.AfterFunc(alarmWriteDuration, func() {
+					if s.hasStoredAlarms = len(slices.DeleteFunc(missing, s.isAlarmStored)) == 0; !s.hasStoredAlarms {
+						s.catchUpAlarms()
+					}
+				})
+			}
+		})
 	})
 }
 

@@ -45,7 +45,7 @@ type Service struct {
 	datagramRate int
 	reporters    []func(*Server)
 	ownRevocation
-	// hasStoredAlarms says that the open alarms of the peers at this server's start are on its disk.
+	// hasStoredAlarms says that the alarms of the peers at this server's start are on its disk.
 	hasStoredAlarms bool
 	// statusWaiters share the round of calls in progress. The HTTP API bounds their number.
 	statusWaiters []func(Cluster)
