@@ -1,6 +1,9 @@
 package client
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // PressEmergency is the emergency button: SelectEmergencyGroup, and then Press with PriorityEmergency in that group,
 // which it returns for SendFrame and Release. It raises the alarm even if it returns an error.
@@ -20,11 +23,27 @@ func (h *Handset) SelectEmergencyGroup() (group string) {
 }
 
 func (s *scanner) startEmergency() string {
-	group := s.findEmergencyGroup()
-	s.talk.StartEmergency(group)
 	s.talk.hasEmergency = true
-	s.selectEmergencyGroup(group)
+	if open := s.talk.GetOpenEmergencyGroup(); open != "" && open == cmp.Or(s.selection.Assigned.EmergencyGroup, open) {
+		s.talk.ContinueEmergency(open)
+		s.refreshSelection()
+	} else {
+		group := s.findEmergencyGroup()
+		s.talk.StartEmergency(group)
+		s.selectEmergencyGroup(group)
+	}
 	return s.talk.GetGroup()
+}
+
+// findAlarmGroup returns the group of the latest open alarm, or the empty string.
+func (s *scanner) findAlarmGroup() string {
+	var latest Alarm
+	for _, own := range s.subscriber.OwnAlarms() {
+		if isAlarmOpen(own) && own.Sequence >= latest.Sequence {
+			latest = own
+		}
+	}
+	return latest.Group
 }
 
 func (s *scanner) selectEmergencyGroup(group string) {

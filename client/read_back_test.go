@@ -94,6 +94,34 @@ func TestEmergencyPressKeepsTalkInItsGroupUntilTheAcknowledgement(t *testing.T) 
 	require.Equal(t, "storm", f.selection.GetTalkGroup())
 }
 
+func TestIncidentWaitsThroughFurtherPressesOfAnEmergency(t *testing.T) {
+	f, _ := startReadBackFixture(t)
+	f.ownAlarms = []Alarm{{Group: f.startEmergency(), State: AlarmStored}}
+	f.setIncidents("storm")
+	require.Equal(t, "north", f.startEmergency())
+	require.Equal(t, "north", f.talk.GetReplacedGroup())
+	f.ownAlarms[0].State = AlarmAcknowledged
+	f.handleEvent(Event{Type: EventAlarmChanged, Alarm: &f.ownAlarms[0]})
+	require.Equal(t, "storm", f.selection.GetTalkGroup())
+}
+
+func TestAnswerToAnEmergencyOutranksANewIncident(t *testing.T) {
+	for _, tracksUser := range []bool{true, false} {
+		f, _ := startReadBackFixture(t)
+		if f.talk.tracksUser = tracksUser; tracksUser {
+			f.startEmergency()
+		}
+		f.ownAlarms = []Alarm{{Group: "north", State: AlarmStored}}
+		f.setIncidents("storm")
+		f.startBurst("storm", PriorityNormal)
+		f.startBurst("north", PriorityNormal)
+		require.Equal(t, []string{"north"}, f.listAudibleBursts(), "tracksUser is %t", tracksUser)
+		f.ownAlarms[0].State = AlarmAcknowledged
+		f.handleEvent(Event{Type: EventAlarmChanged, Alarm: &f.ownAlarms[0]})
+		require.Equal(t, []string{"storm"}, f.listAudibleBursts(), "tracksUser is %t", tracksUser)
+	}
+}
+
 func TestOrderDoesNotMoveTalk(t *testing.T) {
 	for name, prepare := range map[string]func(*scanFixture){
 		"in a broadcast group":    func(f *scanFixture) { f.hearOrder("all-call", 1) },

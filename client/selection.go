@@ -16,8 +16,9 @@ const maxPreferredCalls = 32
 // and leaves groups to match it. The zero value follows the handset's profile and its incidents.
 //
 // Priority scan delivers the frames of one group at a time. An emergency burst wins, then one in a broadcast group,
-// then an order, and then a private call. Otherwise the sequence is Selected, a fallback group, Incidents from the newest, the groups
-// that they replaced, the home group and the scan groups of Assigned, and Scanned.
+// then an order, and then a private call. Otherwise the sequence is the group of the user's unacknowledged emergency,
+// Selected, a fallback group, Incidents from the newest, the groups that they replaced,
+// the home group and the scan groups of Assigned, and Scanned.
 type Selection struct {
 	// Selected is the group that the user works in, or empty. The talk button should use GetTalkGroup.
 	Selected string `json:"selected,omitempty"`
@@ -32,6 +33,8 @@ type Selection struct {
 	// talkGroup is the result of GetTalkGroup if hasTalkGroup is set, and Selected otherwise.
 	talkGroup    string
 	hasTalkGroup bool
+	// emergencyGroup is that of the user's unacknowledged emergency, unless that is Selected.
+	emergencyGroup string
 	// Fallback is set while the site is cut off. The handset maintains it.
 	Fallback Fallback `json:"-"`
 	// Scanned lists further groups to listen to, in descending priority.
@@ -116,6 +119,7 @@ func (s Selection) listGroups() []string {
 	groups := append([]string{s.Selected}, s.Assigned.BroadcastGroups...)
 	if !s.IgnoresAssignment {
 		groups = slices.Insert(groups, 1, s.Fallback.Group, s.CallGroup, s.talkGroup, s.NextTalkGroup)
+		groups = slices.Insert(groups, 0, s.emergencyGroup)
 	}
 	if !s.IgnoresIncidents {
 		for _, incident := range slices.Backward(s.Incidents) {

@@ -85,6 +85,35 @@ func (h *Handset) ConfirmTalkGroup(group string) {
 	})
 }
 
+// ResumeTalk follows the first selection of a session or process. previousGroup is the talk group with which the previous
+// one ended, age ago. Talk returns to the group of an open alarm, unless the user had left that, and to a recent private call.
+func (h *Handset) ResumeTalk(previousGroup string, age time.Duration) {
+	h.runOnLoop(func() {
+		s, isCall := h.scanner, wire.IsCallGroup(previousGroup)
+		isInEmergency := func(group string) bool {
+			return group == previousGroup || isCall || wire.GroupID(previousGroup).IsFallbackGroup()
+		}
+		if group := s.findAlarmGroup(); s.talkGroups[group] && isInEmergency(group) {
+			s.talk.ContinueEmergency(group)
+			s.talk.hasEmergency = true
+		}
+		if isCall && age.Abs() < talkgroup.CallResumeTimeout {
+			for _, call := range s.latestProfile.Calls {
+				h.inline.core.AddCallPeer(call.Peer)
+			}
+			s.resumeCall(previousGroup)
+			s.talk.StartCall(s.getElapsedTime(), previousGroup)
+		}
+		s.followCalls()
+	})
+}
+
+// GetReplacedGroup returns the group for which the user's speech in a fallback group is meant.
+func (h *Handset) GetReplacedGroup() (group string) {
+	h.runOnLoop(func() { group = h.scanner.talk.GetReplacedGroup() })
+	return group
+}
+
 func (h *Handset) startTalkTracker(config Config) {
 	t := &h.scanner.talk
 	t.tracksUser, t.isReported = config.ReportsTalk || !config.ReportsPlayout, config.ReportsTalk
@@ -115,6 +144,13 @@ func (s *scanner) updateTalkGroup(selection *Selection, isUserChoice bool) {
 	selection.CallGroup, selection.ReadBackGroup, selection.NextTalkGroup = t.GetCallGroup(), t.GetAwaitedOrder().Group, next
 	if selection.talkGroup, selection.hasTalkGroup = "", t.GetGroup() != selection.Selected; selection.hasTalkGroup {
 		selection.talkGroup = t.GetGroup()
+	}
+	selection.emergencyGroup = t.GetOpenEmergencyGroup()
+	if !t.tracksUser && selection.hasIncident(selection.Selected) { // A page has the state machine, but no priority scan.
+		selection.emergencyGroup = s.findAlarmGroup()
+	}
+	if selection.emergencyGroup == selection.Selected {
+		selection.emergencyGroup = ""
 	}
 }
 
@@ -215,13 +251,12 @@ func (s *scanner) trackTalkEvent(event Event) {
 		}
 		s.endPress(event.Group)
 	case EventAlarmChanged:
-		if slices.ContainsFunc(s.subscriber.OwnAlarms(), isAlarmOpen) {
-			return
+		if !slices.ContainsFunc(s.subscriber.OwnAlarms(), isAlarmOpen) {
+			if t.hasEmergency = false; event.Alarm.IsWithdrawn {
+				t.WithdrawEmergency()
+			}
+			t.AcknowledgeEmergency(s.getElapsedTime())
 		}
-		if t.hasEmergency = false; event.Alarm.IsWithdrawn {
-			t.WithdrawEmergency()
-		}
-		t.AcknowledgeEmergency(s.getElapsedTime())
 		s.refreshSelection()
 	}
 }

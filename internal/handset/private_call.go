@@ -115,6 +115,9 @@ func (h *Handset) StartCall(peer string, done func(call PrivateCall, isPeerReach
 	h.privateCalls.startRequest(&wire.CallRequest{Peer: peer, AwaitsPeer: true}, done)
 }
 
+// AddCallPeer lets ResumeCall take the call with peer before the servers have sent a profile.
+func (h *Handset) AddCallPeer(peer string) { h.privateCalls.addPeer(peer) }
+
 // ResumeCall makes the call of group active again, so that the user can answer its recording. It ignores any other group.
 func (h *Handset) ResumeCall(group string) {
 	p := &h.privateCalls

@@ -152,3 +152,18 @@ test("a Join that is answered during a later press selects its incident after th
   await tia.releaseTalkKey();
   await tia.waitForText(".display h1", "Flood");
 });
+
+test("an incident waits for the acknowledgement through a further emergency press and a reload", async () => {
+  const [wes, xia] = await signInTeam("Ridge", "Wes", "Xia");
+  await xia.raiseAlarm();
+  await cluster.runCommand("incident", "open", "Gale", "--handset=Xia", "--wait=0s");
+  await xia.waitForText("body", "After your alarm is acknowledged");
+  await xia.page.reload();
+  await xia.waitUntilReady();
+  await xia.waitForText(".display h1", "Ridge");
+  await xia.holdButton("Emergency");
+  await xia.waitForText(".display h1", "Ridge");
+  await xia.page.mouse.up();
+  await wes.clickButton("Acknowledge");
+  await xia.waitForText(".display h1", "Gale");
+});

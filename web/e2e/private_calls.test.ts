@@ -71,7 +71,7 @@ test("a crew calls its dispatcher, whose Talk moves only with Answer, and is cal
   await eve.clickButton("Acknowledge");
 });
 
-test("a call to a closed page is listed once as missed, with its recording", async () => {
+test("a call to a closed page is listed once as missed, and can be answered after its recording", async () => {
   await cluster.runCommand("group", "create", "East", "Fay", "Gus");
   const [fay, gus] = await Promise.all([
     fixture.signIn("Fay", { role: "dispatcher" }),
@@ -90,6 +90,9 @@ test("a call to a closed page is listed once as missed, with its recording", asy
   await checkLayout(gus.page, "call-missed");
   await gus.clickButton("Play");
   await gus.waitForText(".display", "Not live");
+  await gus.waitForText(".notice", "Talk goes only to Fay");
+  await expect.poll(() => gus.page.locator(".display").textContent()).not.toContain("Not live");
+  expect(await talkTo(gus, fay)).toEqual(["_call-Fay~Gus"]);
   await gus.waitForText(".display h1", "East");
   await gus.page.reload();
   await gus.waitUntilReady();

@@ -34,6 +34,8 @@ type burstAnnouncer struct {
 	queuedAt time.Duration
 	// isPlaying says that the proxy's latest tone is notices[0].
 	isPlaying bool
+	// announcesMove says that notices[0] is the tone of a move. It waits for no talker, and an ordinary request waits for it.
+	announcesMove bool
 }
 
 // playTone replaces the tone that is playing. An interrupted notice is repeated later.
@@ -54,6 +56,23 @@ func (p *Proxy) queueNotice(tone Tone) {
 		a.notices, a.isPlaying = slices.Delete(a.notices, index, index+1), a.isPlaying && index > 0
 	}
 	a.notices = append(a.notices, tone)
+}
+
+// queueMoveTone replaces the tone of an earlier move, and precedes the other notices.
+func (p *Proxy) queueMoveTone(tone Tone) {
+	a := &p.bursts
+	if a.announcesMove {
+		a.notices = a.notices[1:]
+	}
+	if len(a.notices) == 0 {
+		a.queuedAt = p.now
+	}
+	a.notices, a.isPlaying, a.announcesMove = slices.Insert(a.notices, 0, tone), false, true
+}
+
+// awaitsMoveTone reports whether the user who has requested next has not yet heard which group gets it.
+func (p *Proxy) awaitsMoveTone(next *queuedBurst) bool {
+	return p.bursts.announcesMove && p.endpoint.CanHear && next == p.request && next.Priority != client.PriorityEmergency
 }
 
 func (p *Proxy) trackBurst(ended ownBurst) {
@@ -149,8 +168,8 @@ func (p *Proxy) announceBursts() {
 		a.isPlaying = false
 	case p.now <= p.toneEnd:
 	case a.isPlaying:
-		a.notices, a.isPlaying = a.notices[1:], false
-	case len(a.notices) > 0 && (p.talkerBurst.Token == 0 || p.now >= a.queuedAt+maxNoticeDelay):
+		a.notices, a.isPlaying, a.announcesMove = a.notices[1:], false, false
+	case len(a.notices) > 0 && (a.announcesMove || p.talkerBurst.Token == 0 || p.now >= a.queuedAt+maxNoticeDelay):
 		p.playTone(a.notices[0])
 		a.isPlaying = true
 	}

@@ -55,8 +55,9 @@ func (p *Proxy) PrepareRedirect(tone Tone) bool {
 	return p.now >= p.request.moveToneEnd
 }
 
-// Redirect moves the open request to group, which the owner has joined, and announces that with tone. It returns all
-// queued speech, which belongs to the previous group. It requires PrepareRedirect.
+// Redirect moves the open request to group, which the owner has joined, and announces that with tone. Only an emergency
+// requests the floor before the end of that. It returns all queued speech, which belongs to the previous group.
+// It requires PrepareRedirect.
 func (p *Proxy) Redirect(group, returnGroup string, tone Tone) (previousSpeech []Burst) {
 	if p.press.state == stateRequested {
 		p.Handset.Release(p.Group)
@@ -67,7 +68,7 @@ func (p *Proxy) Redirect(group, returnGroup string, tone Tone) (previousSpeech [
 	p.Group, p.ReturnGroup = group, returnGroup
 	open := p.request
 	if open == nil || open.moveToneEnd == 0 {
-		p.queueNotice(tone)
+		p.queueMoveTone(tone)
 	}
 	if len(previousSpeech) > 0 {
 		p.queueNotice(ToneNotLive)

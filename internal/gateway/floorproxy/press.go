@@ -71,8 +71,9 @@ func (p *Proxy) updatePress() {
 	switch pressed := p.press.burst; {
 	case p.press.state == stateIdle && next != nil && p.now >= next.retryAt:
 		p.updatePriorities() // No event reports the expiry of an alarm.
-		next, _ = p.selectNextBurst()
-		p.startPress(next)
+		if next, _ = p.selectNextBurst(); !p.awaitsMoveTone(next) {
+			p.startPress(next)
+		}
 	case p.press.state == stateRequested && (next != pressed || next.getPriority() != p.press.priority):
 		p.releasePress()
 	case p.press.state != stateHolding:

@@ -23,7 +23,7 @@ const (
 	logoutReportTime = 3 * time.Second
 	// shutdownTimeout is how long queued speech is still sent. The rest is saved for the next run.
 	shutdownTimeout = 5 * time.Second
-	// selectionFileVersion 2 has added savedSelection.Profile.
+	// selectionFileVersion 2 has added savedSelection.Profile, TalkGroup and EndedAt.
 	selectionFileVersion = 2
 )
 
@@ -32,6 +32,9 @@ type savedSelection struct {
 	Version   int              `json:"version"`
 	Selection client.Selection `json:"selection"`
 	Profile   *client.Profile  `json:"profile,omitempty"`
+	// TalkGroup is account.talkGroup. EndedAt is the end of the latest session, and zero while that lasts.
+	TalkGroup string    `json:"talkGroup,omitempty"`
+	EndedAt   time.Time `json:"endedAt,omitzero"`
 }
 
 // stateFiles belongs to account.run, which holds the account's mutex during no read or write.
@@ -146,6 +149,7 @@ func (a *account) loadSelection(files *stateFiles) (err error) {
 		isValid := json.Unmarshal(files.selectionContent, &saved) == nil && saved.Version >= 1 && saved.Version <= selectionFileVersion
 		if isValid && a.selection.Selected == "" {
 			a.selection, a.profile = saved.Selection, cmp.Or(a.profile, saved.Profile)
+			a.talkGroup, a.endedAt = saved.TalkGroup, cmp.Or(saved.EndedAt, time.Now())
 		}
 	})
 	return nil
@@ -154,7 +158,10 @@ func (a *account) loadSelection(files *stateFiles) (err error) {
 func (a *account) saveStateFiles(files *stateFiles) error {
 	var speech proxyset.Snapshot
 	saved := savedSelection{Version: selectionFileVersion}
-	a.update(func() { speech, saved.Selection, saved.Profile = a.proxies.TakeSnapshot(), a.selection, a.profile })
+	a.update(func() {
+		speech, saved.Selection, saved.Profile = a.proxies.TakeSnapshot(), a.selection, a.profile
+		saved.TalkGroup, saved.EndedAt = a.talkGroup, a.endedAt
+	})
 	if err := a.proxies.SaveSnapshot(speech); err != nil {
 		return err
 	}

@@ -151,12 +151,26 @@ func TestHeldSpeechNeverGetsAChannelThatTheClientDidNotShow(t *testing.T) {
 		}
 		group, isKnown := held.findGroup([]move{moved}, "later")
 		require.True(t, isKnown || resumedAt != capturedAt, "speech without a delay is refused")
-		if isKnown && deliveredAt.Sub(capturedAt).Abs() > maxArrivalJitter {
+		isUnacknowledged := held.deliveredOffset < moved.endOffset && expected == "earlier"
+		if isKnown && (isUnacknowledged || deliveredAt.Sub(capturedAt).Abs() > maxArrivalJitter) {
 			require.Equal(t, expected, group)
 			knownCount++
 		}
 	}
 	require.Greater(t, knownCount, runCount/2)
+}
+
+func TestPrivateSpeechStaysInItsCallUntilTheEndOfTheTone(t *testing.T) {
+	const call = "_call-ann~crew"
+	for delay, expected := range map[time.Duration]string{0: call, 200 * time.Millisecond: call, 600 * time.Millisecond: "north"} {
+		deliveredAt := time.Now()
+		held := &heldSpeech{startedAt: deliveredAt.Add(delay), deliveredOffset: 1}
+		for index := 0; !held.isInRealTime(); index++ {
+			held.addPacket(held.startedAt.Add(time.Duration(index)*client.FrameDuration), []byte{0xf8})
+		}
+		group, isKnown := held.findGroup([]move{{call, deliveredAt, &deliveredAt, 1}}, "north")
+		require.Equal(t, []any{expected, true}, []any{group, isKnown}, "speech starts %s after the move", delay)
+	}
 }
 
 // audienceModel has the channel that the app showed for each transmission, whose label is its index.
@@ -227,6 +241,8 @@ func (m *audienceModel) expectChannel(group string) {
 
 func (m *audienceModel) answerCall() {
 	m.channel = m.callApp(m.app)
+	m.talk()
+	m.app = m.reconnectApp(m.app)
 	m.talk()
 	m.selectGroup()
 }

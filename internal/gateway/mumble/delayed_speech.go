@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
+	"ringtalk/internal/gateway/floorproxy"
 )
 
 // After a dead zone, TCP delivers speech that was captured while the client showed an earlier channel, and its packets
@@ -69,10 +70,14 @@ func (h *heldSpeech) findGroup(moves []move, current string) (group string, isKn
 	isDated := h.isInRealTime() || h.lead == 0 && h.arrivalCount > 0
 	isAfterStart := func(limit time.Time) bool { return latestStart.Add(maxArrivalJitter).Before(limit) }
 	for index, moved := range moves {
+		isDelivered := !moved.deliveredAt.IsZero()
+		// Private speech stays in its call until the user has heard the tone.
+		precedesTone := isDelivered && isDated && wire.IsCallGroup(moved.previous) &&
+			isAfterStart(moved.deliveredAt.Add(floorproxy.ToneGroupChanged.Duration()+maxArrivalJitter))
 		switch {
-		case !moved.deliveredAt.IsZero() && !isAfterStart(*moved.deliveredAt):
-		case moved.endOffset > h.deliveredOffset || isAfterStart(moved.sentAt):
+		case moved.endOffset > h.deliveredOffset || isAfterStart(moved.sentAt) || precedesTone:
 			return moved.previous, isDated || index == 0
+		case isDelivered && !isAfterStart(*moved.deliveredAt):
 		case isAfterStart(h.startedAt):
 			return "", false
 		}

@@ -4,10 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/floorproxy"
+	"ringtalk/internal/handset/talkgroup"
 )
+
+// loginMoveTime covers the login's round trip, and the tone that announces another channel than that of the previous session.
+const loginMoveTime = time.Second
 
 func listMemberships(profile client.Profile) (groups []string) {
 	for _, membership := range slices.Concat(profile.Groups, profile.Incidents) {
@@ -26,6 +32,22 @@ func (s *session) updateChannels() {
 		if s.sendText(s.describeChannel()); !isRequested {
 			s.trackMove(previous)
 		}
+	}
+}
+
+// announceFirstChannel follows a login. previous is the channel of the session that ended absence ago. The user of a
+// client that has reconnected by itself may still be talking for that.
+func (s *session) announceFirstChannel(previous string, absence time.Duration) {
+	group := s.view.ownGroup
+	hasMoved := previous != "" && group != previous
+	if hasMoved || wire.IsCallGroup(group) {
+		s.sendText(s.describeChannel())
+	}
+	if hasMoved {
+		s.playTone(floorproxy.SelectMoveTone(previous, group))
+	}
+	if hasMoved && (absence < talkgroup.CallResumeTimeout || wire.IsCallGroup(previous)) {
+		s.uplink.loginMoveEnd = time.Now().Add(loginMoveTime)
 	}
 }
 
@@ -76,7 +98,10 @@ func (s *session) showSelection() (isRequested bool) {
 	if talkGroup != "" {
 		groups = append(groups, talkGroup)
 	}
-	s.selection = selection
+	if talkGroup != s.talkGroup {
+		s.proxies.SaveRequests.RequestSave()
+	}
+	s.selection, s.talkGroup = selection, talkGroup
 	s.view.setChannels(groups, talkGroup, s.name)
 	return isRequested
 }

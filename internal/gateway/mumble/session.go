@@ -52,6 +52,9 @@ func (s *session) start() {
 	if err := s.handset.SetSelection(s.selection); err != nil {
 		s.logger.Error("cannot join all groups", "error", err)
 	}
+	previous, absence := s.talkGroup, time.Since(s.endedAt)
+	s.handset.ResumeTalk(previous, absence)
+	s.endedAt = time.Time{}
 	s.reportUserState()
 	s.history.reportGap(s.handset)
 	// A client sends no voice, even inside TLS, until it has a key for UDP.
@@ -68,6 +71,7 @@ func (s *session) start() {
 	s.connection.sendMessage(&protocol.ServerConfig{
 		AllowsHtml: new(true), MaxTextLength: new(uint32(maxTextLength)), MaxImageLength: new(uint32(maxTextLength)),
 	})
+	s.announceFirstChannel(previous, absence)
 	s.announceConnection()
 	s.announceAlarms(floorproxy.NeedsRepetition)
 }
@@ -79,7 +83,7 @@ func (s *session) end(cause error) {
 	s.endTransmission()
 	s.endDelivery()
 	s.handset.SetUserState(client.UserOffline)
-	s.history.endedAt = time.Now()
+	s.history.endedAt, s.endedAt = time.Now(), time.Now()
 	_ = s.handset.SetSelection(idleSelection) // It fails only after the handset has.
 	s.proxies.UpdateScannedGroups(nil)
 	if cause != nil {

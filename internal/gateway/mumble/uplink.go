@@ -45,6 +45,8 @@ type uplink struct {
 	unterminatedGroup string
 	moves             []move
 	held              *heldSpeech
+	// A transmission that starts before loginMoveEnd may be meant for the channel of the previous session.
+	loginMoveEnd time.Time
 	// seriesStarts has the starts of the client's last two series of messages, the earlier first.
 	seriesStarts [2]time.Time
 }
@@ -87,6 +89,9 @@ func (s *session) startTransmission(now time.Time, isWhisper bool) {
 	switch u.isTransmitting, u.isWhisper, u.refusal = true, isWhisper, ""; {
 	case isWhisper:
 		s.refuseTransmission("Nobody hears you. The gateway takes only Opus, and no whisper or loopback test.")
+	case now.Before(u.loginMoveEnd) && s.findEmergencyAlarm(s.view.ownGroup) == "":
+		s.refuseTransmission("Nobody hears you, because your channel changed while you were away. Say it again. " +
+			s.describeChannel())
 	case len(u.moves) > 0:
 		u.held = &heldSpeech{startedAt: now, deliveredOffset: s.connection.getDeliveredOffset()}
 	default:
@@ -115,7 +120,7 @@ func (s *session) followUserMove() {
 	u := &s.uplink
 	s.assignHeldSpeech(true)
 	s.releaseFloor()
-	u.needsRequest, u.earlierGroup, u.moves = u.isTransmitting && !u.isWhisper, "", nil
+	u.needsRequest, u.earlierGroup, u.moves, u.loginMoveEnd = u.isTransmitting && !u.isWhisper, "", nil, time.Time{}
 }
 
 // findEmergencyAlarm returns the ID of an unacknowledged alarm that makes speech in group an emergency, or the empty
@@ -201,7 +206,7 @@ type floorNotifier struct {
 
 var reasonTexts = map[client.Reason]string{
 	client.ReasonPreempted:   "an emergency has taken the floor",
-	client.ReasonRevoked:     "a dispatcher has revoked the floor",
+	client.ReasonRevoked:     "a dispatcher has revoked the floor, or your right to talk in the group has ended",
 	client.ReasonMaxBurst:    "you have reached the time limit",
 	client.ReasonNoQuorum:    "too few servers answer",
 	client.ReasonQueueFull:   "too many requests are waiting",

@@ -77,7 +77,7 @@ func (s *Set) GetProxy(group string) *floorproxy.Proxy {
 		s.ConfigureProxy(s.proxies[group])
 	}
 	if wire.GroupID(group).IsFallbackGroup() {
-		s.proxies[group].ReturnGroup = s.handset.Selection().Selected
+		s.proxies[group].ReturnGroup = s.handset.GetReplacedGroup()
 	}
 	return s.proxies[group]
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/pion/opus"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
 	"ringtalk/internal/gateway/proxyset"
@@ -49,6 +50,8 @@ type radio struct {
 	selection client.Selection
 	talkGroup string
 	startup   startupState
+	// profile is the latest one that a server has sent to any run, or nil.
+	profile *client.Profile
 	// isSelectionProvisional is true until a server's profile arrives or the user selects a group.
 	isSelectionProvisional bool
 	proxies                proxyset.Set
@@ -68,7 +71,7 @@ type radio struct {
 	// The remaining fields are shared with the goroutines of the devices.
 	devices                     sync.WaitGroup
 	playbackFrames              chan playbackFrame
-	latestProfile               atomic.Pointer[client.Profile]
+	latestProfile               atomic.Pointer[savedProfile]
 	profileChanged              chan struct{}
 	isKeyed, isTransmitterReady atomic.Bool
 	keyingChanged               chan struct{}
@@ -93,7 +96,8 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	profileFile := client.GetStateFile(credentials, "-radio.profile")
 	handsetConfig := r.buildHandsetConfig(credentials)
 	r.startup = startupState{isHolding: true, deadline: r.now.Add(profileTimeout)}
-	if handsetConfig.Profile = r.loadProfile(profileFile); handsetConfig.Profile != nil {
+	saved := r.loadProfile(profileFile)
+	if handsetConfig.Profile = saved.Profile; handsetConfig.Profile != nil {
 		r.startup.deadline = r.now.Add(profileRefreshTimeout)
 	}
 	r.proxies = proxyset.Set{
@@ -106,6 +110,7 @@ func Run(ctx context.Context, config Config, input io.Reader, output io.Writer, 
 	}
 	defer r.handset.Close()
 	r.proxies.OnReadBack = r.handset.ReportReadBack
+	r.resumeTalk(saved)
 	r.proxies.Start(r.handset)
 	if err := r.restoreSpeech(client.GetStateFile(credentials, "-radio.speech")); err != nil {
 		return err
@@ -197,7 +202,9 @@ func (r *radio) runOperations() {
 				return
 			}
 		case <-maintenance:
-			r.proxies.UpdateScannedGroups(r.config.Groups)
+			if r.proxies.UpdateScannedGroups(r.config.Groups); wire.IsCallGroup(r.talkGroup) {
+				r.requestProfileSave() // SavedAt dates the end of the process.
+			}
 		}
 	}
 }

@@ -20,6 +20,9 @@ const (
 type savedProfile struct {
 	Version int             `json:"version"`
 	Profile *client.Profile `json:"profile"`
+	// TalkGroup is radio.talkGroup as of SavedAt.
+	TalkGroup string    `json:"talkGroup,omitempty"`
+	SavedAt   time.Time `json:"savedAt,omitzero"`
 }
 
 // startupState holds the input until the profile says which group gets it.
@@ -34,9 +37,8 @@ type heldInput struct {
 	operation  func()
 }
 
-// loadProfile returns nil if file has no usable profile.
-func (r *radio) loadProfile(file client.AlarmFile) *client.Profile {
-	var saved savedProfile
+// loadProfile returns the zero value if file has no usable profile.
+func (r *radio) loadProfile(file client.AlarmFile) (saved savedProfile) {
 	content, err := file.Load()
 	if err == nil && content != nil {
 		if err = json.Unmarshal(content, &saved); err == nil && saved.Version != savedProfileVersion {
@@ -45,15 +47,32 @@ func (r *radio) loadProfile(file client.AlarmFile) *client.Profile {
 	}
 	if err != nil {
 		r.logger.Warn("the saved profile is ignored", "path", file, "error", err)
-		return nil
+		return savedProfile{}
 	}
-	return saved.Profile
+	return saved
+}
+
+// resumeTalk continues the private call or the emergency of the previous run.
+func (r *radio) resumeTalk(saved savedProfile) {
+	r.profile = saved.Profile
+	r.handset.ResumeTalk(saved.TalkGroup, time.Since(saved.SavedAt))
+	if selection := r.handset.Selection(); selection.GetTalkGroup() == saved.TalkGroup && saved.TalkGroup != selection.Selected {
+		r.selection = selection
+		r.setTalkGroup(saved.TalkGroup)
+	}
+}
+
+func (r *radio) requestProfileSave() {
+	r.latestProfile.Store(&savedProfile{savedProfileVersion, r.profile, r.talkGroup, r.now})
+	if r.profile != nil && len(r.profileChanged) == 0 {
+		r.profileChanged <- struct{}{}
+	}
 }
 
 // saveProfiles writes file after each signal on r.profileChanged, also after one that is pending at the end.
 func (r *radio) saveProfiles(file client.AlarmFile) {
 	for range r.profileChanged {
-		content, err := json.Marshal(savedProfile{savedProfileVersion, r.latestProfile.Load()})
+		content, err := json.Marshal(r.latestProfile.Load())
 		if err == nil {
 			err = file.Save(content)
 		}
@@ -64,10 +83,8 @@ func (r *radio) saveProfiles(file client.AlarmFile) {
 }
 
 func (r *radio) handleProfile() {
-	r.latestProfile.Store(new(r.handset.Profile()))
-	if len(r.profileChanged) == 0 {
-		r.profileChanged <- struct{}{}
-	}
+	r.profile = new(r.handset.Profile())
+	r.requestProfileSave()
 	r.releaseInput()
 	isSpeechProvisional := r.talk.proxy != nil && r.talk.proxy.IsRequestProvisional()
 	r.isSelectionProvisional = r.isSelectionProvisional || isSpeechProvisional

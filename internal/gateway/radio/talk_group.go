@@ -29,6 +29,7 @@ func (r *radio) getTalkGroup() string { return cmp.Or(r.selection.GetTalkGroup()
 // setTalkGroup ends a transmission in another group. A key that is still held then starts a further one.
 func (r *radio) setTalkGroup(group string) {
 	r.talkGroup = group
+	r.requestProfileSave()
 	r.logger.Info("talk group changed", "group", group)
 	if r.talk.proxy != nil && r.talk.proxy.Group != group {
 		r.endTalk()
@@ -40,7 +41,7 @@ func (r *radio) setTalkGroup(group string) {
 // order that the user has just heard is its own announcement, and a provisional selection has had none.
 func (r *radio) needsToneFirst(selection client.Selection) bool {
 	switch next := selection.NextTalkGroup; {
-	case r.startup.isHolding || next == selection.CallGroup:
+	case r.startup.isHolding && !wire.IsCallGroup(selection.GetTalkGroup()) || next == selection.CallGroup:
 		return false
 	case r.config.IsPipe && r.isPlaybackStalled(): // The program reads only the log.
 		return false

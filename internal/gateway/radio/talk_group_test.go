@@ -209,3 +209,37 @@ func TestSpeechFromBeforeAnOrderIsNoReadBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, countMessageFrames(gatewaytest.DecodePackets(readBack.Frames), 0))
 }
+
+func TestPrivateCallOutlastsARestart(t *testing.T) {
+	f := startFixture(t)
+	console, u := f.startDispatcher(), &radioUser{f}
+	f.startRadio(pipeConfig)
+	var call client.StartedCall
+	gatewaytest.WaitUntil(t, "the radio has joined the call", func() bool {
+		call, _ = console.StartCall(t.Context(), "truck")
+		return call.IsPeerReached
+	})
+	console.sendBurst(call.Group, false, 25)
+	f.waitForTalkGroup(u, isGroup(call.Group))
+	u.stop()
+	u.start()
+	require.Equal(t, call.Group, u.speak(0, false, nil))
+	f.waitForMessage(console, call.Group, 0)
+	require.Empty(t, console.fetchSpeech("north"))
+}
+
+func TestEmergencyOutlastsARestartDuringANewIncident(t *testing.T) {
+	f := startFixture(t)
+	console, u, admin := f.startDispatcher(), &radioUser{f}, f.cluster.Servers()[0].Admin
+	f.startRadio(pipeConfig)
+	u.speak(0, true, nil)
+	f.waitForMessage(console, "north", 0)
+	_, err := admin.OpenIncident(t.Context(), directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}, 0)
+	require.NoError(t, err)
+	f.waitForText(f.log, `"joined","group":"storm"`)
+	u.stop()
+	u.start()
+	f.waitForText(f.log, `"joined","group":"storm"`)
+	require.Equal(t, "north", u.speak(1, true, nil))
+	f.waitForMessage(console, "north", 1)
+}

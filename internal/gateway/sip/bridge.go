@@ -193,8 +193,10 @@ func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
 	b.audio.setKeys(session.CallerKey, session.GatewayKey)
 	b.audio.setRemoteAddress(session.AudioAddress, signalling)
 	b.control.setRemoteAddress(session.FloorAddress, signalling)
-	if previous := b.downlink.Session.GatewayKey; previous != session.GatewayKey && previous != (media.Key{}) {
-		b.downlink.ChangeSSRC() // Callers differ in whether a stream's rollover counter outlasts its key.
+	// Callers differ in whether a stream's rollover counter outlasts its key, and another phone does not know it.
+	previous := b.downlink.Session
+	if previous.IsEncrypted() && (previous.GatewayKey != session.GatewayKey || previous.CallerKey != session.CallerKey) {
+		b.downlink.ChangeSSRC()
 	}
 	b.downlink.Session = session
 	b.proxy.SetSession(session)

@@ -111,6 +111,27 @@ func TestEncryptedCallTakesOnlyAuthenticPackets(t *testing.T) {
 	assert.Equal(t, frames, slices.DeleteFunc(recorded, func(frame []byte) bool { return bytes.Equal(frame, floorproxy.SilenceFrame) }))
 }
 
+// The new phone's rollover counter starts at 0, which is the gateway's only for a new SSRC.
+func TestTransferWithoutAnOfferStartsANewStream(t *testing.T) {
+	console := newCaller(t, startNetwork(t).gateway, testGroup)
+	describeSession := func(keyDigit string) string {
+		return strings.Replace(console.buildOffer(), "RTP/AVP 96\r\n",
+			"RTP/SAVP 96\r\na=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:"+strings.Repeat(keyDigit, 40)+"\r\n", 1)
+	}
+	receiveSSRC := func() uint32 {
+		var header rtp.Header
+		_, err := header.Unmarshal(receiveValue(t, console.audio.datagrams))
+		require.NoError(t, err)
+		return header.SSRC
+	}
+	require.Equal(t, sip.StatusOK, console.sendAuthenticated(sip.INVITE, describeSession("A")).StatusCode)
+	previousSSRC := receiveSSRC()
+	console.audio = openTestSocket(t)
+	console.ackBody = describeSession("B")
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INVITE, "").StatusCode)
+	require.NotEqual(t, previousSSRC, receiveSSRC())
+}
+
 func TestCallerMayKeepOrRestartItsRolloverCounterWithANewKey(t *testing.T) {
 	parseKey := func(digit string) media.Key {
 		offer, err := media.ParseOffer([]byte("c=IN IP4 192.0.2.2\r\nm=audio 4000 RTP/SAVP 0\r\n" +

@@ -12,13 +12,18 @@ import (
 
 const fallbackGroup = "_fallback-a"
 
-var userInputs = []string{"select", "startCall", "endCall", "startEmergency"}
+var userInputs = []string{"select", "startCall", "endCall", "startEmergency", "continueEmergency"}
+
+func isEmergencyPress(next step) bool {
+	return next.Input == "startEmergency" || next.Input == "continueEmergency"
+}
 
 // model has deadlines in milliseconds, and evaluates them when it is asked.
 type model struct {
 	told, selected, call, emergency string
 	order                           Burst
 	heardCall                       Burst
+	heardCallAt                     int64
 	callEnd, orderEnd, emergencyEnd int64
 	fallback                        step
 	isTransmitting                  bool
@@ -64,6 +69,8 @@ func (m *model) applyStep(next step) (result outcome) {
 		if next.Input == "startEmergency" {
 			m.emergency, m.emergencyEnd = next.Group, noDeadline
 		}
+	case "continueEmergency":
+		m.emergency, m.emergencyEnd, m.callEnd, m.orderEnd = next.Group, noDeadline, 0, 0
 	case "startCall":
 		m.call, m.callEnd = next.Group, now+CallStartTimeout.Milliseconds()
 	case "endCall":
@@ -79,8 +86,9 @@ func (m *model) applyStep(next step) (result outcome) {
 	case "setFallback":
 		m.fallback = next
 	case "hearCall":
-		if burst != m.heardCall || m.callEnd != 0 && m.call == next.Group {
-			m.heardCall, m.call, m.callEnd = burst, next.Group, now+CallAnswerTimeout.Milliseconds()
+		isNewBurst := burst != m.heardCall || now-m.heardCallAt >= CallAnswerTimeout.Milliseconds()
+		if m.heardCall, m.heardCallAt = burst, now; isNewBurst || m.callEnd != 0 && m.call == next.Group {
+			m.call, m.callEnd = next.Group, now+CallAnswerTimeout.Milliseconds()
 		}
 	case "hearOrder":
 		if burst != m.order || m.orderEnd != 0 {
@@ -105,7 +113,7 @@ func (m *model) applyStep(next step) (result outcome) {
 	}
 	own, target := m.listTargets(now)
 	switch {
-	case next.Input == "startEmergency", next.Input == "confirmMove" && next.Group == target && !m.isTransmitting:
+	case isEmergencyPress(next), next.Input == "confirmMove" && next.Group == target && !m.isTransmitting:
 		m.told = target
 	case isUserAction && m.told != target:
 		m.told = own
@@ -155,7 +163,7 @@ func TestRandomSequencesMatchTheModel(t *testing.T) {
 			if actual.Group != previous.Group {
 				isAnnounced := next.Input == "confirmMove" && next.Group == actual.Group && !wasTransmitting
 				require.True(t, isAnnounced || slices.Contains(userInputs, next.Input), "seed %d, step %d", seed, index)
-				require.True(t, actual.Group != fallbackGroup || isAnnounced || next.Input == "startEmergency",
+				require.True(t, actual.Group != fallbackGroup || isAnnounced || isEmergencyPress(next),
 					"seed %d, step %d", seed, index)
 			}
 			previous = actual

@@ -24,6 +24,8 @@ const (
 	ReadBackTimeout = 2 * time.Minute
 	// EmergencyTimeout is how long after its acknowledgement an emergency still outranks an order.
 	EmergencyTimeout = 2 * time.Minute
+	// CallResumeTimeout is how long after a session or process has ended the next one continues its call.
+	CallResumeTimeout = 2 * time.Minute
 )
 
 // Burst identifies what the user hears. The zero value means none.
@@ -57,7 +59,9 @@ type State struct {
 	fallback                  Fallback
 	// lastCall and lastOrder are the latest bursts heard. Their further frames do not undo an action of the user.
 	lastCall, lastOrder Burst
-	isTransmitting      bool
+	// lastCallEnd is CallAnswerTimeout after the latest frame of lastCall. From then on it is a new burst, as in a second replay.
+	lastCallEnd    time.Duration
+	isTransmitting bool
 }
 
 // GetGroup returns the group that gets the speech captured now, or the empty string.
@@ -65,6 +69,14 @@ func (s *State) GetGroup() string { return s.group }
 
 // GetCallGroup returns the private call that has or is about to get Talk, or the empty string.
 func (s *State) GetCallGroup() string { return s.call.group }
+
+// GetOpenEmergencyGroup returns the group of an emergency that awaits its acknowledgement, or the empty string.
+func (s *State) GetOpenEmergencyGroup() string {
+	if s.emergency.expiresAt != 0 {
+		return ""
+	}
+	return s.emergency.group
+}
 
 // GetAwaitedOrder returns the order that awaits its read-back, if any.
 func (s *State) GetAwaitedOrder() Burst {
@@ -90,8 +102,11 @@ func (s *State) ConfirmMove(group string) {
 }
 
 // GetOwnGroup returns the target without regard to the fallback.
-func (s *State) GetOwnGroup() string {
-	return cmp.Or(s.call.group, s.emergency.group, s.readBack.group, s.selected)
+func (s *State) GetOwnGroup() string { return cmp.Or(s.call.group, s.GetReplacedGroup()) }
+
+// GetReplacedGroup returns the group for which speech in the fallback group is meant.
+func (s *State) GetReplacedGroup() string {
+	return cmp.Or(s.emergency.group, s.readBack.group, s.selected)
 }
 
 func (s *State) findTarget() string {
@@ -130,8 +145,15 @@ func (s *State) EndCall() {
 
 // StartEmergency is the user's emergency, which selects group. It enters the fallback group without an announcement.
 func (s *State) StartEmergency(group string) {
-	s.Select(group)
-	s.emergency.group, s.group = group, s.findTarget()
+	s.selected = group
+	s.ContinueEmergency(group)
+}
+
+// ContinueEmergency is StartEmergency for an alarm that is already open in group: a further press, or a new session. It
+// keeps the selected group, which gets Talk after the acknowledgement.
+func (s *State) ContinueEmergency(group string) {
+	s.call, s.emergency, s.readBack = claim{}, claim{group: group}, claim{}
+	s.group = s.findTarget()
 }
 
 // AcknowledgeEmergency starts EmergencyTimeout, and lets SetSelected move Talk again.
@@ -173,9 +195,10 @@ func (s *State) RemoveGroups(isRemoved func(group string) bool) {
 
 // HearCall takes each frame of a private call that the output has taken, if the user answers calls by pressing.
 func (s *State) HearCall(now time.Duration, burst Burst) {
-	if burst != s.lastCall || burst.Group == s.call.group {
-		s.lastCall, s.call = burst, claim{burst.Group, now + CallAnswerTimeout}
+	if burst != s.lastCall || now >= s.lastCallEnd || burst.Group == s.call.group {
+		s.call = claim{burst.Group, now + CallAnswerTimeout}
 	}
+	s.lastCall, s.lastCallEnd = burst, now+CallAnswerTimeout
 }
 
 // HearOrder takes each frame of an order that the output has taken, if the user can read it back.

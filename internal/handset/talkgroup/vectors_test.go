@@ -37,6 +37,7 @@ func applyStep(s *State, next step) (result outcome) {
 		"startCall":            func() { s.StartCall(now, next.Group) },
 		"endCall":              s.EndCall,
 		"startEmergency":       func() { s.StartEmergency(next.Group) },
+		"continueEmergency":    func() { s.ContinueEmergency(next.Group) },
 		"acknowledgeEmergency": func() { s.AcknowledgeEmergency(now) },
 		"withdrawEmergency":    s.WithdrawEmergency,
 		"moveEmergency":        func() { s.MoveEmergency(next.Group) },

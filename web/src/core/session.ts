@@ -110,9 +110,8 @@ export class Session implements ConnectionListener, MembershipListener {
       this.pool,
     );
     this.alarms = new AlarmCenter(account.name, this.pool, this, signal);
-    const { selected } = this.membership.selection;
-    if (selected && this.alarms.own.activeAlarms.at(-1)?.group === selected)
-      this.membership.talk.startEmergency(selected);
+    const openAlarm = this.alarms.own.activeAlarms.at(-1);
+    if (openAlarm) this.membership.resumeEmergency(openAlarm.group);
     this.heardOrders = new HeardOrders(account, this.membership, this.pool);
     this.transmitter = new Transmitter(
       microphone,
@@ -504,6 +503,7 @@ export class Session implements ConnectionListener, MembershipListener {
       uploads.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
     }
     this.speaker.replay.advance(isButtonDown);
+    this.followReplayedCall();
     this.updateOrders();
     this.updateTalkGroup();
     if (readClock() < this.nextRefreshAt) return;
@@ -520,6 +520,15 @@ export class Session implements ConnectionListener, MembershipListener {
         .renewIfDue()
         .catch((error: unknown) => console.warn("Renewing the certificate failed:", error));
     this.notifyChange();
+  }
+
+  /** Lets the user answer the private call that is being replayed. Nothing moves the talk button of a console. */
+  private followReplayedCall(): void {
+    const { calls, isDispatcher } = this.membership;
+    const replay = this.speaker.replay.current;
+    if (replay?.phase !== "playing") return;
+    const peer = calls.noteReplay(replay.recording.group, replay.recording.token, !isDispatcher);
+    if (peer !== undefined) this.privateCalls.resumeCall(peer);
   }
 
   private updateOrders(): void {

@@ -38,6 +38,8 @@ export interface Account {
   /** The closed incidents and the other groups whose membership has ended, the latest first. */
   formerGroups?: string[];
   talkGroupChange?: TalkGroupChange;
+  /** The group of the user's latest emergency, until the user selects a group. */
+  emergencyGroup?: string;
   /** A notice, such as who is missing from an incident that this console opened. */
   groupNotice?: string;
   /** For each monitored group, the token up to which only openRanges has not been accounted for. */
@@ -169,6 +171,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   recentGroups: checkList(isString),
   formerGroups: checkList(isString),
   talkGroupChange: checkObject({ previousGroup: isString, cause: isString }),
+  emergencyGroup: isString,
   groupNotice: isString,
   lastTokens: checkList(checkTuple(isString, isToken)),
   departedGroups: checkList(isString),

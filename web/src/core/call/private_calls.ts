@@ -32,6 +32,7 @@ export class PrivateCalls {
   /** The call that is being started, or that has failed to. Meanwhile speech is meant for peer, and so goes nowhere. */
   attempt: { peer: string; failure?: { text: string; endsAt: number } } | undefined;
   private nextCheckAt = 0;
+  private nextResumeAt = 0;
 
   constructor(
     private readonly account: Account,
@@ -44,13 +45,11 @@ export class PrivateCalls {
   async startCall(peer: string): Promise<boolean> {
     const attempt: PrivateCalls["attempt"] = (this.attempt = { peer });
     try {
-      const reply = await this.pool
-        .sendCall<StartReply>({ type: "call", method: "POST", path: "/browser/private-call", body: peer })
-        .catch((error: unknown) => {
-          if (error instanceof CallError && [403, 404].includes(error.status ?? 0))
-            return { refusal: "upgrade_pending" };
-          throw error;
-        });
+      const reply = await this.requestCall(peer).catch((error: unknown) => {
+        if (error instanceof CallError && [403, 404].includes(error.status ?? 0))
+          return { refusal: "upgrade_pending" };
+        throw error;
+      });
       if (attempt !== this.attempt) return false;
       if ("refusal" in reply) throw new Error(REFUSAL_TEXTS[reply.refusal] ?? reply.refusal);
       this.attempt = undefined;
@@ -60,6 +59,18 @@ export class PrivateCalls {
       attempt.failure = { text: (error as Error).message, endsAt: readClock() + FAILURE_TIMEOUT_MS };
       throw error;
     }
+  }
+
+  /** Call it repeatedly while the user hears a recording of the call with peer, whose floor may accept no press any more. */
+  resumeCall(peer: string): void {
+    if (readClock() < this.nextResumeAt) return;
+    this.nextResumeAt = readClock() + RETRY_INTERVAL_MS;
+    // A press in a call that has not resumed is refused.
+    this.requestCall(peer).catch((error: unknown) => console.warn("Resuming a call failed:", error));
+  }
+
+  private requestCall(peer: string): Promise<StartReply> {
+    return this.pool.sendCall({ type: "call", method: "POST", path: "/browser/private-call", body: peer });
   }
 
   /** Returns whether it has ended a failed attempt. That outlasts each press. */

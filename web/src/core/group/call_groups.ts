@@ -82,6 +82,16 @@ export class CallGroups {
     }
   }
 
+  /** Call it repeatedly while a recording plays. Returns the peer if it is of a call that then has Talk. */
+  noteReplay(group: string, token: string, mayMoveTalk: boolean): string | undefined {
+    const peer = this.recent.find((call) => call.group === group)?.peer;
+    if (peer === undefined || !(mayMoveTalk || this.current?.group === group)) return undefined;
+    this.talk.hearCall(readClock(), { group, token, isReplay: true });
+    if (this.talk.claims.call?.group !== group) return undefined;
+    this.noteAnswer({ group, peer });
+    return peer;
+  }
+
   checkTimeouts(): void {
     this.checkAnswer();
     this.unanswered = this.unanswered.filter(({ endsAt }) => readClock() < endsAt);

@@ -73,3 +73,10 @@ test("a fallback group that a dispatcher outside the cut has chosen replaces no 
   membership.applyFallback({ group });
   expect([membership.talkGroup, membership.replacedGroup]).toEqual([group, undefined]);
 });
+
+test("speech in the fallback group is meant for the group of an emergency or an order", () => {
+  const { membership, applyGroups } = createMembership("crew");
+  applyGroups("1", "north", "south");
+  membership.talk.hearOrder(clock.now, { group: "south", token: "5" });
+  expect([membership.selection.selected, membership.replacedGroup]).toEqual(["north", "south"]);
+});

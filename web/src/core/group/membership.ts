@@ -75,7 +75,9 @@ export class Membership {
   /** The group for which speech in the fallback group is meant. None if a user outside the cut has chosen that group. */
   get replacedGroup(): string | undefined {
     const { isChosen, state } = this.fallback;
-    return isChosen && !state.isActive ? undefined : this.selection.selected;
+    if (isChosen && !state.isActive) return undefined;
+    const group = this.talk.replacedGroup;
+    return group === "" || this.isFallback(group) ? this.selection.selected : group;
   }
 
   private get chosenGroup(): string {
@@ -150,6 +152,7 @@ export class Membership {
   selectGroup(group: string): void {
     this.talk.selectGroup(group);
     this.account.talkGroupChange = undefined;
+    this.account.emergencyGroup = undefined;
     this.fallback.isChosen = this.isFallback(group);
     this.setSelection(this.fallback.isChosen ? this.selection : { ...this.selection, selected: group }, true);
     this.onChoice?.();
@@ -206,6 +209,11 @@ export class Membership {
   selectEmergencyGroup(): void {
     const { selected } = this.selection;
     const { emergencyGroup, broadcastGroups = [] } = this.assigned;
+    const openGroup = this.talk.openEmergencyGroup;
+    if (openGroup && openGroup === (emergencyGroup ?? openGroup)) {
+      this.talk.continueEmergency(openGroup);
+      return;
+    }
     this.fallback.isChosen &&= !emergencyGroup;
     if (emergencyGroup) this.moveTalk(emergencyGroup, "emergency");
     else if (selected === undefined || this.isReceiveOnly(selected)) {
@@ -213,6 +221,14 @@ export class Membership {
       this.moveTalk(this.findTalkGroup(this.selection, this.groups) ?? broadcastGroup, "receive_only");
     }
     this.talk.startEmergency(this.chosenGroup);
+    this.account.emergencyGroup = this.selection.selected;
+    this.listener.handleSelectionChange(false);
+  }
+
+  /** Continues the emergency of an earlier page load, whose alarm is open in alarmGroup, unless the user has left it. */
+  resumeEmergency(alarmGroup: string): void {
+    const group = this.account.emergencyGroup ?? (alarmGroup === this.selection.selected ? alarmGroup : "");
+    if (group !== "") this.talk.continueEmergency(group);
   }
 
   toggleScan(group: string): void {

@@ -28,6 +28,7 @@ function applyStep(state: TalkGroupState, step: Step): number | undefined {
     startCall: () => state.startCall(atMs, group),
     endCall: () => state.endCall(),
     startEmergency: () => state.startEmergency(group),
+    continueEmergency: () => state.continueEmergency(group),
     acknowledgeEmergency: () => state.acknowledgeEmergency(atMs),
     withdrawEmergency: () => state.withdrawEmergency(),
     moveEmergency: () => state.moveEmergency(group),

@@ -31,6 +31,8 @@ export class TalkGroupState {
   private fallback = { group: "", unavailableGroups: [] as string[] };
   /** The latest bursts heard. Their further frames do not undo an action of the user. */
   private lastCall: HeardBurst | undefined;
+  /** From this time on lastCall is a new burst, as in a second replay. */
+  private lastCallEnd = 0;
   private lastOrder: HeardBurst | undefined;
   private isTransmitting = false;
 
@@ -46,8 +48,19 @@ export class TalkGroupState {
 
   /** The group that Talk would go to without a private call. */
   get groupAfterCall(): string {
+    return this.applyFallback(this.replacedGroup);
+  }
+
+  /** The group for which speech in the fallback group is meant. */
+  get replacedGroup(): string {
     const { emergency, readBack } = this.claims;
-    return this.applyFallback((emergency ?? readBack)?.group ?? this.selected);
+    return (emergency ?? readBack)?.group ?? this.selected;
+  }
+
+  /** The group of an emergency that awaits its acknowledgement. */
+  get openEmergencyGroup(): string | undefined {
+    const { emergency } = this.claims;
+    return emergency?.expiresAt === Infinity ? emergency.group : undefined;
   }
 
   /** Returns the fallback group if speech for group belongs there, and otherwise group. */
@@ -79,7 +92,13 @@ export class TalkGroupState {
 
   /** It enters the fallback group without an announcement. */
   startEmergency(group: string): void {
-    this.selectGroup(group);
+    this.selected = group;
+    this.continueEmergency(group);
+  }
+
+  /** Is startEmergency for an alarm that is already open in group. It keeps the selected group. */
+  continueEmergency(group: string): void {
+    this.removeGroups(() => true);
     if (group !== "") this.claims.emergency = { group, expiresAt: Infinity };
     this.group = this.findTarget();
   }
@@ -116,9 +135,11 @@ export class TalkGroupState {
   }
 
   hearCall(now: number, burst: HeardBurst): void {
-    if (isSameBurst(burst, this.lastCall) && burst.group !== this.claims.call?.group) return;
+    const isNewBurst = !isSameBurst(burst, this.lastCall) || now >= this.lastCallEnd;
     this.lastCall = burst;
-    this.claims.call = { group: burst.group, expiresAt: now + CALL_ANSWER_TIMEOUT_MS };
+    this.lastCallEnd = now + CALL_ANSWER_TIMEOUT_MS;
+    if (isNewBurst || burst.group === this.claims.call?.group)
+      this.claims.call = { group: burst.group, expiresAt: this.lastCallEnd };
   }
 
   hearOrder(now: number, burst: HeardBurst): void {
@@ -163,8 +184,6 @@ export class TalkGroupState {
 
   /** It does not enter the fallback group, which the user has not asked for. */
   private applyUserAction(): void {
-    const { call, emergency, readBack } = this.claims;
-    if (this.group !== this.findTarget())
-      this.group = (call ?? emergency ?? readBack)?.group ?? this.selected;
+    if (this.group !== this.findTarget()) this.group = this.claims.call?.group ?? this.replacedGroup;
   }
 }
