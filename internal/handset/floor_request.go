@@ -72,6 +72,7 @@ func (p *press) sendRequest() {
 	// Another gateway may have held a resumed press.
 	request.Holding = p.token != 0 || request.Release && (p.isResumed || p.wasForgotten)
 	if !request.Holding && !request.Release {
+		request.QueuedSpeech = p.queuedSpeech.encodeMessage(now)
 		request.UsableReplicas, request.StallingReplicas = p.call.uplink.ListUsableReplicas()
 	}
 	var forwarder *transport.Session

@@ -50,10 +50,12 @@ const (
 type press struct {
 	// requestsOrder is FloorRequest.requests_order.
 	requestsOrder bool
-	call          *call
-	id            RequestID
-	entry         *wire.FloorEntry
-	timer         *clock.Timer
+	// queuedSpeech is nil until Handset.MarkQueuedSpeech.
+	queuedSpeech *queuedSpeech
+	call         *call
+	id           RequestID
+	entry        *wire.FloorEntry
+	timer        *clock.Timer
 
 	phase      pressPhase
 	phaseStart clock.Time

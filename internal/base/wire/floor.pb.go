@@ -238,7 +238,7 @@ func (x FloorCommand_Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FloorCommand_Operation.Descriptor instead.
 func (FloorCommand_Operation) EnumDescriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{5, 0}
+	return file_floor_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // FloorEntry is one press. Handset, instance and request together identify it.
@@ -442,6 +442,8 @@ type FloorRequest struct {
 	VoiceMessage *VoiceMessageRequest `protobuf:"bytes,50,opt,name=voice_message,json=voiceMessage,proto3" json:"voice_message,omitempty"`
 	// Only in a fallback group, from protocol version 5: the handset's latest profile is receive-only in all of its groups.
 	IsReceiveOnly bool `protobuf:"varint,51,opt,name=is_receive_only,json=isReceiveOnly,proto3" json:"is_receive_only,omitempty"`
+	// Until the grant, if the hold is for speech that has been captured already. Protocol version 4 ignores it.
+	QueuedSpeech  *QueuedSpeech `protobuf:"bytes,60,opt,name=queued_speech,json=queuedSpeech,proto3" json:"queued_speech,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,67 @@ func (x *FloorRequest) GetIsReceiveOnly() bool {
 	return false
 }
 
+func (x *FloorRequest) GetQueuedSpeech() *QueuedSpeech {
+	if x != nil {
+		return x.QueuedSpeech
+	}
+	return nil
+}
+
+// QueuedSpeech tells the audience for which speech was captured from a later one of the same name.
+type QueuedSpeech struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in VoiceMessageRequest.
+	AgeMs         uint64 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	GroupVersion  uint64 `protobuf:"varint,2,opt,name=group_version,json=groupVersion,proto3" json:"group_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueuedSpeech) Reset() {
+	*x = QueuedSpeech{}
+	mi := &file_floor_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueuedSpeech) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueuedSpeech) ProtoMessage() {}
+
+func (x *QueuedSpeech) ProtoReflect() protoreflect.Message {
+	mi := &file_floor_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueuedSpeech.ProtoReflect.Descriptor instead.
+func (*QueuedSpeech) Descriptor() ([]byte, []int) {
+	return file_floor_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QueuedSpeech) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *QueuedSpeech) GetGroupVersion() uint64 {
+	if x != nil {
+		return x.GroupVersion
+	}
+	return 0
+}
+
 type VoiceMessageRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FrameCount uint32                 `protobuf:"varint,1,opt,name=frame_count,json=frameCount,proto3" json:"frame_count,omitempty"`
@@ -659,7 +722,7 @@ type VoiceMessageRequest struct {
 
 func (x *VoiceMessageRequest) Reset() {
 	*x = VoiceMessageRequest{}
-	mi := &file_floor_proto_msgTypes[3]
+	mi := &file_floor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +734,7 @@ func (x *VoiceMessageRequest) String() string {
 func (*VoiceMessageRequest) ProtoMessage() {}
 
 func (x *VoiceMessageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[3]
+	mi := &file_floor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +747,7 @@ func (x *VoiceMessageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoiceMessageRequest.ProtoReflect.Descriptor instead.
 func (*VoiceMessageRequest) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{3}
+	return file_floor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VoiceMessageRequest) GetFrameCount() uint32 {
@@ -747,7 +810,7 @@ type FloorStatus struct {
 
 func (x *FloorStatus) Reset() {
 	*x = FloorStatus{}
-	mi := &file_floor_proto_msgTypes[4]
+	mi := &file_floor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +822,7 @@ func (x *FloorStatus) String() string {
 func (*FloorStatus) ProtoMessage() {}
 
 func (x *FloorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[4]
+	mi := &file_floor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +835,7 @@ func (x *FloorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorStatus.ProtoReflect.Descriptor instead.
 func (*FloorStatus) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{4}
+	return file_floor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FloorStatus) GetGroup() []byte {
@@ -908,7 +971,7 @@ type FloorCommand struct {
 
 func (x *FloorCommand) Reset() {
 	*x = FloorCommand{}
-	mi := &file_floor_proto_msgTypes[5]
+	mi := &file_floor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +983,7 @@ func (x *FloorCommand) String() string {
 func (*FloorCommand) ProtoMessage() {}
 
 func (x *FloorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[5]
+	mi := &file_floor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +996,7 @@ func (x *FloorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCommand.ProtoReflect.Descriptor instead.
 func (*FloorCommand) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{5}
+	return file_floor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FloorCommand) GetOperation() FloorCommand_Operation {
@@ -1038,7 +1101,7 @@ type FloorOutcome struct {
 
 func (x *FloorOutcome) Reset() {
 	*x = FloorOutcome{}
-	mi := &file_floor_proto_msgTypes[6]
+	mi := &file_floor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1113,7 @@ func (x *FloorOutcome) String() string {
 func (*FloorOutcome) ProtoMessage() {}
 
 func (x *FloorOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[6]
+	mi := &file_floor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1126,7 @@ func (x *FloorOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorOutcome.ProtoReflect.Descriptor instead.
 func (*FloorOutcome) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{6}
+	return file_floor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FloorOutcome) GetEntry() *FloorEntry {
@@ -1112,7 +1175,7 @@ type FloorState struct {
 
 func (x *FloorState) Reset() {
 	*x = FloorState{}
-	mi := &file_floor_proto_msgTypes[7]
+	mi := &file_floor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1187,7 @@ func (x *FloorState) String() string {
 func (*FloorState) ProtoMessage() {}
 
 func (x *FloorState) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[7]
+	mi := &file_floor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1200,7 @@ func (x *FloorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorState.ProtoReflect.Descriptor instead.
 func (*FloorState) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{7}
+	return file_floor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FloorState) GetGroup() []byte {
@@ -1234,7 +1297,7 @@ type NumberedVoiceMessage struct {
 
 func (x *NumberedVoiceMessage) Reset() {
 	*x = NumberedVoiceMessage{}
-	mi := &file_floor_proto_msgTypes[8]
+	mi := &file_floor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1309,7 @@ func (x *NumberedVoiceMessage) String() string {
 func (*NumberedVoiceMessage) ProtoMessage() {}
 
 func (x *NumberedVoiceMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[8]
+	mi := &file_floor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1322,7 @@ func (x *NumberedVoiceMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumberedVoiceMessage.ProtoReflect.Descriptor instead.
 func (*NumberedVoiceMessage) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{8}
+	return file_floor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NumberedVoiceMessage) GetId() uint64 {
@@ -1292,7 +1355,7 @@ type RecordedSpan struct {
 
 func (x *RecordedSpan) Reset() {
 	*x = RecordedSpan{}
-	mi := &file_floor_proto_msgTypes[9]
+	mi := &file_floor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1367,7 @@ func (x *RecordedSpan) String() string {
 func (*RecordedSpan) ProtoMessage() {}
 
 func (x *RecordedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[9]
+	mi := &file_floor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1380,7 @@ func (x *RecordedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedSpan.ProtoReflect.Descriptor instead.
 func (*RecordedSpan) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{9}
+	return file_floor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordedSpan) GetFirstToken() uint64 {
@@ -1365,7 +1428,7 @@ type ExpiredSpans struct {
 
 func (x *ExpiredSpans) Reset() {
 	*x = ExpiredSpans{}
-	mi := &file_floor_proto_msgTypes[10]
+	mi := &file_floor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1440,7 @@ func (x *ExpiredSpans) String() string {
 func (*ExpiredSpans) ProtoMessage() {}
 
 func (x *ExpiredSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[10]
+	mi := &file_floor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1453,7 @@ func (x *ExpiredSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredSpans.ProtoReflect.Descriptor instead.
 func (*ExpiredSpans) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{10}
+	return file_floor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpiredSpans) GetLastTokens() []uint64 {
@@ -1417,7 +1480,7 @@ type FloorSnapshot struct {
 
 func (x *FloorSnapshot) Reset() {
 	*x = FloorSnapshot{}
-	mi := &file_floor_proto_msgTypes[11]
+	mi := &file_floor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1492,7 @@ func (x *FloorSnapshot) String() string {
 func (*FloorSnapshot) ProtoMessage() {}
 
 func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[11]
+	mi := &file_floor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1505,7 @@ func (x *FloorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorSnapshot.ProtoReflect.Descriptor instead.
 func (*FloorSnapshot) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{11}
+	return file_floor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FloorSnapshot) GetFormatVersion() uint32 {
@@ -1496,7 +1559,7 @@ type FloorDescription struct {
 
 func (x *FloorDescription) Reset() {
 	*x = FloorDescription{}
-	mi := &file_floor_proto_msgTypes[12]
+	mi := &file_floor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1571,7 @@ func (x *FloorDescription) String() string {
 func (*FloorDescription) ProtoMessage() {}
 
 func (x *FloorDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_floor_proto_msgTypes[12]
+	mi := &file_floor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1584,7 @@ func (x *FloorDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorDescription.ProtoReflect.Descriptor instead.
 func (*FloorDescription) Descriptor() ([]byte, []int) {
-	return file_floor_proto_rawDescGZIP(), []int{12}
+	return file_floor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FloorDescription) GetEpoch() uint64 {
@@ -1578,7 +1641,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xde\x06\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9b\a\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1606,7 +1669,11 @@ const file_floor_proto_rawDesc = "" +
 	"\x11stalling_replicas\x18  \x03(\aR\x10stallingReplicas\x12%\n" +
 	"\x0erequests_order\x18( \x01(\bR\rrequestsOrder\x12B\n" +
 	"\rvoice_message\x182 \x01(\v2\x1d.ringtalk.VoiceMessageRequestR\fvoiceMessage\x12&\n" +
-	"\x0fis_receive_only\x183 \x01(\bR\risReceiveOnly\"\x8f\x01\n" +
+	"\x0fis_receive_only\x183 \x01(\bR\risReceiveOnly\x12;\n" +
+	"\rqueued_speech\x18< \x01(\v2\x16.ringtalk.QueuedSpeechR\fqueuedSpeech\"J\n" +
+	"\fQueuedSpeech\x12\x15\n" +
+	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12#\n" +
+	"\rgroup_version\x18\x02 \x01(\x04R\fgroupVersion\"\x8f\x01\n" +
 	"\x13VoiceMessageRequest\x12\x1f\n" +
 	"\vframe_count\x18\x01 \x01(\rR\n" +
 	"frameCount\x12\x15\n" +
@@ -1750,7 +1817,7 @@ func file_floor_proto_rawDescGZIP() []byte {
 }
 
 var file_floor_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_floor_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_floor_proto_goTypes = []any{
 	(Reason)(0),                  // 0: ringtalk.Reason
 	(FloorPhase)(0),              // 1: ringtalk.FloorPhase
@@ -1758,51 +1825,53 @@ var file_floor_proto_goTypes = []any{
 	(*FloorEntry)(nil),           // 3: ringtalk.FloorEntry
 	(*FloorEpoch)(nil),           // 4: ringtalk.FloorEpoch
 	(*FloorRequest)(nil),         // 5: ringtalk.FloorRequest
-	(*VoiceMessageRequest)(nil),  // 6: ringtalk.VoiceMessageRequest
-	(*FloorStatus)(nil),          // 7: ringtalk.FloorStatus
-	(*FloorCommand)(nil),         // 8: ringtalk.FloorCommand
-	(*FloorOutcome)(nil),         // 9: ringtalk.FloorOutcome
-	(*FloorState)(nil),           // 10: ringtalk.FloorState
-	(*NumberedVoiceMessage)(nil), // 11: ringtalk.NumberedVoiceMessage
-	(*RecordedSpan)(nil),         // 12: ringtalk.RecordedSpan
-	(*ExpiredSpans)(nil),         // 13: ringtalk.ExpiredSpans
-	(*FloorSnapshot)(nil),        // 14: ringtalk.FloorSnapshot
-	(*FloorDescription)(nil),     // 15: ringtalk.FloorDescription
-	(*BurstSeal)(nil),            // 16: ringtalk.BurstSeal
-	(*BurstInfo)(nil),            // 17: ringtalk.BurstInfo
+	(*QueuedSpeech)(nil),         // 6: ringtalk.QueuedSpeech
+	(*VoiceMessageRequest)(nil),  // 7: ringtalk.VoiceMessageRequest
+	(*FloorStatus)(nil),          // 8: ringtalk.FloorStatus
+	(*FloorCommand)(nil),         // 9: ringtalk.FloorCommand
+	(*FloorOutcome)(nil),         // 10: ringtalk.FloorOutcome
+	(*FloorState)(nil),           // 11: ringtalk.FloorState
+	(*NumberedVoiceMessage)(nil), // 12: ringtalk.NumberedVoiceMessage
+	(*RecordedSpan)(nil),         // 13: ringtalk.RecordedSpan
+	(*ExpiredSpans)(nil),         // 14: ringtalk.ExpiredSpans
+	(*FloorSnapshot)(nil),        // 15: ringtalk.FloorSnapshot
+	(*FloorDescription)(nil),     // 16: ringtalk.FloorDescription
+	(*BurstSeal)(nil),            // 17: ringtalk.BurstSeal
+	(*BurstInfo)(nil),            // 18: ringtalk.BurstInfo
 }
 var file_floor_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.FloorRequest.entry:type_name -> ringtalk.FloorEntry
-	16, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
-	6,  // 2: ringtalk.FloorRequest.voice_message:type_name -> ringtalk.VoiceMessageRequest
-	3,  // 3: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
-	4,  // 4: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
-	1,  // 5: ringtalk.FloorStatus.phase:type_name -> ringtalk.FloorPhase
-	0,  // 6: ringtalk.FloorStatus.reason:type_name -> ringtalk.Reason
-	2,  // 7: ringtalk.FloorCommand.operation:type_name -> ringtalk.FloorCommand.Operation
-	3,  // 8: ringtalk.FloorCommand.entry:type_name -> ringtalk.FloorEntry
-	0,  // 9: ringtalk.FloorCommand.reason:type_name -> ringtalk.Reason
-	13, // 10: ringtalk.FloorCommand.expired_spans:type_name -> ringtalk.ExpiredSpans
-	17, // 11: ringtalk.FloorCommand.voice_message:type_name -> ringtalk.BurstInfo
-	3,  // 12: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
-	0,  // 13: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
-	3,  // 14: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
-	0,  // 15: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
-	3,  // 16: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
-	9,  // 17: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
-	17, // 18: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
-	12, // 19: ringtalk.FloorState.recorded_spans:type_name -> ringtalk.RecordedSpan
-	11, // 20: ringtalk.FloorState.voice_messages:type_name -> ringtalk.NumberedVoiceMessage
-	17, // 21: ringtalk.NumberedVoiceMessage.burst:type_name -> ringtalk.BurstInfo
-	10, // 22: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
-	3,  // 23: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
-	3,  // 24: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
-	14, // 25: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 1: ringtalk.FloorRequest.seal:type_name -> ringtalk.BurstSeal
+	7,  // 2: ringtalk.FloorRequest.voice_message:type_name -> ringtalk.VoiceMessageRequest
+	6,  // 3: ringtalk.FloorRequest.queued_speech:type_name -> ringtalk.QueuedSpeech
+	3,  // 4: ringtalk.FloorStatus.entry:type_name -> ringtalk.FloorEntry
+	4,  // 5: ringtalk.FloorStatus.epoch:type_name -> ringtalk.FloorEpoch
+	1,  // 6: ringtalk.FloorStatus.phase:type_name -> ringtalk.FloorPhase
+	0,  // 7: ringtalk.FloorStatus.reason:type_name -> ringtalk.Reason
+	2,  // 8: ringtalk.FloorCommand.operation:type_name -> ringtalk.FloorCommand.Operation
+	3,  // 9: ringtalk.FloorCommand.entry:type_name -> ringtalk.FloorEntry
+	0,  // 10: ringtalk.FloorCommand.reason:type_name -> ringtalk.Reason
+	14, // 11: ringtalk.FloorCommand.expired_spans:type_name -> ringtalk.ExpiredSpans
+	18, // 12: ringtalk.FloorCommand.voice_message:type_name -> ringtalk.BurstInfo
+	3,  // 13: ringtalk.FloorOutcome.entry:type_name -> ringtalk.FloorEntry
+	0,  // 14: ringtalk.FloorOutcome.reason:type_name -> ringtalk.Reason
+	3,  // 15: ringtalk.FloorState.grantee:type_name -> ringtalk.FloorEntry
+	0,  // 16: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
+	3,  // 17: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
+	10, // 18: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
+	18, // 19: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
+	13, // 20: ringtalk.FloorState.recorded_spans:type_name -> ringtalk.RecordedSpan
+	12, // 21: ringtalk.FloorState.voice_messages:type_name -> ringtalk.NumberedVoiceMessage
+	18, // 22: ringtalk.NumberedVoiceMessage.burst:type_name -> ringtalk.BurstInfo
+	11, // 23: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
+	3,  // 24: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
+	3,  // 25: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
+	15, // 26: ringtalk.FloorDescription.range_keys:type_name -> ringtalk.FloorSnapshot
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_floor_proto_init() }
@@ -1818,7 +1887,7 @@ func file_floor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_floor_proto_rawDesc), len(file_floor_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,7 +82,7 @@ func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
 	allowed, refusal := f.checkPermission(group, request.Entry)
 	isUnknown := status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN
 	if isUnknown {
-		refusal = cmp.Or(refusal, f.service.findRefusal(group, request.Entry))
+		refusal = cmp.Or(refusal, f.service.findRefusal(group, request.Entry), f.service.checkQueuedSpeech(group, request.QueuedSpeech))
 	}
 	if isUnknown && !request.Release && f.service.directory.IsClosedCall(group) {
 		refusal = cmp.Or(refusal, wire.Reason_REASON_NO_SUCH_GROUP)

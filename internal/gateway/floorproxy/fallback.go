@@ -75,6 +75,7 @@ func (p *Proxy) Redirect(group, returnGroup string, tone Tone) (previousSpeech [
 	}
 	if open != nil {
 		open.Frames, open.ReturnGroup, open.isWarned, open.moveToneEnd, open.retryAt = nil, returnGroup, false, 0, 0
+		open.Audience = p.describeAudience()
 		if p.queue = append(p.queue, open); open.isBuffered {
 			open.startBuffering(p.now)
 		}

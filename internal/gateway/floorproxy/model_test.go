@@ -130,6 +130,12 @@ func (m *model) WithdrawAlarms() error {
 	return nil
 }
 
+func (*model) DescribeAudience(string) client.Audience { return client.Audience{} }
+
+func (m *model) PressForAudience(audience client.Audience, priority client.Priority) (client.RequestID, error) {
+	return m.Press(audience.Group, priority)
+}
+
 func (m *model) PressForAlarm(group string) (client.RequestID, error) {
 	return m.Press(group, client.PriorityEmergency)
 }

@@ -91,9 +91,14 @@ func (p *Proxy) updatePress() {
 func (p *Proxy) startPress(next *queuedBurst) {
 	started := press{state: stateRequested, burst: next, priority: next.getPriority()}
 	var err error
-	if started.priority == client.PriorityEmergency {
+	// An emergency whose group has ended goes to any that the profile names, so also to one of the same name.
+	mayChangeAudience := started.priority == client.PriorityEmergency && p.FollowsProfile
+	switch {
+	case len(next.Frames) > 0 && next.Audience.Group == p.Group && p.Group != "" && !mayChangeAudience:
+		started.id, err = p.Handset.PressForAudience(next.Audience, started.priority)
+	case started.priority == client.PriorityEmergency:
 		started.id, err = p.Handset.PressForAlarm(p.Group)
-	} else {
+	default:
 		started.id, err = p.Handset.Press(p.Group, started.priority)
 	}
 	switch {

@@ -16,6 +16,7 @@
 package floorproxy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ const (
 type Handset interface {
 	Press(group string, priority client.Priority) (client.RequestID, error)
 	PressForAlarm(group string) (client.RequestID, error)
+	DescribeAudience(group string) client.Audience
+	PressForAudience(audience client.Audience, priority client.Priority) (client.RequestID, error)
 	Release(group string)
 	GetHoldEnd(group string) client.Event
 	Profile() client.Profile
@@ -142,6 +145,7 @@ func (p *Proxy) RequestForAlarm(alarmID string) { p.requestBurst(client.Priority
 
 func (p *Proxy) requestBurst(priority client.Priority, alarmID string) {
 	created := &queuedBurst{Burst: Burst{Priority: priority, AlarmID: alarmID, ReturnGroup: p.ReturnGroup}}
+	created.Audience = p.describeAudience()
 	limit, open := p.getPriorityLimit(), p.request
 	isEmergency := min(priority, limit) == client.PriorityEmergency
 	switch {
@@ -158,6 +162,11 @@ func (p *Proxy) requestBurst(priority client.Priority, alarmID string) {
 		}
 		p.repeatAnswer()
 	}
+}
+
+// describeAudience returns Burst.Audience for a request that opens now.
+func (p *Proxy) describeAudience() client.Audience {
+	return p.Handset.DescribeAudience(cmp.Or(p.ReturnGroup, p.Group))
 }
 
 // MarkReadBack says that the speech of the open request is the read-back of the order with orderToken, unless that is zero.

@@ -30,6 +30,8 @@ type Burst struct {
 	IsAlarmExpired bool `json:"-"`
 	// ReturnGroup is Proxy.ReturnGroup at the request, or the argument of BindProvisionalBursts.
 	ReturnGroup string `json:"returnGroup,omitempty"`
+	// Audience is that of the request, or of its ReturnGroup. It applies only in its own group, and is zero in older files.
+	Audience client.Audience `json:"audience,omitzero"`
 	// IsProvisional is true from Proxy.MarkProvisional until the group accepts a press, or a profile rules it out.
 	IsProvisional bool `json:"isProvisional,omitempty"`
 	// isWarned is true while the burst's ToneNotStored is to be followed by ToneStored.

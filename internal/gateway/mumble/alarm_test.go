@@ -135,6 +135,26 @@ func TestSpeechReturnsFromAFallbackGroupWithoutAMajority(t *testing.T) {
 	f.waitForRecording("north", frames)
 }
 
+func TestFallbackSpeechReturnsToTheGroupOfAnEmergency(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, localcluster.Config{ServerCount: 4})
+	f.password = f.addAccount("ann")
+	f.startGateway()
+	f.connectCrew()
+	app, servers, frames := f.connectApp(), f.cluster.Servers(), createFrames(1, 50)
+	app.sendText("alarm")
+	f.waitForAlarm()
+	_, err := f.admin.OpenIncident(t.Context(), directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}, 0)
+	require.NoError(t, err)
+	f.waitForPresence("storm", "ann", "listening")
+	resume := f.pauseServers(servers[1:3])
+	app.reactToMove(wire.FormatFallbackGroup(localcluster.FormatSiteName(0)))
+	require.NoError(t, servers[3].Pause())
+	app.transmit(frames)
+	resume()
+	f.waitForRecording("north", frames)
+}
+
 // The fallback group regains its majority only after the handsets have left it.
 func TestSpeechStaysInTheFallbackGroupIfTheSelectedGroupIsReceiveOnly(t *testing.T) {
 	t.Parallel()

@@ -258,6 +258,13 @@ func (h proxyHandset) PressForAlarm(group string) (id client.RequestID, err erro
 	return h.Handset.PressForAlarm(group)
 }
 
+func (h proxyHandset) PressForAudience(audience client.Audience, priority client.Priority) (id client.RequestID, err error) {
+	if *h.refusal != nil {
+		return id, *h.refusal
+	}
+	return h.Handset.PressForAudience(audience, priority)
+}
+
 func (r *radio) handleEvent(event client.Event) {
 	r.logEvent(event)
 	switch event.Type {

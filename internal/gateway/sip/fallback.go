@@ -190,6 +190,13 @@ func (h callHandset) PressForAlarm(group string) (client.RequestID, error) {
 	return h.Handset.PressForAlarm(group)
 }
 
+func (h callHandset) PressForAudience(audience client.Audience, priority client.Priority) (client.RequestID, error) {
+	if err := h.preparePress(audience.Group, priority == client.PriorityEmergency); err != nil {
+		return 0, err
+	}
+	return h.Handset.PressForAudience(audience, priority)
+}
+
 func (h callHandset) preparePress(group string, isEmergency bool) error {
 	if getAlarmGroup(group) == "" {
 		return floorproxy.ErrNoGroup

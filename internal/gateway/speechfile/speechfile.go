@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/gateway/floorproxy"
 )
 
-// speechFileVersion 3 has added floorproxy.Burst.ReturnGroup and IsProvisional, and the appendedFrames after savedSpeech.
+// speechFileVersion 3 has added floorproxy.Burst.ReturnGroup, Audience and IsProvisional, and the appendedFrames after savedSpeech.
 const speechFileVersion = 3
 
 // savedSpeech is the JSON content of a speech file, which is empty while nothing is queued.

@@ -67,6 +67,12 @@ func (f *fixture) Press(_ string, priority client.Priority) (client.RequestID, e
 	return client.RequestID(len(f.presses)), nil
 }
 
+func (*fixture) DescribeAudience(string) client.Audience { return client.Audience{} }
+
+func (f *fixture) PressForAudience(audience client.Audience, priority client.Priority) (client.RequestID, error) {
+	return f.Press(audience.Group, priority)
+}
+
 func (f *fixture) PressForAlarm(group string) (client.RequestID, error) {
 	f.pressForAlarmCount++
 	return f.Press(group, client.PriorityEmergency)
