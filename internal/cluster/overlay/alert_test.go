@@ -60,6 +60,17 @@ func TestHeartbeatsAreSparseOnlyWithoutAlertAndOldVersion(t *testing.T) {
 	assert.Less(t, ring.measurePingsPerServerSecond(), 8.0)
 }
 
+func TestRingTimeStepsOnAllServersWithinTheMarginOfAPeriod(t *testing.T) {
+	ring := startMesh(t, wire.CurrentProtocolVersion)
+	for range 4 {
+		ring.network.RunFor(sparseInterval + 1700*time.Millisecond)
+		for _, server := range ring.servers {
+			server.host.StepWallClock(time.Hour)
+		}
+		ring.waitForAll(clockPeriodMargin, func(server *testServer) bool { return server.GetRingTime().Equal(server.host.WallClock()) })
+	}
+}
+
 func TestEveryWatcherNoticesSilentFailureBetweenSparseHeartbeats(t *testing.T) {
 	faults := map[string]func(ring *testRing, failed, other *testServer){
 		"crash":        func(_ *testRing, failed, _ *testServer) { failed.host.Crash() },

@@ -177,8 +177,10 @@ func (o *Overlay) observePeerClock(session *transport.Session, ping *wire.Overla
 		return
 	}
 	offset := time.Duration(ping.WallClockMs)*time.Millisecond - time.Duration(sentAt)
-	if previous := o.clockSamples[session.Peer().ID]; (offset - previous.offset).Abs() > maxClockDeviation/2 {
-		o.sortedUntil = 0
+	if previous, isKnown := o.clockSamples[session.Peer().ID]; (offset - previous.offset).Abs() > maxClockDeviation/2 {
+		if o.sortedUntil = 0; isKnown {
+			o.raiseAlert(alertDuration) // With sparse heartbeats, the medians would step up to sparseInterval apart.
+		}
 	}
 	if o.clockSamples == nil {
 		o.clockSamples = map[wire.ID]clockSample{}
