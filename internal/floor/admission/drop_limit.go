@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"time"
-
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 )
@@ -13,18 +11,13 @@ const (
 	// below that rate. From overloadDropShare on, the mean itself is the limit, and two samples suffice.
 	minDropShare, overloadDropShare = 0.003, 0.1
 	burstLimitRatio                 = 1.4
-	// Without drops, the limit grows slowly per sample, and fast after dropMemory. It ends at maxDropLimitRatio times the traffic.
-	slowLimitGrowth, fastLimitGrowth = 1.003, 1.015
-	dropMemory                       = 15 * time.Second
-	maxDropLimitRatio                = 4
 )
 
 // dropLimit estimates the rate from which the host's interface drops outgoing packets. The incoming ones show no
 // symptom of that, and a train whose packets it drops seems fast. The zero value knows no limit.
 type dropLimit struct {
-	// sendLimit is in outgoing packets per second, of all processes. Zero means no limit.
-	sendLimit             float64
-	droppedAt             clock.Time
+	// The limit is in outgoing packets per second, of all processes.
+	learnedLimit
 	sendRates, dropShares window
 	// packetsPerSend is the link's packet rate in both directions over the outgoing one.
 	packetsPerSend window
@@ -34,7 +27,7 @@ type dropLimit struct {
 }
 
 // getLimit returns the limit in packets per second, sent plus received, or zero.
-func (d *dropLimit) getLimit() float64 { return d.sendLimit * d.packetsPerSend.lowerQuartile }
+func (d *dropLimit) getLimit() float64 { return d.rate * d.packetsPerSend.lowerQuartile }
 
 // addSample takes hasStreams, which says that bursts explain minStreamShare of the server's usual traffic.
 func (d *dropLimit) addSample(now clock.Time, next machine.Load, hasStreams bool) {
@@ -46,17 +39,13 @@ func (d *dropLimit) addSample(now clock.Time, next machine.Load, hasStreams bool
 	if min(previousShare, d.dropShares.latest) >= overloadDropShare {
 		share = overloadDropShare
 	}
-	switch {
-	case share >= minDropShare && d.dropShares.addedCount >= sustainedSampleCount && hasStreams:
-		sendRate := max(d.sendRates.median, next.LinkSendRate, minCongestedRate)
-		d.peakRate, d.droppedAt = max(d.peakRate, sendRate), now
-		overload := min(share/overloadDropShare, 1)
-		d.sendLimit = selectLimit(d.sendLimit, overload*sendRate+(1-overload)*burstLimitRatio*d.peakRate)
-	case now.Sub(d.droppedAt) < dropMemory:
-		d.sendLimit *= slowLimitGrowth
-	case d.sendLimit < maxDropLimitRatio*d.sendRates.getLevel():
-		d.sendLimit, d.peakRate = d.sendLimit*fastLimitGrowth, 0
-	default:
-		d.sendLimit, d.peakRate = 0, 0
+	if share < minDropShare || d.dropShares.addedCount < sustainedSampleCount || !hasStreams {
+		if d.growLimit(now, d.sendRates.getLevel()); !d.isRecent(now) {
+			d.peakRate = 0
+		}
+		return
 	}
+	sendRate, overload := max(d.sendRates.median, next.LinkSendRate, minCongestedRate), min(share/overloadDropShare, 1)
+	d.peakRate = max(d.peakRate, sendRate)
+	d.lowerLimit(now, overload*sendRate+(1-overload)*burstLimitRatio*d.peakRate)
 }

@@ -49,6 +49,7 @@ type sample struct {
 	// hasStalled says that a timer was late.
 	hasStalled        bool
 	hasMassHandshakes bool
+	contentionDelay   time.Duration
 	Usage
 }
 
@@ -92,6 +93,7 @@ type gauge struct {
 	recoverySampleCount int
 	// These have the values of bursts.rate and bursts.startingRate during the samples of overhead.
 	usualBurstRate, usualStartingRate window
+	contention                        contentionLimit
 	// linkCapacity is zero unless the link is known to have a limit.
 	linkCapacity float64
 
@@ -118,6 +120,7 @@ func (g *gauge) addSample(now clock.Time, next sample) {
 		capacity = max(capacity, g.processorCapacity.median)
 	}
 	g.bursts.addSample(next.Streams, next.hasLinkBacklog)
+	g.contention.addSample(now, next, float64(g.bursts.rate))
 	g.latest, g.recoverySampleCount = next, max(g.recoverySampleCount-1, 0)
 	if next.hasStalled && next.Utilization < ordinaryLimit {
 		g.recoverySampleCount = windowSize
@@ -187,7 +190,14 @@ func (g *gauge) computeLinkInterval(packetRate float64) time.Duration {
 
 func (g *gauge) getCapacity() float64 { return selectLimit(g.getProcessorCapacity(), g.linkCapacity) }
 
+// getOwnCapacity omits the limit of shared cores. Listeners that left for it would only move among the same servers.
+func (g *gauge) getOwnCapacity() float64 { return selectLimit(g.getMeasuredCapacity(), g.linkCapacity) }
+
 func (g *gauge) getProcessorCapacity() float64 {
+	return selectLimit(g.getMeasuredCapacity(), g.contention.rate)
+}
+
+func (g *gauge) getMeasuredCapacity() float64 {
 	capacity := g.processorCapacity.getLevel()
 	if g.latest.SharesOnlyCore && g.utilization.sustained >= ordinaryLimit {
 		capacity = min(capacity, g.processorCapacity.latest) // The median dates from before the neighbors became busy.
@@ -208,7 +218,10 @@ func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 // getCommittedRate returns the datagram rate that is in use or reserved. The overhead is negative after streams that
 // cost less than datagramsPerStream.
 func (g *gauge) getCommittedRate() float64 {
-	return max(float64(g.bursts.rate)+g.getOverhead(), 0)
+	if rate := float64(g.bursts.rate) + g.getOverhead(); !g.contention.isSaturated || rate > g.contention.rate {
+		return max(rate, 0)
+	}
+	return g.contention.rate
 }
 
 // getOverhead leaves out the backlog and the repairs that follow a stall. They use the spare capacity for one or two
@@ -228,9 +241,8 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 	startingRate := float64(g.bursts.startingRate) - g.usualStartingRate.median
 	growthRate := float64(g.bursts.rate) - g.usualBurstRate.median - max(startingRate, 0)
 	incidentRate := max(g.latest.IncidentRate, g.headroomRate)
-	// The start of one large burst is no surge, and has used the headroom that was kept for it. It only queues briefly,
-	// except on a limited link.
-	if largestRate := float64(g.bursts.maxStartingRate); g.linkCapacity == 0 && largestRate >= reportStep*capacity {
+	// The start of one large burst is no surge, and has used the headroom that was kept for it. It only queues briefly.
+	if largestRate := float64(g.bursts.maxStartingRate); largestRate >= reportStep*capacity {
 		startingRate, incidentRate = startingRate-largestRate, max(g.latest.IncidentRate-largestRate, g.headroomRate)
 	}
 	return loadEstimate{

@@ -70,7 +70,7 @@ func (s *Service) handleCongestion(congestion transport.LinkCongestion) (isPlaus
 	packetRate := congestion.CarriedRate / s.gauge.getOwnLinkShare()
 	// At a low rate the link is faulty rather than full, unless it has never carried much more.
 	isFaulty := packetRate < minCongestedRate && packetRate < s.link.getUncongestedLimit()/2
-	if !s.mayHaveQueue || isFaulty || float64(s.gauge.bursts.rate) < minStreamShare*congestion.CarriedRate {
+	if !s.mayHaveQueue || s.env.Scheduler.ContentionDelay() >= minSaturatedDelay/2 || isFaulty || float64(s.gauge.bursts.rate) < minStreamShare*congestion.CarriedRate {
 		return false
 	}
 	if congestion.IsConfirmed {

@@ -55,8 +55,11 @@ func (s *Service) logLoad(now clock.Time) {
 	}
 	s.log.nextLoadAt = now.Add(loadLogInterval)
 	bottleneck := g.latest.Bottleneck
-	if own.capacity == g.linkCapacity {
+	switch own.capacity {
+	case g.linkCapacity:
 		bottleneck = "link"
+	case g.contention.rate:
+		bottleneck = "shared_cores"
 	}
 	s.env.Logger.Info("load is near the capacity", "load", roundShare(own.load), "bottleneck", bottleneck,
 		"utilization", roundShare(g.utilization.median), "capacity", int(own.capacity), "datagram_rate", int(g.latest.datagramRate),

@@ -56,7 +56,7 @@ func (p *publishedCapacity) addSample(now clock.Time, estimate float64) {
 // publishCapacity omits the excess over the nominal rate. Only a busy server measures that excess, and would take ever
 // more listeners from the idle ones.
 func (s *Service) publishCapacity() {
-	capacity := selectLimit(s.gauge.getCapacity(), s.gauge.latest.NominalDatagramRate)
+	capacity := selectLimit(s.gauge.getOwnCapacity(), s.gauge.latest.NominalDatagramRate)
 	if s.env.Scheduler.Now() < s.filledUntil {
 		capacity *= filledShare
 	}

@@ -14,6 +14,8 @@ const (
 	// Messages get the capacity below messageLimit, and maxMessageLead of it in advance.
 	messageLimit   = nearCapacityLoad
 	maxMessageLead = 250 * time.Millisecond
+	// assumedLoad stands for that of a server which reports none.
+	assumedLoad = busyLoad / 2
 )
 
 // TryAdmitMessage reserves capacity for a voice message to the listeners of burst, and reports whether there is any. It
@@ -34,7 +36,7 @@ func (s *Service) TryAdmitMessage(burst Burst) bool {
 	for _, cost := range costs {
 		// The measured load follows only after seconds, so this controller counts its messages, and the reservation tells the others.
 		estimate := s.getKnownLoad(cost.Server)
-		spareRate := max(messageLimit-max(estimate.load, busyLoad), reportStep) * cmp.Or(estimate.capacity, s.gauge.getCapacity())
+		spareRate := max(messageLimit-max(estimate.load, assumedLoad), reportStep) * cmp.Or(estimate.capacity, s.gauge.getCapacity())
 		if spareRate == 0 { // No limit is known.
 			continue
 		}

@@ -88,7 +88,6 @@ func measureLossOfCongestedBursts(t *testing.T) []int {
 
 func TestFallingLinkLimitOfOneFanoutServerUsuallyCostsNoAudio(t *testing.T) {
 	missedCounts := measureLossOfCongestedBursts(t)
-	t.Log(missedCounts)
 	assert.LessOrEqual(t, computeMedian(missedCounts), 5, missedCounts)
 	expectCongestedBurstsToLoseAudio(t, missedCounts)
 }
