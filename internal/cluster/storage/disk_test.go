@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -216,7 +217,7 @@ func TestMemoryDiskFaults(t *testing.T) {
 
 func TestCreationOnAFullDiskReturnsAnError(t *testing.T) {
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite {
+		if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") {
 			return syscall.ENOSPC
 		}
 		return nil
