@@ -296,6 +296,7 @@ export interface RecordingPage {
   omits_calls?: boolean;
   next_cursor: string;
   unreachable_servers: string[] | null;
+  unreachable_sites?: Record<string, string>;
   latest_expiry?: string;
   lost_before?: string;
 }
