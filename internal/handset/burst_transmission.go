@@ -52,7 +52,7 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		RoundTime: repeatInterval, TimerLateness: s.call.handset.env.Scheduler.PeakLateness(),
 		IsUrgent: true, Intensity: best.GetIntensity(), LossRunLength: link.GetLossRunLength(),
 	}
-	situation.HasRecoveryPhase = link.MayDropRuns() && !best.IsOvertaken()
+	situation.HasRecoveryPhase = link.MayDropRuns() && !best.IsOvertaken() && !best.ReportsStalls()
 	situation.GapSlack = situation.Slack + min(time.Duration(s.acknowledgedEnd)*reservePerFrame, maxListenerReserve)
 	untilOverdue := min(s.computeAckDueTime(best.RoundTrip()).Sub(now), situation.GetTimeUntilFinalPhase())
 	isOverdue := best.IsOverdue() || untilOverdue <= 0

@@ -33,6 +33,9 @@ const (
 	// urgentLease is the remainder of a lease below which its renewal is sent every retryInterval too, unless the copies
 	// would lengthen the queue of a full link. On a link that drops datagrams, it goes to every parent.
 	urgentLease = 1500 * time.Millisecond
+	// On such a link, it is sent every finalRenewalInterval for the last finalLease.
+	finalLease           = time.Second
+	finalRenewalInterval = 25 * time.Millisecond
 	// While the link of a parent is full, only renewals and emergencies are repeated sooner than fullLinkInterval.
 	fullLinkInterval = 500 * time.Millisecond
 	// maxRetryInterval keeps an open request from expiring. A release backs off further.
@@ -84,7 +87,7 @@ func (p *press) sendRequest() {
 	switch {
 	case forwarder != nil && !request.Overdue:
 		forwarder.SendProtoWithOptions(wire.KindFloorRequest, request, options)
-	case p.isRenewalUrgent(now) && p.call.handset.link.GetLossRunLength() > 0 && !p.call.handset.link.IsQueueing():
+	case p.isRenewalUrgent(now) && p.isLinkLossy():
 		p.call.uplink.BroadcastRequest(wire.KindFloorRequest, request, options)
 	default:
 		p.call.uplink.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
@@ -97,6 +100,10 @@ func (p *press) sendRequest() {
 
 func (p *press) isRenewalUrgent(now clock.Time) bool {
 	return p.phase == phaseHolding && p.leaseEnd.Sub(now) < urgentLease && !p.call.uplink.HasFullLink()
+}
+
+func (p *press) isLinkLossy() bool {
+	return p.call.handset.link.GetLossRunLength() > 0 && !p.call.handset.link.IsQueueing()
 }
 
 func (p *press) isEager() bool { return p.phase == phaseRequesting || p.phase == phaseReleasing }
@@ -127,6 +134,8 @@ func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 	interval := min(retryInterval+retryIntervalStep*time.Duration(attemptCount-1), maxRetryInterval)
 	backoff := now.Sub(p.overdueAt) / backoffDivisor
 	switch {
+	case p.isRenewalUrgent(now) && p.leaseEnd.Sub(now) < finalLease && p.isLinkLossy() && !p.call.handset.link.IsMostlyLate():
+		interval = finalRenewalInterval
 	case p.phase == phaseRequesting && p.isEmergency(), p.isRenewalUrgent(now):
 		interval = retryInterval
 	case p.phase == phaseRequesting:

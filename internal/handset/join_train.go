@@ -16,6 +16,8 @@ const (
 	// joinTrainDelay is the latest start with which the first frames still meet their deadline.
 	joinTrainDelay  = 900 * time.Millisecond
 	joinTrainLength = 36
+	// Before its first session, a handset cannot tell loss from a mass connection, which a longer train would prolong.
+	handshakeTrainLength = 24
 	// joinRefreshDelay keeps jitter from putting the subscription in front of the train.
 	joinRefreshDelay = 30 * time.Millisecond
 	// minJoinTrainInterval applies to all groups together.
@@ -40,11 +42,12 @@ func (c *call) sendJoinTrain() {
 	})
 }
 
-// sendTrain uses the server that was heard last.
+// sendTrain uses the server that was heard last, or else the handshakes of the search for one.
 func (h *Handset) sendTrain() {
 	sessions := h.pool.ListLiveSessions()
 	if len(sessions) == 0 {
-		return // Before its first session, a handset cannot tell loss from a mass connection, which a train would prolong.
+		h.pool.RepeatBootstrapDials(handshakeTrainLength)
+		return
 	}
 	session := slices.MaxFunc(sessions, func(a, b *transport.Session) int { return cmp.Compare(a.LastReceived(), b.LastReceived()) })
 	for range joinTrainLength {

@@ -25,3 +25,9 @@ Nine synthetic traces with slow periods and stalls did not show the bug. One wit
 ## Session 2
 
 [lateness-and-loss.md](../lateness-and-loss.md) removes four fifths of the violations, and says what is left.
+
+## Session 5: seed 8302
+
+Its 70 violations are no regression of one rule, but single stalls of talkers, each of which counts once per listener. In a rerun with 75, the uplink of the talker of the group of 120
+stalled for 1.7 s. Its queue then held the frames for two parents, repairs, handshakes and renewals, and took about 170 ms to drain, so nearly every listener lost 78 to 82 frames.
+Which talker meets such a stall changes with any change of timing. **Still open.**

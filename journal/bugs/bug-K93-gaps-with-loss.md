@@ -12,3 +12,9 @@
   busy_stalls misses 20.1, 18.5 and 13.7% of bursts instead of 21.2, 18.4 and 15.6%, and surge 66.2 and 66.4% instead of 66.1 and 66.3%.
 - **Open.** After late frames from such a server, a listener still waits, since its NACKs would lengthen a queue. Pauses of 120 ms give gaps of 263 to 283 ms with 8 of 8 seeds:
   `TestLossAfterPauseOfSaturatedServersCausesNoLongGap` is expected to fail.
+
+## Fixed
+
+A link that has lost datagrams no longer waits for the final phase because of a loaded server's late frames. Its first NACK follows after at most 90 ms.
+Only a server's stated backlog postpones it. With 130 ms, one lost NACK gave 203 to 205 ms in 4 of 8 seeds, and with 105 ms in 3 of 12.
+`TestLossAfterPauseOfSaturatedServersCausesNoLongGap` is an ordinary test. It costs one NACK for a batch that is 90 ms late on such a link.

@@ -15,3 +15,8 @@
 
 With 400 ms of jitter each way, 12 of 100 handshakes are followed by a late frame, and none of 20 with jitter only on the downlink. `TestHandshakeOnALinkWithHeavyJitterPlaysNoLateFrame` is expected to fail.
 Random seed 10009596 played at 449 ms, from a server that had restarted while the listener's link was degraded in that way.
+
+## Session 5
+
+**Failed attempt.** A new session whose least round trip and whose spread both exceed 150 ms assumed the worse direction. 7 of the 100 handshakes still played a frame at 407 to 439 ms.
+It would also make frames older on slow links, which is handshake-2, so it was not kept.

@@ -33,3 +33,9 @@ before the grant. The command never changes a grantee, so every replica times a 
 ## Session 4
 
 `TestLostBatchAfterTheLinksBecameSlowerWithinTheBurstCostsNoFrame` is the expected failure of what stays open. It loses one batch. Without a loss, a step to 80, 100 or 120 ms cost no frame in four seeds each.
+
+## Session 5
+
+**Failed attempt.** The server took the newest round trip at each NACK too, and the test still lost its batch. In its trace the listener's link counts as mostly late, and the talker's
+batches as delayed. Each rules out redundant copies, because two seconds of a slower link look like a queue. Not built: a steadily delayed batch repeats its predecessor. That would pass
+the test, whose talker is slower too, but not help where only the listener's link changes.

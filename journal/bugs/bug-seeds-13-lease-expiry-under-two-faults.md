@@ -50,3 +50,8 @@ Without that condition, a talker would triple the renewals in the queue of a sta
 ## Session 4
 
 `TestEveryHoldSurvivesLossyLinksOfItsControllerAndItsTalker` is the expected failure. It loses 55% instead of 40%, so that 6 of 300 holds expire and the search for one is short.
+
+## Session 5
+
+In the last second of a lease, a link that drops datagrams gets a renewal every 25 ms, unless its silences are mostly lateness. At 55% loss, 0 of 300 holds expire instead of 6.
+The ordinary test now has that loss and permits 2, and the expected failure is gone. It costs up to 120 small datagrams per holder and overdue lease, instead of 38.

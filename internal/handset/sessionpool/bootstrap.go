@@ -136,6 +136,16 @@ func (p *Pool) ExpediteBootstrap() {
 	}
 }
 
+// RepeatBootstrapDials divides count retransmissions among the dials, unless a server has said that it is busy.
+func (p *Pool) RepeatBootstrapDials(count int) {
+	if len(p.bootstrapDials) == 0 || slices.ContainsFunc(p.bootstrapDials, (*transport.Session).IsHandshakeQueued) {
+		return
+	}
+	for index := range count {
+		p.bootstrapDials[index%len(p.bootstrapDials)].RepeatHandshake()
+	}
+}
+
 // hasLiveSession reports whether a dial of address would only duplicate a session. That server is probably
 // busy, and a handshake costs it as much as 40 datagrams. If it has restarted, the session repeats its own handshake.
 func (p *Pool) hasLiveSession(address netip.AddrPort) bool {

@@ -18,8 +18,8 @@ type LinkClass uint8
 
 // The values of LinkClass.
 const (
-	// UnknownDownlink has shown neither stalls nor losses. Its reserve suffices for two final phases, in two groups
-	// or toward two parents.
+	// UnknownDownlink has shown neither stalls nor losses. Its reserve suffices for one final phase toward two parents,
+	// and a recovery phase may follow.
 	UnknownDownlink LinkClass = iota
 	// UnknownBlind is such a link for a sender that repeats without a request: a talker, or a server at a burst's start.
 	UnknownBlind
@@ -34,7 +34,7 @@ const (
 
 // budgetSizes has the bytes that any attempt may use, and the further ones that only final phases may.
 var budgetSizes = [...]struct{ surplus, reserve int }{
-	UnknownDownlink:  {2500, 11_000},
+	UnknownDownlink:  {2500, 6500},
 	UnknownBlind:     {2500, 4000},
 	Dropping:         {20_000, 11_000},
 	QueueingDownlink: {800, 5500},

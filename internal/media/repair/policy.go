@@ -29,7 +29,7 @@ const (
 	// recoveryLead before it, so that a copy can follow its train despite jitter.
 	recoveryLead     = 45 * time.Millisecond
 	recoveryDuration = 3 * wire.FrameDuration
-	// From then on, and for failoverDuration, a precaution asks for probes too. If the source has failed, nothing else
+	// From then on, and for failoverDuration, a precaution on a lossy link asks for probes too. If the source has failed, nothing else
 	// ends a run of losses before the gap reaches 1 s.
 	failoverDuration = 600 * time.Millisecond
 
@@ -207,7 +207,7 @@ func (e *Episode) extendForRecovery(now clock.Time, attempt *Attempt, situation 
 	case !situation.HasRecoveryPhase || situation.Intensity == Minimal || budget.isQueueing():
 		return math.MaxInt64
 	case situation.IsPrecaution:
-		if situation.IsRequest && now >= e.recoveryAt && now.Sub(e.recoveryAt) < failoverDuration {
+		if situation.IsRequest && situation.LossRunLength > 0 && now >= e.recoveryAt && now.Sub(e.recoveryAt) < failoverDuration {
 			attempt.ProbeCount = maxProbesPerRequest
 		}
 		return math.MaxInt64

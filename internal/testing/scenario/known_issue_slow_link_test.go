@@ -62,10 +62,3 @@ func TestHandshakeOnALinkWithHeavyJitterPlaysNoLateFrame(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "handshake-1", func(t knownissue.T) { assert.Zero(t, seed, "the seed with a late frame") })
 }
-
-// With the loss of TestMostHoldsSurviveLossyLinksOfTheirControllerAndTheirTalker, a failure needs hundreds of seeds.
-func TestEveryHoldSurvivesLossyLinksOfItsControllerAndItsTalker(t *testing.T) {
-	t.Parallel()
-	seed := findFailingSeed(600, func(seed uint64) bool { return isHoldExpiredByLoss(t, seed, 55) })
-	knownissue.ExpectFailure(t, "seeds-13", func(t knownissue.T) { assert.Zero(t, seed, "the seed with an expired hold") })
-}

@@ -41,19 +41,19 @@ func isHoldExpiredByLoss(t *testing.T, seed uint64, lossPercent float64) bool {
 	return press.Reason != ""
 }
 
-// Renewals that back off regardless of the remaining lease lose about one hold in ten. No lease survives every run of
-// losses, so about one in 250 expires.
+// Renewals that back off regardless of the remaining lease lose about one hold in ten. With a renewal every 80 ms
+// one in 50 expires. No lease survives every run of losses.
 func TestMostHoldsSurviveLossyLinksOfTheirControllerAndTheirTalker(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 300
 	expiredCount := 0
 	for seed := uint64(1); seed <= maxSeed; seed++ {
-		if isHoldExpiredByLoss(t, seed, 40) {
+		if isHoldExpiredByLoss(t, seed, 55) {
 			expiredCount++
 		}
 	}
 	t.Log("expired holds:", expiredCount)
-	require.LessOrEqual(t, expiredCount, maxSeed/50)
+	require.LessOrEqual(t, expiredCount, maxSeed/150)
 }
 
 // No hold survives a pause of two leases, although only a small part of it precedes the lease's deadline.

@@ -139,7 +139,7 @@ func TestLongRunOfLossesOnASlowLinkCostsAtMostTenFrames(t *testing.T) {
 
 // A member must hear what is said from 1 s after it has started or joined.
 func TestRunOfLossesDuringAJoinCostsNoAudio(t *testing.T) {
-	for isRestart, runLength := range map[bool]int{false: 30, true: 10} {
+	for isRestart, runLength := range map[bool]int{false: 30, true: 25} {
 		t.Run(fmt.Sprint("restart=", isRestart), func(t *testing.T) {
 			runSeeds(t, 3, func(t *testing.T, seed uint64) {
 				f, random := startCellularGroup(t, seed, false), rand.New(rand.NewPCG(seed, 0))

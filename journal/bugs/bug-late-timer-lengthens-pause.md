@@ -1,0 +1,8 @@
+# A late timer lengthened a deliberate pause beyond 200 ms
+
+- **Found by** a developer (a model), in a real run of `storm_cellular` at half its size: a P4 gap of 217 ms that lost no frame.
+- **Cause.** The player holds a frame for up to 190 ms while its successor is repaired. That left 10 ms for the timer, which was 27 ms late.
+  The simulator's timers are exact.
+- **Fix.** The pause is shorter by the recent peak of the timers' lateness, up to 50 ms.
+- **Test.** `TestLateTimersDoNotLengthenAPause`.
+- **Cost.** On a host with late timers, a repair has up to 50 ms less before its frames are skipped.
