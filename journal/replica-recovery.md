@@ -2,12 +2,10 @@
 
 ## Still open
 
-- Without `marker_directory`, K47 to K49 remain in a narrower form: a reboot within 10 s of another failure, and a second failure
-  while the first voter is suspended. The second is new for outages between 8 s and the hold-down period, and is the price of the first (pause-1).
-  The two exclude each other: see "Session 3".
+- Without `marker_directory`, K47 to K49 remain: a reboot within the hold-down period of another failure, and a second failure after it.
+  The suspension that the sections below describe was [deleted](stalling-voters.md#the-suspension).
 - Nothing verifies that `marker_directory` is on another volume. A device number would not prove it: a snapshot of a virtual machine covers all its disks.
 - A run of dcdc0b6, or one on the directory beneath a volume that failed to mount, leaves the former marker valid. Only the peers' lineage records cover that.
-- A mass failure is judged from the peers that one server watches, so before the hold-down period a server may undercount it and suspend a voter.
 
 ## Problem
 
