@@ -59,6 +59,22 @@ no socket was read until all queued calls had run. No timer is late then, so the
 **Their gain is not measured.** Six local runs with 1,800 handsets per server had 25 to 55% steal time, were all invalid, and ranked the variants differently in two seeds.
 A lead: those loops had the processor for only 55% of the profiles' time. They may wait for a Go processor, behind the goroutines that they wake; three more were among those variants.
 
+## Pages that were admitted before the contention
+
+A profile per half second showed 300 handshakes of pages' handsets per second while the loops were late, where the gates allow 36. The idle gates had passed
+all pages within 100 ms, and their work followed a round trip later, without a pace. Three cores, a return without the surge, seeds 1 and 2, steal time 1% of a core;
+other jobs ran on the sibling threads:
+
+| | Listeners that stayed: pairs that lost over 1 s | Their frames lost, % | All violations | Reconnection p99, s |
+|---|---|---|---|---|
+| Before | 12, 20 | 4.3, 5.2 | 50, 86 | 4.7, 5.9 |
+| **Those handshakes are paced like the others** | 0, 0 | 3.7, 1.8 | 13, 106 | 4.5, 4.7 |
+| Instead, the gates start at a 32nd of their rate and double it every 200 ms | 0, 23 | 0.6, 5.9 | 16, 71 | 4.1, 5.6 |
+| Both (seed 2; a full disk ended the other run) | 0 | 1.3 | 53 | 4.6 |
+
+The slow start was not kept: its gain is within the noise, and it delays every return on idle cores. The violations that we read are mostly of returning handsets,
+which wait for the cores. Collections took up to 0.7 of the three cores, and TLS 0.4 when its wait of 1.5 s ended; neither was changed.
+
 ## Wrong guesses
 
 - **The least rates were too high.** With 25 handshakes and 8 pages per second, nine servers still saturated three cores: 327 and 870 pairs lost over 1 s, against 5 and 120 at 40% of those rates.

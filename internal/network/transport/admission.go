@@ -40,6 +40,10 @@ const (
 // ordinaryPace applies to the handshakes that are not urgent, and so to the subscriptions that follow them.
 var ordinaryPace = pacing.Pace{Priority: pacing.PriorityService, MinInterval: admissionInterval, MaxInterval: 100 * time.Millisecond}
 
+// inProcessPace applies although the gateway paces its pages too. Most of a page's cost follows a round trip after that
+// admission, so an idle gateway admits a whole mass return before it sees any contention.
+var inProcessPace = pacing.Pace{Priority: pacing.PriorityService, MinInterval: inProcessInterval, MaxInterval: ordinaryPace.MaxInterval}
+
 // handleInitiation queues an initiation for admission, without any public-key operation.
 func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 	if !e.config.AcceptInbound {
@@ -177,7 +181,9 @@ func (a *acceptor) admitInitiations() {
 	burstCount := (admissionBurst - 1) * a.endpoint.ordinaryInterval / ordinaryInterval // Contention also shortens the burst.
 	a.nextAdmissionAt = max(a.nextAdmissionAt, now.Add(-(admissionBurst-1)*admissionInterval))
 	a.nextOrdinaryAt = max(a.nextOrdinaryAt, now.Add(-burstCount*a.endpoint.ordinaryInterval))
-	a.nextInProcessAt = max(a.nextInProcessAt, now.Add(-(admissionBurst-1)*inProcessInterval))
+	pageInterval := inProcessPace.ComputeInterval(a.endpoint.env.Scheduler.ContentionDelay())
+	pageBurstCount := (admissionBurst - 1) * inProcessInterval / pageInterval
+	a.nextInProcessAt = max(a.nextInProcessAt, now.Add(-pageBurstCount*inProcessInterval))
 	for a.getAdmissionTime() <= now {
 		// Only a due timer shows contention, and a server that has just started may have no other.
 		a.admissionTimer.ResetAfter(admissionInterval)
@@ -186,7 +192,7 @@ func (a *acceptor) admitInitiations() {
 		case len(a.urgent) > 0:
 			queue = &a.urgent
 		case len(a.inProcess) > 0 && a.nextInProcessAt <= now:
-			queue, nextAt, interval = &a.inProcess, &a.nextInProcessAt, inProcessInterval
+			queue, nextAt, interval = &a.inProcess, &a.nextInProcessAt, pageInterval
 		case len(a.searching) > 0:
 			queue = &a.searching
 		}

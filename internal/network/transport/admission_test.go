@@ -60,6 +60,22 @@ func TestInProcessHandshakesHaveARateOfTheirOwn(t *testing.T) {
 	require.InDelta(t, 10, queued.Stats().HandshakesCompleted-previousCount, 1)
 }
 
+func TestInProcessHandshakesSlowDownUnderContention(t *testing.T) {
+	f := newFixture(t, 1)
+	f.handset = f.addNode(simnet.HostConfig{Name: "page"}, identity.KindHandset)
+	f.handset.host.SetAddress(netip.AddrPortFrom(machine.InProcessPrefix.Addr(), 1))
+	for range 200 {
+		f.dialServer()
+	}
+	for range 40 {
+		f.server.host.Stall(24 * time.Millisecond)
+		f.RunFor(25 * time.Millisecond)
+	}
+	require.Less(t, f.handset.Stats().HandshakesCompleted, uint64(100))
+	f.RunFor(time.Second)
+	require.EqualValues(t, 200, f.handset.Stats().HandshakesCompleted)
+}
+
 func TestQueuedHandsetsCountAsWaiting(t *testing.T) {
 	const sessionCount = 1000
 	f := newFixture(t, 1)
