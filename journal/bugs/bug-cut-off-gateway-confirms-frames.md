@@ -7,4 +7,5 @@
 - **Fix.** An `AckOfIsolatedReplica` confirms nothing to the page, which then copies its frames through the standby. The largest loss in six runs at 200 and 300 ms was 36 frames.
 - **Test.** `TestPageOnASlowLinkLosesAtMostOneSecondWhenItsGatewayIsCutOff`: at most 45 frames, and 52 without the fix.
 - **Cost.** While a group has only one live replica, its page talker sends each frame twice until the lease ends.
-- **Remains.** The replica needs four unanswered polls to notice. At a round trip of 250 ms the simulator loses up to 48 frames.
+- **Later.** A replica stops confirming to a page after one unanswered poll instead of four. In the simulator the largest loss fell from 28 to 17 frames at a round trip of 70 ms, and from 45 to 29 at 220 ms.
+- **Remains.** The batches that it confirms until then are lost, and the talker is not told.

@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
+import { HostStallMeter } from "./host_stalls";
 import type { User } from "./user";
 
 const MAX_GAP_MS = 200;
@@ -9,24 +10,27 @@ const LINKS_PER_PAGE = 2;
 
 const fixture = new Fixture(3);
 const { cluster } = fixture;
+const hostStalls = new HostStallMeter();
 
 /** Signs in a talker and a listener, and starts a burst once all their links use datagrams. */
 async function startBurst(group: string): Promise<[User, User]> {
   await cluster.waitForDatagramLinks(0);
   const [talker, listener] = await fixture.signInPair(group, `${group} 1`, `${group} 2`);
   await cluster.waitForDatagramLinks(2 * LINKS_PER_PAGE);
+  hostStalls.reset();
   await talker.pressTalkKey();
   await listener.listAudibleGroups();
   return [talker, listener];
 }
 
-/** Returns the audio that the listener has missed since its first frame, and checks the order of the rest. */
+/** Returns the audio that the listener has missed since its first frame beyond the host's stalls, and checks the order of the rest. */
 async function measureLoss(talker: User, listener: User): Promise<number> {
   await talker.keepTalking(100);
   const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
   expect(sequences).toEqual([...new Set(sequences)].sort((a, b) => a - b));
   expect(await listener.listAudibleGroups()).toHaveLength(1);
-  return (Math.max(...sequences) - Math.min(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
+  const lostCount = Math.max(...sequences) - Math.min(...sequences) + 1 - sequences.length;
+  return lostCount * FRAME_DURATION_MS - hostStalls.stallMs;
 }
 
 test("the frames behind a lost packet still play", async () => {

@@ -1,6 +1,7 @@
 import { expect, onTestFinished, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
+import { HostStallMeter } from "./host_stalls";
 import { computeSimilarity, MIN_SIMILARITY, trimSilence, WINDOW_MS } from "./speech";
 
 const MAX_FAILURE_LOSS_MS = 1000;
@@ -10,6 +11,7 @@ const FRAMES_AFTER_FAULT = 200;
 
 const fixture = new Fixture(5);
 const { cluster } = fixture;
+const hostStalls = new HostStallMeter();
 
 /** A page keeps whichever gateway first serves its group. That is usually the one that it was loaded from. */
 async function signInAt(server: string, name: string) {
@@ -30,6 +32,7 @@ async function startCall(group: string) {
     signInAt(server, `${group} listener`),
   ]);
   expect([await talker.findPrimaryServer(), await listener.findPrimaryServer()]).toEqual([server, server]);
+  hostStalls.reset();
   await talker.pressTalkKey();
   await talker.keepTalking(50);
   return { server, talker, listener };
@@ -47,20 +50,21 @@ async function checkBurst({ talker, listener }: Awaited<ReturnType<typeof startC
     sent.encodedFrameCount * FRAME_DURATION_MS - levels.filter(Boolean).length * WINDOW_MS,
   );
   const silenceMs = levels.filter((level) => level === 0).length * WINDOW_MS;
-  const similarity = computeSimilarity(levels, fixture.speechLevels);
+  const similarity = computeSimilarity(levels, fixture.speechLevels, hostStalls.stallCount);
   console.info({
     sentFrames: sent.encodedFrameCount,
     receivedFrames: sequences.length,
     lostMs,
     silenceMs,
     similarity,
+    hostStallMs: hostStalls.stallMs,
   });
   expect(sent.microphoneOpenCount).toBe(1);
   expect(new Set(heard.frames.map((frame) => frame.token)).size).toBe(1);
   expect(sequences).toEqual([...new Set(sequences)].sort((a, b) => a - b));
   // Any more would be audio repeated under new sequence numbers.
   expect(sequences.at(-1)).toBeLessThan(sent.encodedFrameCount);
-  expect(Math.max(lostMs, silenceMs)).toBeLessThanOrEqual(maxLossMs);
+  expect(Math.max(lostMs, silenceMs) - hostStalls.stallMs).toBeLessThanOrEqual(maxLossMs);
   expect(similarity).toBeGreaterThan(MIN_SIMILARITY);
 }
 

@@ -6,7 +6,9 @@ import { promisify } from "node:util";
 import puppeteer, { type Browser, type Page } from "puppeteer-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { getChromiumOptions } from "./browsers";
+import { FRAME_DURATION_MS } from "../src/core/protocol/protocol";
 import { Fixture } from "./fixture";
+import { HostStallMeter } from "./host_stalls";
 import { installNetworkFaults } from "./network";
 import { installProbe } from "./probe";
 import { computeSimilarity, MIN_SIMILARITY, trimSilence } from "./speech";
@@ -19,6 +21,7 @@ const THROTTLING_EXEMPTIONS = [
 
 const fixture = new Fixture(3);
 const { cluster } = fixture;
+const hostStalls = new HostStallMeter();
 const busAddress = `unix:path=${path.join(cluster.directory, "bus")}`;
 let browser: Browser;
 
@@ -79,14 +82,20 @@ async function hidePage(page: Page): Promise<void> {
 test("a hidden tab plays a burst whole", async () => {
   const { page, other } = await signInPair("Hidden");
   await hidePage(page);
+  hostStalls.reset();
   await other.talkAndStore(200);
   const { encodedFrameCount } = await other.readProbe();
   await expect
     .poll(() => page.evaluate(() => window.probe.outputLevels.slice(-50).some(Boolean)))
     .toBe(false);
   const { frames, outputLevels } = await page.evaluate(() => window.probe);
-  expect(frames.length).toBeGreaterThan(encodedFrameCount - 10);
-  expect(computeSimilarity(trimSilence(outputLevels), fixture.speechLevels)).toBeGreaterThan(MIN_SIMILARITY);
+  expect(frames.length).toBeGreaterThan(encodedFrameCount - 10 - hostStalls.stallMs / FRAME_DURATION_MS);
+  const similarity = computeSimilarity(
+    trimSilence(outputLevels),
+    fixture.speechLevels,
+    hostStalls.stallCount,
+  );
+  expect(similarity).toBeGreaterThan(MIN_SIMILARITY);
 });
 
 test("a headset's button talks from a hidden tab, starts anew after a pre-emption, and records offline", async () => {

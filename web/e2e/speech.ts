@@ -31,12 +31,16 @@ export function trimSilence(levels: number[]): number[] {
   return levels.slice(Math.max(0, levels.findIndex(Boolean)), levels.findLastIndex(Boolean) + 1);
 }
 
-/** Returns the median correlation of the segments of levels. Each is aligned by itself, since an underrun shifts the rest. */
-export function computeSimilarity(levels: number[], reference: number[]): number {
+/**
+ * Returns the median correlation of the segments of levels. Each is aligned by itself, since an underrun shifts the rest.
+ * Each of stallCount stalls of the host has cut one segment, which does not count.
+ */
+export function computeSimilarity(levels: number[], reference: number[], stallCount = 0): number {
   const correlations = Array.from({ length: levels.length / SEGMENT_WINDOWS }, (_, index) =>
     computeBestCorrelation(levels.slice(index * SEGMENT_WINDOWS, (index + 1) * SEGMENT_WINDOWS), reference),
   );
-  return correlations.sort((a, b) => a - b)[Math.floor(correlations.length / 2)] ?? 0;
+  const counted = correlations.sort((a, b) => a - b).slice(Math.min(stallCount, correlations.length - 1));
+  return counted[Math.floor(counted.length / 2)] ?? 0;
 }
 
 /** Returns the highest Pearson correlation of levels with any part of reference, which the microphone loops. */

@@ -47,7 +47,7 @@ const (
 	//     entries and pages of orders' answers. A ReceiptsReply follows the write.
 	//   - StoreInterval.last_burst_token, and BurstInfo.lacks_live_audio.
 	//   - the refusal of peers below ProtocolVersion4, and of servers below the cluster version, which is stored.
-	//   - the deadline of a page's press, which a gateway of version 4 ignores.
+	//   - the deadline of a page's press, and the wallClockOffset of its ping, which a gateway of version 4 ignores.
 	//   - ArchiveResult.unstored_bursts, Search.messages_before, and a certificate's issue date in a server's status.
 	//     Version 4 ignores them.
 	//   - RegistrationResponse.outage_age_ms.

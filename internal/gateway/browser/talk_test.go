@@ -2,7 +2,6 @@ package browser
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -11,7 +10,7 @@ func TestLongLinkDelayCountsOnlyIfTheWallClocksConfirmIt(t *testing.T) {
 	const wallClockOffset = -1.8e12
 	for name, link := range map[string]struct {
 		ping           pingFields
-		expectedMillis time.Duration
+		expectedMillis int64
 	}{
 		"fast, with a wrong wall clock": {pingFields{LinkDelay: 30, WallClockOffset: wallClockOffset + 5000}, 30},
 		"symmetric":                     {pingFields{LinkDelay: 70, WallClockOffset: wallClockOffset}, 70},
@@ -21,6 +20,6 @@ func TestLongLinkDelayCountsOnlyIfTheWallClocksConfirmIt(t *testing.T) {
 		"very slow":                     {pingFields{LinkDelay: 1e300, WallClockOffset: wallClockOffset}, 100},
 		"negative":                      {pingFields{LinkDelay: -1e300}, 0},
 	} {
-		assert.Equal(t, link.expectedMillis*time.Millisecond, link.ping.estimateLinkDelay(wallClockOffset), name)
+		assert.Equal(t, link.expectedMillis, link.ping.estimateLinkDelay(wallClockOffset).Milliseconds(), name)
 	}
 }

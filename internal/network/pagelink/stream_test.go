@@ -272,6 +272,30 @@ func TestCopiesOfABacklogDoNotDelayATalkersNextFrames(t *testing.T) {
 	require.LessOrEqual(t, delays[len(delays)-15-1], page.link.Profile.Delay+pageTickInterval)
 }
 
+func TestTalkersBacklogNeedsNoRepairAfterAnotherUrgentMessage(t *testing.T) {
+	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
+	page.send(Message{Content: make([]byte, expeditedSize)})
+	runFor(page.scheduler, 200*time.Millisecond)
+	page.link.Blocked = true
+	page.scheduler.AfterFunc(15*time.Millisecond, func() { page.link.Blocked = false })
+	page.send(slices.Repeat([]Message{{true, make([]byte, 90)}}, 12)...)
+	for range 4 {
+		runFor(page.scheduler, pageTickInterval)
+		page.send(Message{true, make([]byte, 90)})
+	}
+	require.Greater(t, gateway.stream.receiver.receivedCount, int64(12))
+}
+
+func TestLinkIsSlowBecauseOfItsDistanceAndNotItsLoad(t *testing.T) {
+	var distant, loaded roundTrip
+	for index := range Millis(100) {
+		distant.addSample(105 + index%3*15)
+		loaded.addSample(85 + index%3*45)
+	}
+	require.True(t, distant.isSlow())
+	require.False(t, loaded.isSlow())
+}
+
 func TestCleanLinkSendsOneDatagramPerBatchAndKeepsItsSocketInUse(t *testing.T) {
 	gateway, page := startTestLink(t, clock.NewScheduler(0), netem.Profile{Delay: 33 * time.Millisecond})
 	gateway.datagramCount, page.datagramCount = 0, 0

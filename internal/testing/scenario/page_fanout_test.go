@@ -192,6 +192,22 @@ func TestFramesOfAPageOnAMobileLinkLeaveTimeForSuchListeners(t *testing.T) {
 	require.Less(t, maxDelay, 3*wire.FrameDuration+35*time.Millisecond, "batches of four, and a hop between sites")
 }
 
+// distantUser is a page whose link leaves little time for a repair.
+type distantUser struct{ slowUser }
+
+func (*distantUser) HasSlowLink() bool { return true }
+
+func TestPageOnASlowLinkSendsBatchesOfThree(t *testing.T) {
+	f := startGroupOfPages(t, *defaultSeed)
+	pages := f.addPages(f.Servers[:2]...)
+	pages[0].Core.SetRemoteUser(&distantUser{})
+	var delays []time.Duration
+	pages[1].OnFrame = func(frame handset.Frame) { delays = append(delays, frame.Delay) }
+	f.startTalking(pages[0])
+	f.RunFor(2 * time.Second)
+	require.InDelta(t, 2*wire.FrameDuration, slices.Max(delays)-slices.Min(delays), float64(wire.FrameDuration/2))
+}
+
 func TestLateWakeUpsOfServersDoNotAgeTheFramesOfPages(t *testing.T) {
 	f := startGroupOfPages(t, *defaultSeed)
 	pages := f.addPages(f.Servers...)

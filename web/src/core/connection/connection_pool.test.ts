@@ -139,6 +139,25 @@ test("a page whose gateways both drain dials another at once", () => {
   expect(pool.connections.map(({ server }) => server.name)).toEqual(["near", "far", "other"]);
 });
 
+test("a page does not dial the draining server that it has left", () => {
+  vi.useFakeTimers({ toFake: ["Date", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  const [near, far, other] = [
+    createConnection("near", 10),
+    createConnection("far", 10),
+    createConnection("other", 10),
+  ];
+  const pool = new ConnectionPool(near.server, [other.server], {} as ConnectionListener);
+  [pool.connections, pool.primary] = [[near, far], far];
+  pool.maintainConnections(undefined);
+  const close = () => Object.assign(near, { isClosed: true });
+  Object.assign(near, { isDraining: true, isLeaving: true, mode: "standby", close });
+  pool.maintainConnections(undefined);
+  vi.advanceTimersByTime(4000);
+  pool.maintainConnections(undefined);
+  expect(pool.connections.map(({ server }) => server.name)).toEqual(["far", "other"]);
+});
+
 test("a user who waits for a connection gets one urgent attempt beside those that a gateway may delay", () => {
   vi.useFakeTimers({ toFake: ["Date", "performance"] });
   onTestFinished(() => void vi.useRealTimers());
