@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/gateway/audio"
 	"ringtalk/internal/gateway/floorproxy"
@@ -96,6 +97,21 @@ func (s *session) trackMove(previous string) {
 	}
 	u.moves = append(u.moves, move{previous, time.Now(), deliveredAt, s.connection.getSentOffset()})
 	s.awaitDelivery(func() { *deliveredAt = time.Now() })
+}
+
+// detectReusedNames clears the previous group of each move whose name a new membership in profile has taken.
+func (u *uplink) detectReusedNames(profile client.Profile) {
+	known := u.openingTimes
+	u.openingTimes = map[string]time.Time{}
+	for _, membership := range slices.Concat(profile.Groups, profile.Incidents) {
+		u.openingTimes[membership.Name] = membership.OpenedAt
+	}
+	for index, moved := range u.moves {
+		openedAt, isMember := u.openingTimes[moved.previous]
+		if knownAt, wasMember := known[moved.previous]; isMember && (!wasMember || !knownAt.Equal(openedAt)) {
+			u.moves[index].previous = ""
+		}
+	}
 }
 
 // settleMoves forgets the moves that two series of messages without voice have followed. Silence alone can be a further

@@ -82,6 +82,7 @@ func TestLoginAnnouncesAnotherChannelThanThatOfThePreviousSession(t *testing.T) 
 	app.stream.Close()
 	f.waitForPresence("storm", "ann", "offline")
 	require.NoError(t, f.admin.CloseIncident(t.Context(), "storm"))
+	interruptions["closed handset"](f) // The login then waits for a new profile.
 	app = f.reconnectApp(app)
 	app.waitForText("You talk in north.")
 	app.waitForTone(floorproxy.ToneGroupChanged)

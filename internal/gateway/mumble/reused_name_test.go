@@ -1,6 +1,7 @@
 package mumble
 
 import (
+	"bytes"
 	"os"
 	"testing"
 	"time"
@@ -58,4 +59,29 @@ func TestQueuedSpeechDoesNotReachTheNextHolderOfItsName(t *testing.T) {
 			f.gateway.log.WaitForText(t, `"group":"`+group+`","frame_count":25`)
 		})
 	}
+}
+
+func TestSpeechThatADeadZoneDelaysDoesNotReachTheNextIncidentOfItsName(t *testing.T) {
+	f := startFixture(t)
+	link, spec := f.startLink(), directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}
+	app := f.connectApp()
+	_, err := f.admin.OpenIncident(t.Context(), spec, 0)
+	require.NoError(t, err)
+	app.reactToMove("storm")
+	earlier := createFrames(0, 25)
+	app.transmit(earlier) // It settles the first move.
+	f.waitForRecording("storm", earlier)
+	link.mutex.Lock()
+	app.transmit(createFrames(1, 25))
+	require.NoError(t, f.admin.CloseIncident(t.Context(), "storm"))
+	spec.Groups = []string{"south"}
+	_, err = f.admin.OpenIncident(t.Context(), spec, 0)
+	require.NoError(t, err)
+	require.NoError(t, f.cluster.PutGroup(t.Context(), "marker", "ann"))
+	gatewaytest.WaitUntil(t, "the gateway has the latest profile", func() bool {
+		return bytes.Contains(f.gateway.loadStateFile(".selection"), []byte("marker"))
+	})
+	link.mutex.Unlock()
+	app.waitForText(delayedSpeechRefusal)
+	require.NotContains(t, app.texts.String(), "Your delayed speech goes to")
 }

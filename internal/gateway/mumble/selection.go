@@ -33,6 +33,7 @@ func (s *session) updateChannels() {
 			s.trackMove(previous)
 		}
 	}
+	s.uplink.detectReusedNames(s.handset.Profile())
 }
 
 // announceFirstChannel follows a login. previous is the channel of the session that ended absence ago. The user of a
