@@ -8,3 +8,6 @@
 - **Not kept.** Slower redirects of registrations left 8 such seeds by themselves, and added nothing to the fix.
 - **Cost.** A stop on such links waits for more paced notices, within its limit of 9 s. A burst that starts meanwhile learns of the stop only at its first batch.
 - **Open.** Gaps remain at a stop, now with a few of 30 seeds at 1,200 packets/s. [fix-172](bug-fix-172-return-on-limited-links.md) covers the return.
+
+With the [output queue](../output-queue.md), the expected failure no longer showed in 30 seeds, and `TestStopOfAServerOnBusyLimitedLinksCausesNoLongGap` is an ordinary test.
+One of 60 seeds still has a pause of 201 ms: the queue held a burst's second batch while the player had only its first frame.
