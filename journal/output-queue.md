@@ -57,3 +57,18 @@ A surge on a known limit was no collapse before either. Real runs on quiet cores
 - When all links halve, NACKs, probes, repeated requests and `Subscribe` messages alone exceed them within 250 ms, before the flags arrive. The server cannot hold those back.
 - Bursts that were admitted before an unknown limit showed itself last for seconds. The queue saves at most a third of their datagrams, since frames may wait only 120 ms.
 - The pages' own repairs and TCP are counted, but do not wait in the queue.
+
+## Short saturations of a processor
+
+In a surge on servers of 6,000 datagrams per second, the load read 0.83 while they ran at 0.92, and one wave of NACKs then saturated them for a second or two. Four seeds each, mean of the missed pairs:
+
+| Variant, each by itself | Missed | Listener-frames per second |
+|---|---|---|
+| None; `growthShare` was 0.35 of the startup term | 3.4% | 18,000 |
+| The growth of the bursts counts as load | 0.7% | 19,100 |
+| No probes while a full server's timers are late | 0.9% | 20,500 |
+| Such a server reports a backlog | 1.3% | 19,200 |
+| **The first two** | 0.5% | 20,200 |
+| All three | 0.6% | 20,300 |
+
+Leaving ten datagrams per handshake out of the load (K24) cut the refusals after a restart of all servers from 83 to 36, and raised the violations of P3 from 48 to 122. It was not kept.

@@ -31,7 +31,7 @@ const (
 	// usual rate of starts, so only those above it count.
 	startupShare = 1.5
 	// growthShare is the overhead of the bursts that are too recent for its median, over their rate.
-	growthShare = 0.35
+	growthShare = 0.5
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
@@ -218,7 +218,9 @@ func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 // getCommittedRate returns the datagram rate that is in use or reserved. The overhead is negative after streams that
 // cost less than datagramsPerStream.
 func (g *gauge) getCommittedRate() float64 {
-	if rate := float64(g.bursts.rate) + g.getOverhead(); !g.contention.isSaturated || rate > g.contention.rate {
+	// One large burst has little overhead, and those that are starting have startupShare.
+	growthRate := float64(g.bursts.rate-max(g.bursts.maxRate, g.bursts.startingRate)) - g.usualBurstRate.median
+	if rate := float64(g.bursts.rate) + g.getOverhead() + growthShare*max(growthRate, 0); !g.contention.isSaturated || rate > g.contention.rate {
 		return max(rate, 0)
 	}
 	return g.contention.rate
@@ -239,7 +241,6 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 		return loadEstimate{}
 	}
 	startingRate := float64(g.bursts.startingRate) - g.usualStartingRate.median
-	growthRate := float64(g.bursts.rate) - g.usualBurstRate.median - max(startingRate, 0)
 	incidentRate := max(g.latest.IncidentRate, g.headroomRate)
 	// The start of one large burst is no surge, and has used the headroom that was kept for it. It only queues briefly.
 	if largestRate := float64(g.bursts.maxStartingRate); largestRate >= reportStep*capacity {
@@ -248,7 +249,7 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 	return loadEstimate{
 		load:     g.getCommittedRate() / capacity,
 		capacity: capacity,
-		startup:  (startupShare*max(startingRate, 0) + growthShare*max(growthRate, 0)) / capacity,
+		startup:  startupShare * max(startingRate, 0) / capacity,
 		headroom: incidentRate / capacity,
 	}
 }

@@ -29,8 +29,8 @@ type ledger struct {
 	// rate is the sum of the entries that count, and startingRate that of the recent reservations. Both are in
 	// datagrams per second, and are integers so that the order of the sum does not matter.
 	rate, startingRate int
-	// maxStartingRate is the largest term of startingRate.
-	maxStartingRate int
+	// maxRate and maxStartingRate are their largest terms.
+	maxRate, maxStartingRate int
 }
 
 type ledgerEntry struct {
@@ -68,7 +68,7 @@ func (l *ledger) reserve(group wire.ID, datagramRate int) {
 	entry := l.getOrCreateEntry(group)
 	l.rate += datagramRate - entry.getCountedRate()
 	l.startingRate += datagramRate - entry.getStartingRate()
-	l.maxStartingRate = max(l.maxStartingRate, datagramRate)
+	l.maxRate, l.maxStartingRate = max(l.maxRate, datagramRate), max(l.maxStartingRate, datagramRate)
 	*entry = ledgerEntry{rate: datagramRate, isReserved: true}
 }
 
@@ -92,7 +92,7 @@ func (l *ledger) addSample(streams []Stream, hasBacklog bool) {
 			delete(l.entries, stream.Group)
 		}
 	}
-	l.rate, l.startingRate, l.maxStartingRate = 0, 0, 0
+	l.rate, l.startingRate, l.maxRate, l.maxStartingRate = 0, 0, 0, 0
 	for group, entry := range l.entries {
 		wasBrief := !entry.isReserved && entry.silentSampleCount > 0 && entry.sampleCount <= sustainedSampleCount
 		if wasBrief || entry.silentSampleCount > maxSilentSampleCount {
@@ -101,6 +101,6 @@ func (l *ledger) addSample(streams []Stream, hasBacklog bool) {
 		}
 		l.rate += entry.getCountedRate()
 		l.startingRate += entry.getStartingRate()
-		l.maxStartingRate = max(l.maxStartingRate, entry.getStartingRate())
+		l.maxRate, l.maxStartingRate = max(l.maxRate, entry.getCountedRate()), max(l.maxStartingRate, entry.getStartingRate())
 	}
 }
