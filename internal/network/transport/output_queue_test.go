@@ -88,7 +88,9 @@ func TestFalseLinkLimitDelaysOutputByAtMostTheMaximumWait(t *testing.T) {
 			session.Send(kindText, nil)
 			session.Flush()
 		}
-		require.False(t, paced.TrySend(1) || paced.TrySend(1))
+		for range 2 {
+			require.False(t, paced.TrySend(1))
+		}
 	})
 	f.RunFor(maxQueueWait + maxLinkDelay)
 	require.Len(t, handsets[19].texts, 1)
