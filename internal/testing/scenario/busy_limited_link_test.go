@@ -109,11 +109,14 @@ func TestNoBurstIsAdmittedForAReplicaThatHasJustRestarted(t *testing.T) {
 
 func TestRestartOnAFasterLinkEndsTheStoredLimit(t *testing.T) {
 	f, _ := startBusyLimitedLinks(t, *defaultSeed, 1200, 25*time.Millisecond)
+	restart := f.InjectServerFault(sim.ActionRestart, f.Servers[0])
+	// A train could refute the limit while the server stops.
+	f.requireWithin(10*time.Second, func() bool { return !f.Servers[0].IsRunning() })
 	for _, server := range f.Servers {
 		server.PacketLimit.PacketsPerSecond = 1_000_000
 	}
-	f.InjectServerFault(sim.ActionRestart, f.Servers[0]).EndAfter(3 * time.Second)
-	f.RunFor(4 * time.Second)
+	restart.End()
+	f.RunFor(time.Second)
 	admission := f.Servers[0].Node.Admission
 	require.Positive(t, admission.GetLinkInterval())
 	f.requireWithin(10*time.Second, func() bool { return admission.GetLinkInterval() == 0 })

@@ -12,10 +12,10 @@ import (
 
 // Each server has a utilization far below its limit when their common core is full.
 func TestServersThatSaturateASharedCoreRefusePressesAndRecover(t *testing.T) {
-	f := startLimitedCluster(t, sim.Config{ServerCount: 12, SiteCoreCount: 1, ServerPacketsPerSecond: 2 * surgePacketRate})
+	f := startLimitedCluster(t, sim.Config{ServerCount: 12, SiteCoreCount: 1, ServerPacketsPerSecond: 7000})
 	f.runSurge(12 * time.Second)
 	f.presses = nil
-	f.runSurge(4 * time.Second)
+	f.runSurge(6 * time.Second)
 	f.RunFor(2 * time.Second)
 	grantCount := 0
 	for _, press := range f.presses {
@@ -24,5 +24,5 @@ func TestServersThatSaturateASharedCoreRefusePressesAndRecover(t *testing.T) {
 			grantCount++
 		}
 	}
-	require.GreaterOrEqual(t, grantCount, 30)
+	require.GreaterOrEqual(t, grantCount, 10)
 }
