@@ -5,3 +5,7 @@
 - **Cause.** Not traced. The third seed, 1012000990, is handshake-2.
 - **Test.** `TestRandomScenariosWithRareCausesPass`, expected to fail. Its earlier seeds 1012001301 (repair-1) and 1012001380 (handshake-2) now pass,
   because other timing selects other events. Neither cause was removed, and both keep a test.
+
+## Session 5
+
+Seeds 1012001536 and 1012001554 passed after the session's changes, which may only have changed their timing. They were not traced.

@@ -24,6 +24,8 @@ const (
 	safeDelay = subscription.PlayoutDeadline + wire.FrameDuration - maxPause
 	// maxHoldDelay is the age until which a frame may wait for a missing successor.
 	maxHoldDelay = maxDelay - wire.FrameDuration
+	// holdMargin ends that wait before maxPause, since a timer may be later than any before it.
+	holdMargin = 30 * time.Millisecond
 	// holdExtension lets such a frame use part of the margin for late timers, since it risks only itself.
 	holdExtension = 3 * wire.FrameDuration
 	// earlyPause is how long the frame before a held one waits. An output bridges that much by stretching, and the
@@ -245,7 +247,7 @@ func (p *Player) GetMaxRepairAge(sequence uint32) time.Duration {
 	case sequence == 1:
 		predecessorDelay = safeDelay
 	default:
-		predecessorDelay = min(p.delay+maxPause-wire.FrameDuration, maxHoldDelay)
+		predecessorDelay = min(max(p.delay+maxPause-holdMargin-wire.FrameDuration, safeDelay), maxHoldDelay)
 	}
 	return predecessorDelay + maxPause - wire.FrameDuration
 }
@@ -267,7 +269,7 @@ func (p *Player) computeHoldEnd(frame *subscription.Slot) clock.Time {
 		return frame.Capture.Add(safeDelay) // A longer wait would delay the start of the burst.
 	}
 	holdDelay := min(maxHoldDelay, p.getDelayLimit()+holdExtension)
-	return min(frame.Capture.Add(holdDelay), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
+	return min(frame.Capture.Add(holdDelay), max(p.pauseEnd.Add(-holdMargin), frame.Capture.Add(safeDelay)))
 }
 
 func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {

@@ -210,3 +210,14 @@ func TestLateTimersDoNotLengthenAPause(t *testing.T) {
 	}
 	require.LessOrEqual(t, f.delays[1]+2*wire.FrameDuration-f.delays[0], maxPause)
 }
+
+func TestHoldEarlyInABurstLeavesAMarginForAStall(t *testing.T) {
+	f := newFixture()
+	for sequence := range uint32(6) {
+		f.scheduleFrame(sequence, 0, time.Second)
+	}
+	f.runTimers()
+	pause := f.delays[5] + wire.FrameDuration - f.delays[4]
+	require.Greater(t, pause, maxPause/2)
+	require.LessOrEqual(t, pause, maxPause-20*time.Millisecond)
+}
