@@ -259,7 +259,9 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 	untilFinalPhase, lateness := situation.GetTimeUntilFinalPhase(), -situation.Slack
 	switch {
 	case untilFinalPhase > 0:
-		if budget.HasSurplus() {
+		// At the least intensity, a precaution has no further attempt before the last useful instant.
+		isLastAttempt := situation.IsPrecaution && situation.IsRequest && situation.Intensity == Minimal && untilFinalPhase < minimalInterval
+		if budget.HasSurplus() || isLastAttempt && budget.getRemainingBytes() > 0 {
 			attempt.FrameCount = copyFrameCount
 		}
 		if budget.HasSurplus() && situation.IsUrgent {

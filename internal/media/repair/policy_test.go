@@ -113,3 +113,10 @@ func TestMinimalIntensityAsksForProbesAtOnceOnlyAfterALoss(t *testing.T) {
 		require.Equal(t, 1, attempt.RequestCount)
 	}
 }
+
+func TestOnlyTimelyRequestToAStandbyAsksForFramesWithoutASurplus(t *testing.T) {
+	var episode Episode
+	budget := Budget{Class: QueueingDownlink, spentBytes: budgetSizes[QueueingDownlink].surplus}
+	situation := Situation{Slack: finalPhase + finalInterval, RoundTrip: 110 * time.Millisecond, Intensity: Minimal, IsRequest: true, IsPrecaution: true}
+	require.Positive(t, episode.PlanAttempt(clock.Time(time.Hour), situation, &budget).FrameCount)
+}

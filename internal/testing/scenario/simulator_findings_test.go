@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
@@ -31,7 +32,9 @@ func TestCancelledSecondPressDoesNotSkipFrameExpiry(t *testing.T) {
 	talker.Uplink.Blocked = false
 	second.ReleaseButton()
 	f.requireWithin(2*time.Second, next.IsGranted)
-	require.Greater(t, next.GrantTime-hold.EndTime, 400*time.Millisecond)
+	// The last frames expire like the first of a full batch. Their only forwarder may fence them a round trip earlier.
+	const batchingDelay = 3 * wire.FrameDuration
+	require.Greater(t, next.GrantTime-hold.EndTime, floor.MinFrameLifetime-batchingDelay-2*wideAreaLink.Delay)
 	f.requirePromises()
 }
 
