@@ -72,3 +72,18 @@ In a surge on servers of 6,000 datagrams per second, the load read 0.83 while th
 | All three | 0.6% | 20,300 |
 
 Leaving ten datagrams per handshake out of the load (K24) cut the refusals after a restart of all servers from 83 to 36, and raised the violations of P3 from 48 to 122. It was not kept.
+
+## Real runs of the final rules
+
+Seeds 21, 22 and 23, four runs side by side on 20 cores, with 0.01 cores of steal time. All were valid, no hold ended, and no alarm took over 450 ms.
+
+| Limit | Missed | Violations |
+|---|---|---|
+| Links | 0.4, 0.4, 1.2% | 0, 0, 1 |
+| Links, with pages | 1.5, 0.8, 0.5% | 1, 0, 0 |
+| Three servers on one core | 0.8, **10.3**, 0.1% | 2, **177**, 1 |
+| The same with pages | **4.6**, **8.2**, 0.4% | **51**, **190**, 0 |
+
+The worst run without pages granted 213 presses in the surge's first second, since each idle server assumed the whole core, and gave four presses `no_quorum`. The two with pages each lost their audio
+in one episode of 1.5 s in the middle of the surge, in which the servers' processor time rose from 0.65 to 0.9 cores or more. A garbage collection is the suspected cause. Earlier versions and the start
+had no such episode in four runs of each workload, so a regression is not excluded.

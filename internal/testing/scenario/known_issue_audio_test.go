@@ -36,7 +36,7 @@ func TestLongStallsCostLittleMoreAudioThanTheLinkForces(t *testing.T) {
 func TestRollingRestartOfBusyServersRefusesNoPress(t *testing.T) {
 	t.Parallel()
 	refusalCount := 0
-	for seed := uint64(1); seed <= 4 && refusalCount == 0; seed++ {
+	for seed := uint64(1); seed <= 12 && refusalCount == 0; seed++ {
 		// The outer subtest waits for the inner one, which is parallel.
 		t.Run("seed", func(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
