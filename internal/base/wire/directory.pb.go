@@ -4016,6 +4016,7 @@ type RegistrationRequest struct {
 	IsAcknowledgement bool                   `protobuf:"varint,2,opt,name=is_acknowledgement,json=isAcknowledgement,proto3" json:"is_acknowledgement,omitempty"` // No RegistrationResponse is expected.
 	Quality           *QualityReport         `protobuf:"bytes,3,opt,name=quality,proto3" json:"quality,omitempty"`                                               // Absent in an acknowledgement.
 	User              *UserReport            `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`                                                    // Absent in an acknowledgement.
+	AcceptsProxy      bool                   `protobuf:"varint,15,opt,name=accepts_proxy,json=acceptsProxy,proto3" json:"accepts_proxy,omitempty"`               // A replica of the record has not answered, so any server may pass the request to one.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -4078,6 +4079,151 @@ func (x *RegistrationRequest) GetUser() *UserReport {
 	return nil
 }
 
+func (x *RegistrationRequest) GetAcceptsProxy() bool {
+	if x != nil {
+		return x.AcceptsProxy
+	}
+	return false
+}
+
+// From the server that passes a handset's messages to a replica of its record. Without a request, it ends the registration.
+type ProxiedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handset       []byte                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	ProxyId       uint64                 `protobuf:"fixed64,2,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`            // Identifies the handset's session at the sender.
+	IsDelegated   bool                   `protobuf:"varint,3,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"` // Of the handset's identity.
+	Registration  *RegistrationRequest   `protobuf:"bytes,4,opt,name=registration,proto3" json:"registration,omitempty"`
+	CallList      *CallListRequest       `protobuf:"bytes,5,opt,name=call_list,json=callList,proto3" json:"call_list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxiedRequest) Reset() {
+	*x = ProxiedRequest{}
+	mi := &file_directory_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxiedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxiedRequest) ProtoMessage() {}
+
+func (x *ProxiedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxiedRequest.ProtoReflect.Descriptor instead.
+func (*ProxiedRequest) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ProxiedRequest) GetHandset() []byte {
+	if x != nil {
+		return x.Handset
+	}
+	return nil
+}
+
+func (x *ProxiedRequest) GetProxyId() uint64 {
+	if x != nil {
+		return x.ProxyId
+	}
+	return 0
+}
+
+func (x *ProxiedRequest) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
+func (x *ProxiedRequest) GetRegistration() *RegistrationRequest {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *ProxiedRequest) GetCallList() *CallListRequest {
+	if x != nil {
+		return x.CallList
+	}
+	return nil
+}
+
+// From that replica: a message for the handset.
+type ProxiedMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProxyId       uint64                 `protobuf:"fixed64,1,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxiedMessage) Reset() {
+	*x = ProxiedMessage{}
+	mi := &file_directory_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxiedMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxiedMessage) ProtoMessage() {}
+
+func (x *ProxiedMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxiedMessage.ProtoReflect.Descriptor instead.
+func (*ProxiedMessage) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ProxiedMessage) GetProxyId() uint64 {
+	if x != nil {
+		return x.ProxyId
+	}
+	return 0
+}
+
+func (x *ProxiedMessage) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *ProxiedMessage) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
 // Also the payload of a deregistration.
 type QualityReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4090,7 +4236,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4248,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4261,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -4151,7 +4297,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4309,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4322,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{40}
+	return file_directory_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -4212,7 +4358,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4370,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4383,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{41}
+	return file_directory_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -4271,7 +4417,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4429,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4442,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{42}
+	return file_directory_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -4329,7 +4475,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4487,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4500,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{43}
+	return file_directory_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -4416,14 +4562,16 @@ type RegistrationResponse struct {
 	// A server of the handset's site, if the handset may have no other there to tell it of a cut. From protocol version 4.
 	SiteServer *RegistrarAddress `protobuf:"bytes,20,opt,name=site_server,json=siteServer,proto3" json:"site_server,omitempty"`
 	// Unless 0, the time since two servers were last down together. From protocol version 5.
-	OutageAgeMs   uint32 `protobuf:"varint,21,opt,name=outage_age_ms,json=outageAgeMs,proto3" json:"outage_age_ms,omitempty"`
+	OutageAgeMs uint32 `protobuf:"varint,21,opt,name=outage_age_ms,json=outageAgeMs,proto3" json:"outage_age_ms,omitempty"`
+	// The sender is a proxy, and registrars has the replicas at which the handset could register directly.
+	IsProxied     bool `protobuf:"varint,22,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4583,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4596,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{44}
+	return file_directory_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -4493,6 +4641,13 @@ func (x *RegistrationResponse) GetOutageAgeMs() uint32 {
 	return 0
 }
 
+func (x *RegistrationResponse) GetIsProxied() bool {
+	if x != nil {
+		return x.IsProxied
+	}
+	return false
+}
+
 type PresenceRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	RequestId        uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -4510,7 +4665,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4677,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[45]
+	mi := &file_directory_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4690,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{45}
+	return file_directory_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -4598,7 +4753,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4765,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[46]
+	mi := &file_directory_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4778,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{46}
+	return file_directory_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -4660,7 +4815,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4827,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[47]
+	mi := &file_directory_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4840,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{47}
+	return file_directory_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -4731,7 +4886,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4898,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +4911,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{48}
+	return file_directory_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -4804,7 +4959,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4816,7 +4971,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +5011,7 @@ type MemberInputs_Versions struct {
 
 func (x *MemberInputs_Versions) Reset() {
 	*x = MemberInputs_Versions{}
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4868,7 +5023,7 @@ func (x *MemberInputs_Versions) String() string {
 func (*MemberInputs_Versions) ProtoMessage() {}
 
 func (x *MemberInputs_Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[50]
+	mi := &file_directory_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5068,7 @@ type Rollback_Correction struct {
 
 func (x *Rollback_Correction) Reset() {
 	*x = Rollback_Correction{}
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4925,7 +5080,7 @@ func (x *Rollback_Correction) String() string {
 func (*Rollback_Correction) ProtoMessage() {}
 
 func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[51]
+	mi := &file_directory_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5157,7 @@ type Rollback_Enrollment struct {
 
 func (x *Rollback_Enrollment) Reset() {
 	*x = Rollback_Enrollment{}
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5014,7 +5169,7 @@ func (x *Rollback_Enrollment) String() string {
 func (*Rollback_Enrollment) ProtoMessage() {}
 
 func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[52]
+	mi := &file_directory_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5226,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[55]
+	mi := &file_directory_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5238,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[55]
+	mi := &file_directory_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5300,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[56]
+	mi := &file_directory_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5157,7 +5312,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[56]
+	mi := &file_directory_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5358,7 @@ type DirectoryQuery_Outbox struct {
 
 func (x *DirectoryQuery_Outbox) Reset() {
 	*x = DirectoryQuery_Outbox{}
-	mi := &file_directory_proto_msgTypes[57]
+	mi := &file_directory_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5215,7 +5370,7 @@ func (x *DirectoryQuery_Outbox) String() string {
 func (*DirectoryQuery_Outbox) ProtoMessage() {}
 
 func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[57]
+	mi := &file_directory_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5690,12 +5845,23 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe9\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8e\x02\n" +
 	"\x13RegistrationRequest\x12F\n" +
 	"\x10profile_revision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x0fprofileRevision\x12-\n" +
 	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\x121\n" +
 	"\aquality\x18\x03 \x01(\v2\x17.ringtalk.QualityReportR\aquality\x12(\n" +
-	"\x04user\x18\x0e \x01(\v2\x14.ringtalk.UserReportR\x04user\"}\n" +
+	"\x04user\x18\x0e \x01(\v2\x14.ringtalk.UserReportR\x04user\x12#\n" +
+	"\raccepts_proxy\x18\x0f \x01(\bR\facceptsProxy\"\xe3\x01\n" +
+	"\x0eProxiedRequest\x12\x18\n" +
+	"\ahandset\x18\x01 \x01(\fR\ahandset\x12\x19\n" +
+	"\bproxy_id\x18\x02 \x01(\x06R\aproxyId\x12!\n" +
+	"\fis_delegated\x18\x03 \x01(\bR\visDelegated\x12A\n" +
+	"\fregistration\x18\x04 \x01(\v2\x1d.ringtalk.RegistrationRequestR\fregistration\x126\n" +
+	"\tcall_list\x18\x05 \x01(\v2\x19.ringtalk.CallListRequestR\bcallList\"Y\n" +
+	"\x0eProxiedMessage\x12\x19\n" +
+	"\bproxy_id\x18\x01 \x01(\x06R\aproxyId\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"}\n" +
 	"\rQualityReport\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vuses_tunnel\x18\x02 \x01(\bR\n" +
@@ -5720,7 +5886,7 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12G\n" +
 	"\x11selection_profile\x18\x06 \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\x12*\n" +
-	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\xc3\x02\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\xe2\x02\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
@@ -5730,7 +5896,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\x12;\n" +
 	"\vsite_server\x18\x14 \x01(\v2\x1a.ringtalk.RegistrarAddressR\n" +
 	"siteServer\x12\"\n" +
-	"\routage_age_ms\x18\x15 \x01(\rR\voutageAgeMs\"\x8f\x02\n" +
+	"\routage_age_ms\x18\x15 \x01(\rR\voutageAgeMs\x12\x1d\n" +
+	"\n" +
+	"is_proxied\x18\x16 \x01(\bR\tisProxied\"\x8f\x02\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -5772,7 +5940,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -5815,45 +5983,48 @@ var file_directory_proto_goTypes = []any{
 	(*DirectorySnapshot)(nil),       // 38: ringtalk.DirectorySnapshot
 	(*DirectoryRevision)(nil),       // 39: ringtalk.DirectoryRevision
 	(*RegistrationRequest)(nil),     // 40: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 41: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 42: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 43: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 44: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 45: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 46: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 47: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 48: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 49: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 50: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 51: ringtalk.MemberSelection.Group
-	(*MemberInputs_Versions)(nil),   // 52: ringtalk.MemberInputs.Versions
-	(*Rollback_Correction)(nil),     // 53: ringtalk.Rollback.Correction
-	(*Rollback_Enrollment)(nil),     // 54: ringtalk.Rollback.Enrollment
-	nil,                             // 55: ringtalk.Rollback.Correction.RejoinedEntry
-	nil,                             // 56: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 57: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 58: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Outbox)(nil),   // 59: ringtalk.DirectoryQuery.Outbox
-	(*RecentCall)(nil),              // 60: ringtalk.RecentCall
-	(*ImportPlan)(nil),              // 61: ringtalk.ImportPlan
-	(*CallChange)(nil),              // 62: ringtalk.CallChange
-	(*RestoreCommand)(nil),          // 63: ringtalk.RestoreCommand
-	(*SearchQuery)(nil),             // 64: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 65: ringtalk.SearchAnswer
-	(*RestoreState)(nil),            // 66: ringtalk.RestoreState
-	(*CallRecord)(nil),              // 67: ringtalk.CallRecord
-	(*EarlierCalls)(nil),            // 68: ringtalk.EarlierCalls
-	(*UserReport)(nil),              // 69: ringtalk.UserReport
-	(*PresenceEvidence)(nil),        // 70: ringtalk.PresenceEvidence
+	(*ProxiedRequest)(nil),          // 41: ringtalk.ProxiedRequest
+	(*ProxiedMessage)(nil),          // 42: ringtalk.ProxiedMessage
+	(*QualityReport)(nil),           // 43: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 44: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 45: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 46: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 47: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 48: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 49: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 50: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 51: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 52: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 53: ringtalk.MemberSelection.Group
+	(*MemberInputs_Versions)(nil),   // 54: ringtalk.MemberInputs.Versions
+	(*Rollback_Correction)(nil),     // 55: ringtalk.Rollback.Correction
+	(*Rollback_Enrollment)(nil),     // 56: ringtalk.Rollback.Enrollment
+	nil,                             // 57: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 58: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 59: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 60: ringtalk.DirectoryQuery.Handsets
+	(*DirectoryQuery_Outbox)(nil),   // 61: ringtalk.DirectoryQuery.Outbox
+	(*RecentCall)(nil),              // 62: ringtalk.RecentCall
+	(*ImportPlan)(nil),              // 63: ringtalk.ImportPlan
+	(*CallChange)(nil),              // 64: ringtalk.CallChange
+	(*RestoreCommand)(nil),          // 65: ringtalk.RestoreCommand
+	(*SearchQuery)(nil),             // 66: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 67: ringtalk.SearchAnswer
+	(*RestoreState)(nil),            // 68: ringtalk.RestoreState
+	(*CallRecord)(nil),              // 69: ringtalk.CallRecord
+	(*EarlierCalls)(nil),            // 70: ringtalk.EarlierCalls
+	(*UserReport)(nil),              // 71: ringtalk.UserReport
+	(*CallListRequest)(nil),         // 72: ringtalk.CallListRequest
+	(*PresenceEvidence)(nil),        // 73: ringtalk.PresenceEvidence
 }
 var file_directory_proto_depIdxs = []int32{
 	3,   // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
 	2,   // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
-	51,  // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	53,  // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,   // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
 	3,   // 4: ringtalk.MemberInputs.selection:type_name -> ringtalk.MemberSelection
-	52,  // 5: ringtalk.MemberInputs.receive_only:type_name -> ringtalk.MemberInputs.Versions
-	52,  // 6: ringtalk.MemberInputs.max_priority:type_name -> ringtalk.MemberInputs.Versions
+	54,  // 5: ringtalk.MemberInputs.receive_only:type_name -> ringtalk.MemberInputs.Versions
+	54,  // 6: ringtalk.MemberInputs.max_priority:type_name -> ringtalk.MemberInputs.Versions
 	2,   // 7: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	5,   // 8: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,   // 9: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
@@ -5867,16 +6038,16 @@ var file_directory_proto_depIdxs = []int32{
 	14,  // 17: ringtalk.HandsetRecord.successor_access:type_name -> ringtalk.Revocation
 	10,  // 18: ringtalk.HandsetRecord.privilege_versions:type_name -> ringtalk.PrivilegeVersions
 	8,   // 19: ringtalk.HandsetRecord.selection_profile:type_name -> ringtalk.SelectionProfile
-	60,  // 20: ringtalk.HandsetRecord.calls:type_name -> ringtalk.RecentCall
+	62,  // 20: ringtalk.HandsetRecord.calls:type_name -> ringtalk.RecentCall
 	13,  // 21: ringtalk.DefaultRetention.former:type_name -> ringtalk.FormerRetention
 	12,  // 22: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
 	14,  // 23: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	53,  // 24: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	54,  // 25: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	61,  // 26: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
+	55,  // 24: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	56,  // 25: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	63,  // 26: ringtalk.Rollback.import_plan:type_name -> ringtalk.ImportPlan
 	0,   // 27: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
 	6,   // 28: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	56,  // 29: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	58,  // 29: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
 	1,   // 30: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
 	8,   // 31: ringtalk.HandsetChange.selection_profile:type_name -> ringtalk.SelectionProfile
 	7,   // 32: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
@@ -5890,7 +6061,7 @@ var file_directory_proto_depIdxs = []int32{
 	21,  // 40: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
 	22,  // 41: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
 	19,  // 42: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	62,  // 43: ringtalk.DirectoryChange.call:type_name -> ringtalk.CallChange
+	64,  // 43: ringtalk.DirectoryChange.call:type_name -> ringtalk.CallChange
 	23,  // 44: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
 	24,  // 45: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
 	14,  // 46: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
@@ -5898,7 +6069,7 @@ var file_directory_proto_depIdxs = []int32{
 	39,  // 48: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
 	20,  // 49: ringtalk.DirectoryCommand.source_checks:type_name -> ringtalk.SourceCheck
 	15,  // 50: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	63,  // 51: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
+	65,  // 51: ringtalk.DirectoryCommand.restore:type_name -> ringtalk.RestoreCommand
 	27,  // 52: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
 	28,  // 53: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
 	14,  // 54: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
@@ -5907,23 +6078,23 @@ var file_directory_proto_depIdxs = []int32{
 	2,   // 57: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
 	2,   // 58: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
 	2,   // 59: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	57,  // 60: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	58,  // 61: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	59,  // 62: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	59,  // 60: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	60,  // 61: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	61,  // 62: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
 	25,  // 63: ringtalk.DirectoryQuery.check:type_name -> ringtalk.DirectoryCommand
 	36,  // 64: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
 	34,  // 65: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	64,  // 66: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	66,  // 66: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
 	6,   // 67: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
 	9,   // 68: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
 	14,  // 69: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
 	37,  // 70: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	65,  // 71: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	67,  // 71: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
 	35,  // 72: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
 	15,  // 73: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
 	18,  // 74: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
 	18,  // 75: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	66,  // 76: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
+	68,  // 76: ringtalk.RollbackAnswer.restore:type_name -> ringtalk.RestoreState
 	37,  // 77: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
 	13,  // 78: ringtalk.RecordingAccessAnswer.former_retentions:type_name -> ringtalk.FormerRetention
 	6,   // 79: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
@@ -5936,33 +6107,35 @@ var file_directory_proto_depIdxs = []int32{
 	26,  // 86: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
 	6,   // 87: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
 	15,  // 88: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	66,  // 89: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
-	67,  // 90: ringtalk.DirectorySnapshot.calls:type_name -> ringtalk.CallRecord
-	68,  // 91: ringtalk.DirectorySnapshot.earlier_calls:type_name -> ringtalk.EarlierCalls
+	68,  // 89: ringtalk.DirectorySnapshot.restore:type_name -> ringtalk.RestoreState
+	69,  // 90: ringtalk.DirectorySnapshot.calls:type_name -> ringtalk.CallRecord
+	70,  // 91: ringtalk.DirectorySnapshot.earlier_calls:type_name -> ringtalk.EarlierCalls
 	39,  // 92: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	41,  // 93: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	69,  // 94: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
-	42,  // 95: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	42,  // 96: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	39,  // 97: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	7,   // 98: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	7,   // 99: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
-	8,   // 100: ringtalk.HandsetProfile.selection_profile:type_name -> ringtalk.SelectionProfile
-	60,  // 101: ringtalk.HandsetProfile.calls:type_name -> ringtalk.RecentCall
-	44,  // 102: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	45,  // 103: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	44,  // 104: ringtalk.RegistrationResponse.site_server:type_name -> ringtalk.RegistrarAddress
-	70,  // 105: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
-	39,  // 106: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	39,  // 107: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	14,  // 108: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,   // 109: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	55,  // 110: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	43,  // 93: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	71,  // 94: ringtalk.RegistrationRequest.user:type_name -> ringtalk.UserReport
+	40,  // 95: ringtalk.ProxiedRequest.registration:type_name -> ringtalk.RegistrationRequest
+	72,  // 96: ringtalk.ProxiedRequest.call_list:type_name -> ringtalk.CallListRequest
+	44,  // 97: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	44,  // 98: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	39,  // 99: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	7,   // 100: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	7,   // 101: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	8,   // 102: ringtalk.HandsetProfile.selection_profile:type_name -> ringtalk.SelectionProfile
+	62,  // 103: ringtalk.HandsetProfile.calls:type_name -> ringtalk.RecentCall
+	46,  // 104: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	47,  // 105: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	46,  // 106: ringtalk.RegistrationResponse.site_server:type_name -> ringtalk.RegistrarAddress
+	73,  // 107: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	39,  // 108: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	39,  // 109: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	14,  // 110: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,   // 111: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	57,  // 112: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -6005,7 +6178,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

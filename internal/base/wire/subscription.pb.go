@@ -104,6 +104,8 @@ type Subscribe struct {
 	IsLinkQueueing bool `protobuf:"varint,10,opt,name=is_link_queueing,json=isLinkQueueing,proto3" json:"is_link_queueing,omitempty"`
 	// The servers of the sender's delegated route that do not answer it.
 	SilentParents [][]byte `protobuf:"bytes,11,rep,name=silent_parents,json=silentParents,proto3" json:"silent_parents,omitempty"`
+	// Fewer than two servers of the handset's route are usable.
+	NeedsBackup bool `protobuf:"varint,16,opt,name=needs_backup,json=needsBackup,proto3" json:"needs_backup,omitempty"`
 	// How many handsets a server sends each batch of the group. It is absent before protocol version 3.
 	ListenerCount *uint32     `protobuf:"varint,12,opt,name=listener_count,json=listenerCount,proto3,oneof" json:"listener_count,omitempty"`
 	User          *UserReport `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
@@ -230,6 +232,13 @@ func (x *Subscribe) GetSilentParents() [][]byte {
 		return x.SilentParents
 	}
 	return nil
+}
+
+func (x *Subscribe) GetNeedsBackup() bool {
+	if x != nil {
+		return x.NeedsBackup
+	}
+	return false
 }
 
 func (x *Subscribe) GetListenerCount() uint32 {
@@ -415,6 +424,9 @@ type SubscribeReply struct {
 	GroupVersion *uint64 `protobuf:"varint,10,opt,name=group_version,json=groupVersion,proto3,oneof" json:"group_version,omitempty"`
 	// Set by a fan-out server that reaches no majority of the replicas, and may therefore miss a burst.
 	MayBeCutOff bool `protobuf:"varint,11,opt,name=may_be_cut_off,json=mayBeCutOff,proto3" json:"may_be_cut_off,omitempty"`
+	// With needs_backup: other servers that the handset probably reaches, and whether the parent is stopping or draining.
+	Backups   []*Parent `protobuf:"bytes,16,rep,name=backups,proto3" json:"backups,omitempty"`
+	IsLeaving bool      `protobuf:"varint,17,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// The longest recent stall of the parent's process, or zero if it was too short to matter.
 	StallMs uint32 `protobuf:"varint,12,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
 	// The parent has no capacity for the streams of another server.
@@ -550,6 +562,20 @@ func (x *SubscribeReply) GetGroupVersion() uint64 {
 func (x *SubscribeReply) GetMayBeCutOff() bool {
 	if x != nil {
 		return x.MayBeCutOff
+	}
+	return false
+}
+
+func (x *SubscribeReply) GetBackups() []*Parent {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *SubscribeReply) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
 	}
 	return false
 }
@@ -1291,7 +1317,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\x1a\x0epresence.proto\"\x9f\x04\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\x1a\x0epresence.proto\"\xc2\x04\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1307,7 +1333,8 @@ const file_subscription_proto_rawDesc = "" +
 	"feed_index\x18) \x01(\rR\tfeedIndex\x12(\n" +
 	"\x10is_link_queueing\x18\n" +
 	" \x01(\bR\x0eisLinkQueueing\x12%\n" +
-	"\x0esilent_parents\x18\v \x03(\fR\rsilentParents\x12*\n" +
+	"\x0esilent_parents\x18\v \x03(\fR\rsilentParents\x12!\n" +
+	"\fneeds_backup\x18\x10 \x01(\bR\vneedsBackup\x12*\n" +
 	"\x0elistener_count\x18\f \x01(\rH\x00R\rlistenerCount\x88\x01\x01\x12(\n" +
 	"\x04user\x18\x0e \x01(\v2\x14.ringtalk.UserReportR\x04userB\x11\n" +
 	"\x0f_listener_countJ\x04\b\t\x10\n" +
@@ -1323,7 +1350,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xc3\a\n" +
+	"usesRelays\"\x8e\b\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1338,7 +1365,10 @@ const file_subscription_proto_rawDesc = "" +
 	"is_relayed\x18\t \x01(\bR\tisRelayed\x12(\n" +
 	"\rgroup_version\x18\n" +
 	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01\x12#\n" +
-	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOff\x12\x19\n" +
+	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOff\x12*\n" +
+	"\abackups\x18\x10 \x03(\v2\x10.ringtalk.ParentR\abackups\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x11 \x01(\bR\tisLeaving\x12\x19\n" +
 	"\bstall_ms\x18\f \x01(\rR\astallMs\x12\x17\n" +
 	"\ais_busy\x18\x0e \x01(\bR\x06isBusy\x12 \n" +
 	"\fis_link_full\x18\x0f \x01(\bR\n" +
@@ -1457,15 +1487,16 @@ var file_subscription_proto_depIdxs = []int32{
 	0,  // 4: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
 	17, // 5: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
 	3,  // 6: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
-	18, // 7: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
-	5,  // 8: ringtalk.SubscribeReply.floor_report:type_name -> ringtalk.FloorReport
-	16, // 9: ringtalk.FloorReport.epoch:type_name -> ringtalk.FloorEpoch
-	18, // 10: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 7: ringtalk.SubscribeReply.backups:type_name -> ringtalk.Parent
+	18, // 8: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	5,  // 9: ringtalk.SubscribeReply.floor_report:type_name -> ringtalk.FloorReport
+	16, // 10: ringtalk.FloorReport.epoch:type_name -> ringtalk.FloorEpoch
+	18, // 11: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_subscription_proto_init() }

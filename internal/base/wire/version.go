@@ -61,6 +61,7 @@ const (
 	//   - FloorRequest.is_receive_only, and undelivered_members of GroupRecord and PresenceRequest. Version 4 ignores them.
 	//   - FloorRequest.stalling_replicas, which version 4 ignores.
 	//   - FloorRequest.queued_speech, which version 4 ignores.
+	//   - KindProxiedRequest and KindProxiedMessage; and Subscribe.needs_backup, which version 4 ignores.
 	ProtocolVersion5 ProtocolVersion = 5
 	// MinProtocolVersion is the version of the previous release. A handshake with a lower one is rejected.
 	MinProtocolVersion = ProtocolVersion4

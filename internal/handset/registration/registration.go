@@ -74,6 +74,10 @@ type Registration struct {
 	serverAttemptCount, redirectCount int
 	isRegistered                      bool
 	isClosed                          bool
+	// acceptsProxy is set from the silence of a candidate until a replica itself accepts a request.
+	acceptsProxy bool
+	// isProxied says that registrar passes the requests to a replica.
+	isProxied bool
 	// nextSharedAt is the earliest time at which RefreshWithSubscribe has an effect.
 	nextSharedAt clock.Time
 }
@@ -147,8 +151,15 @@ func (r *Registration) sendRequest() {
 	session := r.registrar
 	if session == nil {
 		session = r.pool.PickEntry(r.exchange.AttemptCount())
+	} else if !r.isRegistered && !r.acceptsProxy && r.isUnreachable(session) {
+		r.acceptsProxy = true
+		r.exchange.ResetAttempts() // The search for a proxy starts without backoff.
 	}
-	if r.exchange.BeginAttempt(session, retryPolicy) {
+	policy := retryPolicy
+	if r.isRegistered && r.isProxied {
+		policy.IsBackground = false // The unreachable servers make the link look silent.
+	}
+	if r.exchange.BeginAttempt(session, policy) {
 		r.endInterval()
 		r.transmitRequest(session)
 	}
@@ -158,12 +169,33 @@ func (r *Registration) sendRequest() {
 	if r.formerRegistrar != nil && r.formerRegistrar != session && r.serverAttemptCount > 0 {
 		r.transmitRequest(r.formerRegistrar)
 	}
+	if r.acceptsProxy && r.registrar != nil && (!r.isRegistered || r.exchange.AttemptCount() > 1) {
+		isAsked := func(server wire.ID) bool {
+			asked := r.pool.GetSession(server)
+			return asked == session || asked == r.formerRegistrar
+		}
+		if proxy := r.pool.PickFurtherEntry(r.exchange.AttemptCount()-1, isAsked); proxy != nil {
+			r.transmitRequest(proxy)
+		}
+	}
 	r.serverAttemptCount++
 }
 
+// isUnreachable reports whether candidate is silent in a search that has used its prompt attempts, or has long been
+// silent while another server has answered.
+func (r *Registration) isUnreachable(candidate *transport.Session) bool {
+	return r.serverAttemptCount > 0 && r.exchange.AttemptCount() >= attemptsPerServer && !candidate.IsHandshakeQueued() ||
+		candidate.IsEstablished() && r.pool.LastReceived().Sub(candidate.LastReceived()) > sessionpool.SilenceLimit
+}
+
+func (r *Registration) buildRequest(acceptsProxy bool) *wire.RegistrationRequest {
+	return &wire.RegistrationRequest{
+		ProfileRevision: r.revision, Quality: r.reporter.BuildReport(), User: r.BuildUserReport(), AcceptsProxy: acceptsProxy,
+	}
+}
+
 func (r *Registration) transmitRequest(session *transport.Session) {
-	request := &wire.RegistrationRequest{ProfileRevision: r.revision, Quality: r.reporter.BuildReport(), User: r.BuildUserReport()}
-	session.SendProtoWithOptions(wire.KindRegistrationRequest, request, transport.SendOptions{IsDeferrable: r.isRegistered})
+	session.SendProtoWithOptions(wire.KindRegistrationRequest, r.buildRequest(r.acceptsProxy), transport.SendOptions{IsDeferrable: r.isRegistered})
 }
 
 // acquireCandidate returns a session to the next candidate, or nil if none is left.
@@ -194,13 +226,20 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 		return
 	}
 	r.reporter.RemoveIntervals(response.AcknowledgedIntervals)
-	if session == r.formerRegistrar && session != r.registrar && response.IsRegistered {
-		r.replaceRegistrar(nil)
+	if session != r.registrar && response.IsRegistered {
+		if session == r.formerRegistrar || r.acceptsProxy && (r.exchange.AttemptCount() > 0 || !response.IsProxied) {
+			r.replaceRegistrar(nil)
+		} else if response.IsProxied && r.registrar != nil {
+			session.SendProto(wire.KindDeregistration, &wire.QualityReport{})
+			return
+		}
 	}
 	if r.registrar == nil || r.registrar == session {
 		if response.IsRegistered {
 			r.site.follow(response.SiteServer)
+			r.isProxied, r.acceptsProxy = response.IsProxied, response.IsProxied
 			r.handleSuccess(session)
+			r.tryDirectRegistration(response.Registrars)
 		} else {
 			r.handleRedirect(response.Registrars)
 		}
@@ -220,6 +259,23 @@ func (r *Registration) handleHint(_ *transport.Session, server []byte) {
 	}
 }
 
+// tryDirectRegistration follows each response of a proxy. It dials one of replicas, and asks one that has answered.
+func (r *Registration) tryDirectRegistration(replicas []*wire.RegistrarAddress) {
+	if len(replicas) == 0 {
+		return
+	}
+	for _, session := range r.pool.ListLiveSessions() {
+		if slices.ContainsFunc(replicas, func(replica *wire.RegistrarAddress) bool { return wire.ParseID(replica.Id) == session.Peer().ID }) {
+			session.SendProto(wire.KindRegistrationRequest, r.buildRequest(false))
+			return
+		}
+	}
+	replica := replicas[r.env.Random.IntN(len(replicas))]
+	if address, err := netip.ParseAddrPort(replica.Address); err == nil {
+		r.pool.Release(r.pool.Acquire(wire.ParseID(replica.Id), address)) // The pool retains it beyond the next refresh.
+	}
+}
+
 func (r *Registration) handleSuccess(session *transport.Session) {
 	if r.registrar == nil {
 		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
@@ -227,7 +283,7 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 	r.releaseFormerRegistrar()
 	now, interval := r.env.Scheduler.Now(), refreshInterval
 	switch {
-	case !r.pool.UsesOtherServer(session.Peer().ID, r.site.session):
+	case r.isProxied || !r.pool.UsesOtherServer(session.Peer().ID, r.site.session):
 		interval = r.env.AddJitter(soleServerRefreshInterval)
 	case !r.isRegistered: // This spreads the refreshes of handsets that have registered together.
 		interval = r.env.AddJitter(refreshInterval * 4 / 5)

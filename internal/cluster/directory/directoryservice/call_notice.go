@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/sliceutil"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/registrar"
 	"ringtalk/internal/network/transport"
 )
 
@@ -42,13 +44,13 @@ func (s *Service) serveCallNotices() {
 
 func (s *Service) forwardCallNotice(origin *transport.Session, notice *wire.CallNotice) {
 	callee, group := wire.ParseID(notice.Callee), wire.ParseID(notice.Group)
-	sessions := s.ListRegisteredSessions(callee)
+	paths := s.ListRegisteredPaths(callee)
 	if !group.IsZero() {
-		sessions = s.calls.listSubscribedSessions(group, callee)
+		paths = sliceutil.ConvertAll(s.calls.listSubscribedSessions(group, callee), registrar.NewDirectPath)
 	}
 	notice.Origin, notice.Callee, notice.Group = origin.Peer().ID.Bytes(), nil, nil
-	for _, session := range sessions {
-		session.SendProto(wire.KindCallNotice, notice)
+	for _, path := range paths {
+		path.SendProto(wire.KindCallNotice, notice)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/directory/registrar"
 	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
 )
@@ -65,7 +66,7 @@ func (s *Service) serveCalls() {
 		listSubscribedSessions: func(_, _ wire.ID) []*transport.Session { return nil },
 	}
 	transport.HandleProto(s.Endpoint, wire.KindCallRequest, transport.FromHandsets, s.handleCallRequest)
-	transport.HandleProto(s.Endpoint, wire.KindCallListRequest, transport.FromHandsets, s.handleCallListRequest)
+	s.ServeCallLists(s.handleCallListRequest)
 	s.serveCallNotices()
 	s.Env.Scheduler.AfterFunc(callExpiryInterval, s.expireCalls)
 }
@@ -188,11 +189,11 @@ func (s *Service) storeCall(setup *callSetup, own, callee *wire.HandsetRecord) {
 	})
 }
 
-func (s *Service) handleCallListRequest(session *transport.Session, request *wire.CallListRequest) {
-	handset := session.Peer().ID
+func (s *Service) handleCallListRequest(path registrar.HandsetPath, request *wire.CallListRequest) {
+	handset := path.HandsetID
 	if local := s.Shards[s.FindRange(handset)]; local != nil {
 		if calls, isCurrent := local.ListEarlierCalls(handset, request, s.Overlay.GetRingTime().UnixMilli()); isCurrent {
-			session.SendProto(wire.KindCallListReply, &wire.CallListReply{Request: request, Calls: calls})
+			path.SendProto(wire.KindCallListReply, &wire.CallListReply{Request: request, Calls: calls})
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // getMaxRefreshAge covers the longest interval between two refreshes of a registration, and the repetition of a lost one.
 func (b *binding) getMaxRefreshAge() time.Duration {
-	if b.session.ProtocolVersion() < wire.ProtocolVersion5 {
+	if !b.hasVersion5() {
 		return 23 * time.Second
 	}
 	return 15 * time.Second

@@ -72,6 +72,9 @@ func startRegistrarMonitor(r *Registrar) {
 func (m *registrarMonitor) handleMemberChange(server wire.ID) {
 	member, _ := m.registrar.Overlay.GetMember(server)
 	isSelf := server == m.registrar.Overlay.SelfID()
+	if member.State != overlay.StateActive || !m.registrar.Overlay.IsAlive(server) {
+		m.registrar.hintProxiedHandsets(server)
+	}
 	if member.State == overlay.StateActive {
 		m.changedServers[server] = !isSelf
 		m.timer.ResetIfEarlier(m.registrar.Env.Scheduler.Now().Add(registrarFailoverDelay))

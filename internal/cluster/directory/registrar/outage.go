@@ -8,7 +8,6 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/network/transport"
 )
 
 const (
@@ -67,10 +66,10 @@ func (r *Registrar) listRestartedServers() []wire.ID {
 	return wire.SortedIDs(r.outage.restartTimes)
 }
 
-// getOutageAgeMillis returns the outage_age_ms of a response on session.
-func (r *Registrar) getOutageAgeMillis(session *transport.Session) uint32 {
+// getOutageAgeMillis returns the outage_age_ms of a response on path.
+func (r *Registrar) getOutageAgeMillis(path HandsetPath) uint32 {
 	age := r.Env.Scheduler.Since(r.outage.endedAt)
-	if r.outage.endedAt == 0 || age > maxOutageAge || session.ProtocolVersion() < wire.ProtocolVersion5 {
+	if r.outage.endedAt == 0 || age > maxOutageAge || !path.hasVersion5() {
 		return 0
 	}
 	return uint32(max(age.Milliseconds(), 1))

@@ -38,6 +38,7 @@ type Registrar struct {
 	presenceCalls *rpc.Table[*wire.PresenceRequest, *wire.PresenceResponse]
 	listListeners func(group wire.ID) []presence.Evidence
 	outage        outageMonitor
+	proxyTable
 }
 
 // QualityHandler gets the report of each registration request and deregistration, which is nil if the handset sends
@@ -51,8 +52,7 @@ func (r *Registrar) OnQualityReport(handle QualityHandler) { r.handleQuality = h
 
 // binding is the registration of one session.
 type binding struct {
-	handsetID   wire.ID
-	session     *transport.Session
+	HandsetPath
 	refreshedAt clock.Time
 	user        presence.User
 	siteServer  *wire.RegistrarAddress
@@ -70,42 +70,63 @@ func New(client *shard.Client) *Registrar {
 	transport.HandleProto(r.Endpoint, wire.KindDeregistration, transport.FromHandsets,
 		func(session *transport.Session, report *wire.QualityReport) {
 			r.handleQuality(session, report, false)
-			r.removeBinding(session)
+			r.removeSession(session)
 		})
-	r.Endpoint.OnClosed(r.removeBinding)
+	r.Endpoint.OnClosed(r.removeSession)
+	r.startProxy()
 	startRegistrarMonitor(r)
 	r.startOutageMonitor()
 	r.initializePresenceCalls()
 	return r
 }
 
+func (r *Registrar) removeSession(session *transport.Session) {
+	r.removeBinding(NewDirectPath(session))
+	r.endProxying(session)
+}
+
 func (r *Registrar) handleRequest(session *transport.Session, request *wire.RegistrationRequest) {
-	rangeID := r.FindRange(session.Peer().ID)
-	canServe := r.canServe(rangeID)
+	path := NewDirectPath(session)
+	canServe := r.checkService(r.FindRange(path.HandsetID))
+	if !canServe && r.tryProxyRequest(session, request) {
+		return
+	}
+	r.endProxying(session)
 	var acknowledgedIDs []uint64
 	if !request.IsAcknowledgement {
 		acknowledgedIDs = r.handleQuality(session, request.Quality, canServe)
 	}
-	if !canServe {
-		if local := r.Shards[rangeID]; local != nil && !local.Replica.IsCurrent() {
-			local.Replica.SuspectLeader()
-		}
-		r.redirect(session, rangeID, acknowledgedIDs)
-		return
+	if canServe {
+		r.register(path, request, acknowledgedIDs)
+	} else {
+		r.redirect(path, acknowledgedIDs)
 	}
-	r.verifyLeader(r.Shards[rangeID].Replica)
-	b := r.ensureBinding(session)
+}
+
+// checkService is canServe for a request, which also makes a local replica look for a leader that it may lack.
+func (r *Registrar) checkService(rangeID wire.RangeID) bool {
+	local, canServe := r.Shards[rangeID], r.canServe(rangeID)
+	if canServe {
+		r.verifyLeader(local.Replica)
+	} else if local != nil && !local.Replica.IsCurrent() {
+		local.Replica.SuspectLeader()
+	}
+	return canServe
+}
+
+func (r *Registrar) register(path HandsetPath, request *wire.RegistrationRequest, acknowledgedIDs []uint64) {
+	b := r.ensureBinding(path)
 	b.refreshedAt, b.acknowledged = r.Env.Scheduler.Now(), request.ProfileRevision
 	if !request.IsAcknowledgement {
-		b.user, b.siteServer = presence.DecodeUser(request.User), r.selectSiteServer(session, request.Quality.GetSite())
+		b.user, b.siteServer = presence.DecodeUser(request.User), r.selectSiteServer(path, request.Quality.GetSite())
 	}
 	if r.findUnacknowledgedProfile(b) != nil {
 		b.pushCount = 0
 		r.pushProfile(b)
-	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
-		session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
+	} else if !request.IsAcknowledgement && !path.isValidatingAddress() {
+		path.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
 			IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs, SiteServer: b.siteServer,
-			OutageAgeMs: r.getOutageAgeMillis(session),
+			OutageAgeMs: r.getOutageAgeMillis(path),
 		})
 	}
 }
@@ -135,56 +156,74 @@ func (r *Registrar) verifyLeader(local *replica.Range) {
 	}
 }
 
-func (r *Registrar) ensureBinding(session *transport.Session) *binding {
-	handsetID := session.Peer().ID
-	bindings := r.bindings[handsetID]
-	if index := slices.IndexFunc(bindings, func(b *binding) bool { return b.session == session }); index >= 0 {
+func (r *Registrar) ensureBinding(path HandsetPath) *binding {
+	bindings := r.bindings[path.HandsetID]
+	if index := slices.IndexFunc(bindings, func(b *binding) bool { return b.HandsetPath == path }); index >= 0 {
 		return bindings[index]
 	}
 	if len(bindings) == maxBindingsPerHandset {
 		r.removeBinding(slices.MinFunc(bindings, func(a, b *binding) int {
 			return cmp.Compare(a.refreshedAt, b.refreshedAt)
-		}).session)
+		}).HandsetPath)
 	}
-	b := &binding{handsetID: handsetID, session: session}
+	b := &binding{HandsetPath: path}
 	b.pushTimer = r.Env.Scheduler.NewTimer(func() { r.pushProfile(b) })
-	r.bindings[handsetID] = append(r.bindings[handsetID], b)
+	r.bindings[path.HandsetID] = append(r.bindings[path.HandsetID], b)
+	if path.session == nil {
+		r.Env.Scheduler.AfterFunc(bindingLifetime, func() { r.expireBinding(b) })
+	}
 	return b
 }
 
-func (r *Registrar) removeBinding(session *transport.Session) {
-	handsetID := session.Peer().ID
-	r.bindings[handsetID] = slices.DeleteFunc(r.bindings[handsetID], func(b *binding) bool {
-		if b.session == session {
-			b.pushTimer.Stop()
-		}
-		return b.session == session
-	})
-	if len(r.bindings[handsetID]) == 0 {
-		delete(r.bindings, handsetID)
+// expireBinding removes a proxied binding without a refresh. No session's end shows that its proxy has failed.
+func (r *Registrar) expireBinding(b *binding) {
+	switch remaining := bindingLifetime - r.Env.Scheduler.Since(b.refreshedAt); {
+	case !slices.Contains(r.bindings[b.HandsetID], b):
+	case remaining > 0:
+		r.Env.Scheduler.AfterFunc(remaining, func() { r.expireBinding(b) })
+	default:
+		r.removeBinding(b.HandsetPath)
 	}
 }
 
-// redirect ends the session's registration and names the other replicas of its record.
-func (r *Registrar) redirect(session *transport.Session, rangeID wire.RangeID, acknowledgedIDs []uint64) {
-	r.removeBinding(session)
-	r.sendRedirect(session, rangeID, acknowledgedIDs)
+func (r *Registrar) removeBinding(path HandsetPath) {
+	r.bindings[path.HandsetID] = slices.DeleteFunc(r.bindings[path.HandsetID], func(b *binding) bool {
+		if b.HandsetPath == path {
+			b.pushTimer.Stop()
+		}
+		return b.HandsetPath == path
+	})
+	if len(r.bindings[path.HandsetID]) == 0 {
+		delete(r.bindings, path.HandsetID)
+	}
 }
 
-func (r *Registrar) sendRedirect(session *transport.Session, rangeID wire.RangeID, acknowledgedIDs []uint64) {
-	ring, response := r.Overlay, &wire.RegistrationResponse{AcknowledgedIntervals: acknowledgedIDs}
-	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool {
+// redirect ends the registration of path and names the other replicas of its record.
+func (r *Registrar) redirect(path HandsetPath, acknowledgedIDs []uint64) {
+	r.removeBinding(path)
+	r.sendRedirect(path, acknowledgedIDs)
+}
+
+func (r *Registrar) sendRedirect(path HandsetPath, acknowledgedIDs []uint64) {
+	ring := r.Overlay
+	others := slices.DeleteFunc(ring.LocateRange(r.FindRange(path.HandsetID)).ListVoters(), func(server wire.ID) bool {
 		return server == ring.SelfID()
 	})
 	// If all seem to be down, it is probably this server that is cut off from them.
-	isAnyAlive := slices.ContainsFunc(others, ring.IsAlive)
-	for _, server := range others {
-		if member, isKnown := ring.GetMember(server); isKnown && (ring.IsAlive(server) || !isAnyAlive) {
-			response.Registrars = append(response.Registrars,
-				&wire.RegistrarAddress{Id: server.Bytes(), Address: member.Address.String()})
+	if slices.ContainsFunc(others, ring.IsAlive) {
+		others = slices.DeleteFunc(others, func(server wire.ID) bool { return !ring.IsAlive(server) })
+	}
+	path.SendProto(wire.KindRegistrationResponse,
+		&wire.RegistrationResponse{AcknowledgedIntervals: acknowledgedIDs, Registrars: r.describeServers(others)})
+}
+
+func (r *Registrar) describeServers(servers []wire.ID) (addresses []*wire.RegistrarAddress) {
+	for _, server := range servers {
+		if member, isKnown := r.Overlay.GetMember(server); isKnown {
+			addresses = append(addresses, &wire.RegistrarAddress{Id: server.Bytes(), Address: member.Address.String()})
 		}
 	}
-	session.SendProto(wire.KindRegistrationResponse, response)
+	return addresses
 }
 
 // redirectUnservedHandsets redirects the handsets of every range that this server cannot serve. Each stays registered
@@ -192,7 +231,7 @@ func (r *Registrar) sendRedirect(session *transport.Session, rangeID wire.RangeI
 func (r *Registrar) redirectUnservedHandsets() {
 	for _, handsetID := range r.selectHandsets(func(id wire.ID) bool { return !r.canServe(r.FindRange(id)) }) {
 		for _, b := range r.bindings[handsetID] {
-			r.sendRedirect(b.session, r.FindRange(handsetID), nil)
+			r.sendRedirect(b.HandsetPath, nil)
 		}
 	}
 }
@@ -205,7 +244,7 @@ func (r *Registrar) RedirectRanges(isSelected func(wire.RangeID) bool) {
 func (r *Registrar) redirectHandsets(handsetIDs []wire.ID) {
 	for _, handsetID := range handsetIDs {
 		for _, b := range slices.Clone(r.bindings[handsetID]) {
-			r.redirect(b.session, r.FindRange(handsetID), nil)
+			r.redirect(b.HandsetPath, nil)
 		}
 	}
 }
@@ -225,7 +264,7 @@ func (r *Registrar) pushProfile(b *binding) {
 	if profile == nil || b.pushCount == maxPushAttempts {
 		return
 	}
-	b.session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
+	b.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
 		IsRegistered: true, Profile: profile, SiteServer: b.siteServer,
 	})
 	b.pushTimer.ResetAfter(pushRetryInterval << b.pushCount)
@@ -234,7 +273,7 @@ func (r *Registrar) pushProfile(b *binding) {
 
 // findUnacknowledgedProfile returns the handset's profile, or nil if the handset already has it.
 func (r *Registrar) findUnacknowledgedProfile(b *binding) *wire.HandsetProfile {
-	record, revision := r.findRecord(b.handsetID)
+	record, revision := r.findRecord(b.HandsetID)
 	if revision == nil || b.hasAcknowledged(revision) {
 		return nil
 	}
@@ -320,12 +359,12 @@ func (r *Registrar) selectHandsets(isSelected func(wire.ID) bool) (handsetIDs []
 	return handsetIDs
 }
 
-// ListRegisteredSessions returns the sessions with which a handset is registered here.
-func (r *Registrar) ListRegisteredSessions(handsetID wire.ID) (sessions []*transport.Session) {
+// ListRegisteredPaths returns the paths on which a handset is registered here.
+func (r *Registrar) ListRegisteredPaths(handsetID wire.ID) (paths []HandsetPath) {
 	for _, b := range r.bindings[handsetID] {
-		sessions = append(sessions, b.session)
+		paths = append(paths, b.HandsetPath)
 	}
-	return sessions
+	return paths
 }
 
 // CountHandsets returns the number of registered handsets.

@@ -5,7 +5,6 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/network/transport"
 )
 
 // maxCandidateGroupCount bounds the work for each refresh of a dispatcher's registration.
@@ -13,12 +12,12 @@ const maxCandidateGroupCount = 4
 
 // selectSiteServer returns RegistrationResponse.site_server. With up to three sites, every group has a parent in each.
 // It prefers a replica of one of the handset's groups, with which the handset probably has a session already.
-func (r *Registrar) selectSiteServer(session *transport.Session, site string) *wire.RegistrarAddress {
-	ring, handset := r.Overlay, session.Peer()
-	assignments := r.Shards[r.FindRange(handset.ID)].Handsets[handset.ID].GetAssignments()
+func (r *Registrar) selectSiteServer(path HandsetPath, site string) *wire.RegistrarAddress {
+	ring := r.Overlay
+	assignments := r.Shards[r.FindRange(path.HandsetID)].Handsets[path.HandsetID].GetAssignments()
 	isCurrent := func(assignment *wire.Assignment) bool { return assignment.RemovedAtMs == 0 }
 	isCovered := len(ring.Sites()) <= overlay.ReplicaCount && slices.ContainsFunc(assignments, isCurrent)
-	if isCovered || site == "" || site == ring.Self().Site || handset.IsDelegated || len(ring.ListPinnedRanges()) == 0 {
+	if isCovered || site == "" || site == ring.Self().Site || path.isDelegated || len(ring.ListPinnedRanges()) == 0 {
 		return nil
 	}
 	var candidates []overlay.Member
@@ -30,7 +29,7 @@ func (r *Registrar) selectSiteServer(session *transport.Session, site string) *w
 		}
 	}
 	if len(candidates) == 0 {
-		candidates = ring.ListSuccessors(handset.ID, site, 1)
+		candidates = ring.ListSuccessors(path.HandsetID, site, 1)
 	}
 	if len(candidates) == 0 {
 		return nil
