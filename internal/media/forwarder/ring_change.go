@@ -82,6 +82,9 @@ func (s *Service) updateAffectedStreams() {
 	slices.SortFunc(affected, func(a, b *stream) int { return a.group.Compare(b.group) })
 	for _, t := range affected {
 		t.refreshHomeSubscribers()
+		if s.changedServers[s.ring.SelfID()] {
+			t.announceDeparture()
+		}
 		if s.hasDeparture || !t.tryPostponeUpdate() {
 			t.scheduleUpdate()
 		}

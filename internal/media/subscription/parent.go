@@ -38,6 +38,10 @@ type parent struct {
 	// is kept until the assigned ones deliver.
 	isAssigned bool
 	isLeader   bool
+	// isBackup says that an unassigned parent stays, because too few assigned ones are usable.
+	isBackup bool
+	// unreachableAt is when the silence of an assigned parent becomes a reason for a backup, or zero.
+	unreachableAt clock.Time
 
 	requestedMode, confirmedMode wire.SubscribeMode
 	// minNonce is the earliest nonce whose reply confirms the current request.
@@ -76,6 +80,7 @@ type parentReport struct {
 	// isSelfAssigned says that the route of the reply lists the parent, or that another parent's does and it has yet to reply.
 	isSelfAssigned    bool
 	mayBeCutOff       bool
+	isLeaving         bool
 	needsLargeBatches bool
 	lacksRelays       bool
 	// isCold says that some listeners may not have subscribed to this replica. It expects them by warmAt.

@@ -170,7 +170,7 @@ func (r *Receiver) recordDelivery(now clock.Time, sender *parent, batch *wire.Fr
 func (r *Receiver) updateSource(sender *parent, startsBurst bool) {
 	source := sender
 	if sender.requestedMode == ModeStandby {
-		source = cmp.Or(r.getPrimary(), sender)
+		source = cmp.Or(r.getDeliverer(), sender)
 	}
 	if source.Peer() != r.source || startsBurst {
 		r.source, r.minArrival = source.Peer(), 0
@@ -219,7 +219,7 @@ func (r *Receiver) activateStandby(now clock.Time, sender *parent) {
 	if sender.requestedMode != ModeStandby || r.isPassive {
 		return
 	}
-	primary := r.getPrimary()
+	primary := r.getDeliverer()
 	if primary != nil && primary != sender && now.Sub(max(primary.deliveredAt, r.burstStartedAt)) > maxDeliveryInterval {
 		sender.requestedMode, primary.confirmedMode = ModeAll, min(primary.confirmedMode, ModeStandby)
 		r.Refresh()

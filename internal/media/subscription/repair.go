@@ -286,7 +286,7 @@ func (r *Receiver) mayBeInRunOfLosses(now clock.Time, missing gap) bool {
 
 // isPrimarySilent reports whether only a standby has sent the start of the burst.
 func (r *Receiver) isPrimarySilent() bool {
-	primary := r.getPrimary()
+	primary := r.getDeliverer()
 	return primary != nil && primary.deliveredAt < r.burstStartedAt
 }
 

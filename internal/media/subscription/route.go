@@ -271,8 +271,11 @@ func (s *Subscription) selectMode(assigned, primary *parent) wire.SubscribeMode 
 	return ModeSource
 }
 
-// isSettled reports whether the assigned parents alone deliver every frame.
-func (s *Subscription) isSettled(primary *parent) bool {
+// isSettled reports whether the assigned parents, or else a backup, deliver every frame.
+func (s *Subscription) isSettled(primary, deliverer *parent) bool {
+	if deliverer != nil && deliverer.isBackup {
+		return deliverer.confirmedMode >= s.selectBackupMode(deliverer, deliverer)
+	}
 	return primary != nil && !slices.ContainsFunc(s.parents, func(parent *parent) bool {
 		return parent.isAssigned && parent.isResponsive() && parent.confirmedMode < s.selectMode(parent, primary)
 	})
@@ -281,8 +284,8 @@ func (s *Subscription) isSettled(primary *parent) bool {
 // assignModes raises modes at once. It lowers them, and removes old parents, only after the
 // assigned parents have been settled for retirementDelay.
 func (s *Subscription) assignModes(now clock.Time) {
-	mayRetire, primary := false, s.getPrimary()
-	if s.isSettled(primary) {
+	mayRetire, primary, deliverer := false, s.getPrimary(), s.getDeliverer()
+	if s.isSettled(primary, deliverer) {
 		if s.settledSince == 0 {
 			s.settledSince = now
 		}
@@ -295,14 +298,17 @@ func (s *Subscription) assignModes(now clock.Time) {
 	}
 	if mayRetire {
 		s.removeParents(func(parent *parent) bool {
-			return !parent.isAssigned && (!primary.report.mayBeCutOff || !parent.mayReachReplicas())
+			return !parent.isAssigned && !s.mayNeedAsBackup(parent) && (!deliverer.report.mayBeCutOff || !parent.mayReachReplicas())
 		})
 	}
 	for _, parent := range s.parents {
-		if !parent.isAssigned {
-			continue
+		mode := parent.requestedMode
+		if parent.isAssigned {
+			mode = s.selectMode(parent, primary)
+		} else if parent.isBackup {
+			mode = s.selectBackupMode(parent, deliverer)
 		}
-		if mode := s.selectMode(parent, primary); mode > parent.requestedMode || mayRetire && mode < parent.requestedMode {
+		if mode > parent.requestedMode || mayRetire && mode < parent.requestedMode {
 			parent.requestedMode, parent.confirmedMode = mode, min(mode, parent.confirmedMode)
 			parent.scheduleRefresh(now)
 		}

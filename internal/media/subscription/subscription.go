@@ -112,6 +112,7 @@ type Subscription struct {
 	entryDeadline    clock.Time
 	// standbySearchCount counts the discoveries since every parent that answers may be cut off.
 	standbySearchCount int
+	backups            backupState
 }
 
 // NewSubscription returns a subscription that starts at the scheduler's next Advance.
@@ -240,7 +241,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		bootID: reply.BootId, observedAddress: reply.ObservedAddress, mayBeCutOff: reply.MayBeCutOff,
 		isSelfAssigned: s.isSelfAssignment(server, reply.Route),
 		isCold:         reply.WarmUpMs > 0, needsLargeBatches: reply.NeedsLargeBatches || reply.IsBusy,
-		warmAt: now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond), lacksRelays: reply.LacksRelays,
+		warmAt: now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond), lacksRelays: reply.LacksRelays, isLeaving: reply.IsLeaving,
 	}
 	parent.ReportLink(reply.IsLinkFull)
 	s.refusalCount = 0
@@ -248,6 +249,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		s.discoveryAttempt, s.standbySearchCount = 0, 0
 	}
 	s.considerRoute(parent, reply.Route)
+	s.addBackup(reply.Backups)
 	s.enableRenewal(parent, reply, periodicAt)
 	return true
 }
@@ -315,6 +317,7 @@ func (s *Subscription) issueNonce() clock.Time {
 func (s *Subscription) update() {
 	now := s.env.Scheduler.Now()
 	s.retainParents()
+	s.selectBackups(now)
 	s.assignModes(now)
 	for _, parent := range s.parents {
 		if now >= parent.nextSend {
@@ -359,8 +362,8 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
 		request.IsLinkQueueing = s.isLinkQueueing()
-		request.SilentParents = s.listSilentParents()
-		request.IsEntry = !parent.isAssigned && parent.confirmedMode == ModeNone
+		request.SilentParents, request.NeedsBackup = s.listSilentParents(), s.backups.isNeeded
+		request.IsEntry = !parent.isAssigned && !parent.isBackup && parent.confirmedMode == ModeNone
 		s.config.CompleteRequest(parent.Peer(), request)
 		parent.renewal.listenerCount, parent.renewal.isLinkQueueing = request.GetListenerCount(), request.IsLinkQueueing
 		if !isRetry || !session.IsReconnecting() { // The end of the handshake causes a refresh.

@@ -56,6 +56,9 @@ func selectKind(seed uint64) scenarioKind {
 	if seed >= FirstReachSeed && seed < FirstReachSeed+FirstLinkSeed {
 		return kindPartialReach
 	}
+	if seed >= FirstReachFaultSeed && seed < FirstReachFaultSeed+FirstLinkSeed {
+		return kindReachFault
+	}
 	if seed >= FirstLinkSeed {
 		return linkKinds[seed%uint64(len(linkKinds))]
 	}
@@ -130,7 +133,7 @@ func (s *scenario) createGroups() error {
 		}
 		s.groups = append(s.groups, group)
 	}
-	if s.kind != kindRecovery && s.kind != kindPartialReach && s.random.IntN(8) == 0 {
+	if s.kind != kindRecovery && !s.kind.restrictsReach() && s.random.IntN(8) == 0 {
 		size := sampleElement(s.random, 8, 12, 16, hotGroupSize)
 		s.AddHandsets(size/4, relayBudget)
 		s.AddHandsets(size-size/4, handset.RelayConfig{})
@@ -206,6 +209,8 @@ func (s *scenario) runFaultPhase() {
 		s.repeatRandomly(time.Second, s.cutSiteLink)
 	case kindPartialReach:
 		s.scheduleLinkCuts()
+	case kindReachFault:
+		s.scheduleReachFaults()
 	case kindDelayStep:
 		s.repeatRandomly(5*time.Second, s.stepLinkDelay)
 		s.repeatRandomly(time.Second, s.restartServer)
@@ -216,7 +221,7 @@ func (s *scenario) runFaultPhase() {
 	}
 	s.endTime = s.Now() + duration
 	s.repeatRandomly(pressInterval, s.pressRandomly)
-	if s.kind != kindLargeRing && s.kind != kindFallback && s.kind != kindPartialReach && s.random.IntN(2) == 0 {
+	if s.kind != kindLargeRing && s.kind != kindFallback && !s.kind.restrictsReach() && s.random.IntN(2) == 0 {
 		s.scheduleDirectoryChanges()
 	}
 	s.RunFor(duration)

@@ -64,6 +64,9 @@ func runScenario(result *Result, options SeedOptions) error {
 		enableFallbackGroups(&config, random)
 	case kindSiteLink, kindPartialReach:
 		config.SiteCount = 3
+	case kindReachFault:
+		config.SiteCount = sampleElement(random, 3, 3, 4, 5)
+		config.ServerCount = config.SiteCount * sampleElement(random, 2, 2, 3)
 	case kindDelayStep:
 		config.HandsetLink = fastLink
 	}

@@ -17,13 +17,15 @@ const fixedSeedCount = 120
 func TestPartialReachSeedsPass(t *testing.T) {
 	const seedCount = 40
 	t.Parallel()
-	incidentCount := 0
-	options := SeedOptions{StubsCryptography: true}
-	require.NoError(t, RunSeeds(t.Context(), FirstReachSeed, seedCount, runtime.GOMAXPROCS(0), options, func(result Result) {
-		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --stub-cryptography --seed %d --log", result.Seed)
-		incidentCount += result.Coverage["incident_during_cut"]
-	}))
-	assert.Positive(t, incidentCount)
+	for _, firstSeed := range []uint64{FirstReachSeed, FirstReachFaultSeed} {
+		incidentCount := 0
+		options := SeedOptions{StubsCryptography: true}
+		require.NoError(t, RunSeeds(t.Context(), firstSeed, seedCount, runtime.GOMAXPROCS(0), options, func(result Result) {
+			assert.NoError(t, result.Err, "reproduce with: ringtalk sim --stub-cryptography --seed %d --log", result.Seed)
+			incidentCount += result.Coverage["incident_during_cut"]
+		}))
+		assert.Positive(t, incidentCount)
+	}
 }
 
 func TestFixedSeedsPassAndCoverEveryFault(t *testing.T) {
