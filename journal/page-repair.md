@@ -34,6 +34,7 @@ in another site, and each row adds to those above it. They precede the model's 5
 | A change of mode and a resumed press waited for the loop up to seven times | They are posted | A talker's repeated frames took 75 to 158 ms at a kill, and 65 to 91 afterwards (one run each) |
 | A backlog had no copies within 1 s of another urgent message | It always has | One lost packet had cost 59 listeners 12 frames |
 | A page's new gateway began with its latest frame, which overtook the primary's | Only a primary does that | 1 to 10 pairs per run |
+| A new connection could rest on two slow round trips for 8 s. One had an estimated delay of 162 ms instead of 45, and its frames expired that much sooner | It pings five times at once | Seen once per run or less; not measured |
 | Batches of five caused keepalives and reports, and so looked like congestion | Both ends follow the batch's size | From reading; not measured |
 
 ## Not built, or dropped

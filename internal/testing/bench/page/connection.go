@@ -23,6 +23,8 @@ const (
 	closeTimeout             = 3 * time.Second
 	connectTimeout           = 5 * time.Second
 	clockResolution          = 2 * time.Millisecond
+	minPongCount             = 5
+	maxSingleSampleDelay     = 25 * time.Millisecond
 	maxBatchSpread           = 5 * time.Millisecond
 	usualBatchFrameCount     = 4
 	maxDelayError            = 2 * time.Millisecond
@@ -67,7 +69,7 @@ type connection struct {
 	calls          []func(gatewayMessage)
 
 	isAttached, isResponsive, isDraining, isBusy, isCongested, isStalling, isMisplaced bool
-	batchFrameCount                                                                    int
+	batchFrameCount, pongCount                                                         int
 	joinedGroups, activeGroups, hasLargeBatch                                          map[string]bool
 	// activityAt is when the gateway last sent anything of each group's bursts, frameAt a frame, and receivedAt
 	// anything at all.
@@ -276,7 +278,9 @@ func (c *connection) applyPong(sentAt, gatewayTime client.Time) {
 	}
 	c.minOffset, c.maxOffset, c.measuredAt, c.roundTripTime = minOffset, maxOffset, now, roundTripTime
 	c.isAwaitingPong, c.unansweredTime, c.isResponsive = false, 0, true
-	if (c.estimateDelay() - c.reportedDelay).Abs() > maxDelayError {
+	c.pongCount++
+	isUncertain := c.pongCount < minPongCount && c.estimateDelay() > maxSingleSampleDelay
+	if isUncertain || (c.estimateDelay()-c.reportedDelay).Abs() > maxDelayError {
 		c.sendPing(now, false)
 	}
 }

@@ -41,6 +41,15 @@ test("a pong that has waited for a dead zone does not count once a fast one has 
   expect(connection.roundTripTime).toBe(120);
 });
 
+test("a new connection does not rely on two slow round trips", () => {
+  const sendPing = vi.spyOn(openConnection(), "sendPing");
+  const pingCounts = Array.from({ length: 6 }, () => {
+    receivePong(360);
+    return sendPing.mock.calls.length;
+  });
+  expect(pingCounts).toEqual([1, 2, 3, 4, 4, 4]);
+});
+
 test("a connection outlasts a ping on a link whose round trip exceeds the least timeout", async () => {
   const connection = openConnection();
   receivePong(3500);

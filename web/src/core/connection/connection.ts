@@ -44,6 +44,12 @@ const LONG_CONNECT_TIMEOUT_MS = 20_000;
 const MAX_ROUND_TRIP_EXCESS_MS = 100;
 /** The gateway computes the frames' deadlines from the link's delay, and is told when that changes by more. */
 const MAX_DELAY_ERROR_MS = 2;
+/**
+ * A delay above MAX_SINGLE_SAMPLE_DELAY_MS is measured this often at once. The first round trips may have waited for the
+ * handshake or for TCP, and their excess shortens the lifetime of every frame until a faster one follows.
+ */
+const MIN_PONG_COUNT = 5;
+const MAX_SINGLE_SAMPLE_DELAY_MS = 25;
 /** The frames of one batch arrive within this time. Servers near their capacity send one more than usual. */
 const MAX_BATCH_SPREAD_MS = 5;
 const USUAL_BATCH_FRAME_COUNT = 4;
@@ -105,6 +111,7 @@ export class Connection {
   /** When it last sent a frame of each of those bursts. A larger batch than usual counts as one frame later. */
   readonly latestFrameAt = new Map<string, number>();
   private batchFrameCount = 0;
+  private pongCount = 0;
   /** When the gateway last sent anything of each group's bursts. */
   readonly activityAt = new Map<string, number>();
   /** When it last sent a frame of any group. */
@@ -499,7 +506,9 @@ export class Connection {
     this.unansweredTime = undefined;
     this.queuedTime = 0;
     this.isResponsive = true;
-    if (Math.abs(this.offset.estimateDelay() - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();
+    const delay = this.offset.estimateDelay();
+    const isUncertain = ++this.pongCount < MIN_PONG_COUNT && delay > MAX_SINGLE_SAMPLE_DELAY_MS;
+    if (isUncertain || Math.abs(delay - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();
   }
 
   private endBurst(group: string): void {
