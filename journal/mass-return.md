@@ -114,3 +114,17 @@ A listener whose burst stops now makes its queued handshakes urgent. With 2,000 
   uses the safe bound. None of 24 seeds fails. It costs such a listener half a round trip of the time for repairs.
 - **A revoked handset reported `connected` for 4 ms**, in three of eight seeds of its test before these changes. An unknown-session hint had overtaken the rejection. Our first guess,
   a server that did not yet know of the revocation, was wrong.
+
+## A later attempt at surge-4
+
+A handset with one live session and a queued handshake asked that server for an echo every 400 ms, and made its handshakes urgent without one.
+The test of surge-4 passed. But after a restart of all servers on links of 6,000 packets/s (K55), nearly every handset is in that state:
+
+| Simulated, seed 3 | Violations | Admitted bursts missed, % | `overloaded` |
+|---|---|---|---|
+| Without the echoes | 21 | 17 | 82 |
+| With them | 62 | 28 | 105 |
+
+It was not kept, and it left surge-2 as it was. A slower poll would not fit into the 1 s of P3.
+In that workload, 7,200 handshakes of about ten datagrams need the three links for 4 s. No press after the start gets `no_quorum`:
+those of K55 are of the outage itself, as are most of its missed bursts.
