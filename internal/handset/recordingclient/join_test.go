@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -156,6 +157,13 @@ func TestQueriesAreLimitedOnlyByOtherQueries(t *testing.T) {
 }
 
 func TestAnswerThatOvertakesTheLastBatchIsNoMissedBurst(t *testing.T) {
+	for _, pause := range []time.Duration{playoutTimeout + wire.FrameDuration, 700 * time.Millisecond, 2 * correctionTimeout} {
+		t.Run(pause.String(), func(t *testing.T) { requireOvertakenBatchPlays(t, pause) })
+	}
+}
+
+// requireOvertakenBatchPlays lets the talker pause before its last batch.
+func requireOvertakenBatchPlays(t *testing.T, pause time.Duration) {
 	f := newFixture(t, Config{})
 	deliverFrames := func(firstSequence uint32, flags wire.BatchFlags) {
 		frames := slices.Repeat([]wire.Frame{{Expiry: f.getTime().Add(playoutTimeout - wire.FrameDuration)}}, 10)
@@ -167,7 +175,7 @@ func TestAnswerThatOvertakesTheLastBatchIsNoMissedBurst(t *testing.T) {
 		}
 	}
 	deliverFrames(0, 0)
-	f.advanceTime(playoutTimeout + wire.FrameDuration)
+	f.advanceTime(pause)
 	complete := &wire.BurstInfo{Token: 1, FrameCount: 20, PresentFrameCount: 20, IsFinal: true, HasEnded: true, ExpiresAtMs: 1}
 	f.group.findTokenRange(1).handleReply(&wire.ListReply{Bursts: []*wire.BurstInfo{complete}})
 	f.advanceTime(wire.FrameDuration)

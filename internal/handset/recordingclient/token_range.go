@@ -332,8 +332,10 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	case info.IsComplete():
 		r.queryAfter(floor.MaxFrameLifetime)
 		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
+		// After a pause of the talker, nothing shows when the last batch is due.
+		lacksOnlyEnd := !r.hasEnd && r.frameCount > 0 && r.getPlayedCount() >= r.frameCount
 		// A join that follows a leave gets the frames that have not expired.
-		if r.isNoticePostponed = r.group.hasLeft && c.env.Scheduler.Since(r.group.joinedAt) < slowJoinDuration ||
+		if r.isNoticePostponed = lacksOnlyEnd || r.group.hasLeft && c.env.Scheduler.Since(r.group.joinedAt) < slowJoinDuration ||
 			r.group.joinedAt == 0; !r.isNoticePostponed {
 			r.reportMissed(info)
 		}
