@@ -1,15 +1,13 @@
 package server
 
 import (
-	"io/fs"
 	"math"
 	"os"
-	"path"
 	"runtime"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"ringtalk/internal/base/memorylimit"
 )
 
 const (
@@ -29,32 +27,7 @@ func computeSocketLimit() int {
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // After a failure the other limits apply.
 	return int(min(
 		uint64(runtime.GOMAXPROCS(0))*socketsPerCore,
-		readMemoryLimit(os.DirFS("/"))/4*3/bytesPerSocket,
+		memorylimit.Read(os.DirFS("/"))/4*3/bytesPerSocket,
 		(descriptors.Cur-min(reservedDescriptors, descriptors.Cur/2))/descriptorsPerSocket,
 	))
-}
-
-// readMemoryLimit returns the least of the host's memory and the limits of the process's cgroups, in bytes.
-// Outside Linux it is math.MaxUint64.
-func readMemoryLimit(root fs.FS) uint64 {
-	limit := uint64(math.MaxUint64)
-	applyFile := func(name string, unitBytes uint64) {
-		content, _ := fs.ReadFile(root, name) // An absent file sets no limit.
-		for word := range strings.FieldsSeq(string(content)) {
-			if number, err := strconv.ParseUint(word, 10, 64); err == nil {
-				limit = min(limit, number*unitBytes)
-				return
-			}
-		}
-	}
-	applyFile("proc/meminfo", 1024)
-	applyFile("sys/fs/cgroup/memory/memory.limit_in_bytes", 1)
-	cgroups, _ := fs.ReadFile(root, "proc/self/cgroup")
-	_, cgroup, _ := strings.Cut(string(cgroups), "0::")
-	const mount = "sys/fs/cgroup"
-	directory := path.Join(mount, strings.TrimSpace(cgroup))
-	for ; strings.HasPrefix(directory, mount); directory = path.Dir(directory) {
-		applyFile(directory+"/memory.max", 1)
-	}
-	return limit
 }

@@ -18,6 +18,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/hugepage"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/memorylimit"
 	"ringtalk/internal/testing/bench/runclock"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
@@ -77,8 +78,11 @@ const (
 	// heapBytesPerHandset includes the garbage between two collections.
 	heapBytesPerHandset = 256 << 10
 	maxHugePageBytes    = 4 << 30
-	// gcPercent makes collections rare. Each delays all handsets at once, which no real fleet experiences.
-	gcPercent = 800
+	// Each collection delays all handsets at once, which no real fleet experiences. The garbage between two may therefore
+	// reach minGCPercent of the heap, and maxGarbageBytes if that is within one garbageMemoryDivisor of the memory.
+	minGCPercent         = 800
+	maxGarbageBytes      = 8 << 30
+	garbageMemoryDivisor = 8
 )
 
 // New starts the event loops and issues the handsets' credentials.
@@ -115,9 +119,15 @@ func (g *Generator) Connect(ctx context.Context, rampDuration time.Duration) {
 	g.callShards(func(s *shard) { s.startSchedule(client.Now(), s.planStarts(rampDuration)) })
 	g.waitUntil(ctx, func(s *shard) bool { return len(s.schedule) == 0 && s.counters.UnjoinedMemberships == 0 })
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
 		runtime.GC()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		debug.SetGCPercent(computeGCPercent(stats.HeapAlloc, memorylimit.Read(os.DirFS("/"))))
 	}
+}
+
+func computeGCPercent(heapBytes, memoryBytes uint64) int {
+	return max(int(100*min(memoryBytes/garbageMemoryDivisor, maxGarbageBytes)/max(heapBytes, 1<<20)), minGCPercent)
 }
 
 // Run executes the plan from loadStart, lets the open presses end, and completes the history.

@@ -1,4 +1,4 @@
-package server
+package memorylimit
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ func TestMemoryLimitIsTheLeastOfHostAndCgroups(t *testing.T) {
 		"proc/self/cgroup": {Data: []byte("0::/system.slice/ringtalk.service\n")},
 		"sys/fs/cgroup/system.slice/ringtalk.service/memory.max": {Data: []byte("max\n")},
 	}
-	require.EqualValues(t, 8000*1024, readMemoryLimit(root))
+	require.EqualValues(t, 8000*1024, Read(root))
 	root["sys/fs/cgroup/system.slice/memory.max"] = &fstest.MapFile{Data: []byte("5000\n")}
-	require.EqualValues(t, 5000, readMemoryLimit(root))
+	require.EqualValues(t, 5000, Read(root))
 }
