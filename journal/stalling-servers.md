@@ -34,7 +34,8 @@ Missed bursts in the simulator, with a third of the handsets and of the capacity
 | Early failover, busy servers' reports, the spare by rank | 0.32, 1.78, 0.10, 0.09% | 2 |
 | Also capacity-2, two replicas, paced notices of a standby | 0.23, 0.02, 0.07, 0.16% | 0 |
 
-RESULTS
+With all changes, the full workload missed 0.17, 0.01 and 0.06% in the simulator (6884378c: 0.69%). A harsher one, with four servers that stall for 50 ms and a controller for 250 ms, missed 0.07 to 0.26%.
+On real processes and 32 quiet cores, one run of b949d626, which lacks the last changes, missed 0.33% with one refusal (7d72c679: 2.2%).
 
 ## Wrong guesses and failed attempts
 
