@@ -165,10 +165,14 @@ func (r *Receiver) getSourceStopTime() clock.Time {
 	switch {
 	case source == nil || !source.HasBacklog():
 		return 0
-	case r.env.Scheduler.HasBacklog() || source.HasFullLink():
+	case r.env.Scheduler.HasBacklog():
 		return clock.Never
 	}
-	return source.deliveredAt.Add(GetBatchingDelay(r.buffer.burst.FramesPerDatagram) + wire.FrameDuration + maxArrivalExcess)
+	interval := GetBatchingDelay(r.buffer.burst.FramesPerDatagram) + wire.FrameDuration
+	if source.HasFullLink() {
+		interval *= 2 // Such a server sends consecutive batches together.
+	}
+	return source.deliveredAt.Add(interval + maxArrivalExcess)
 }
 
 func (r *Receiver) hasSourceBacklog() bool {

@@ -137,3 +137,15 @@ func TestStallOfAServerThatHasReportedABacklogCostsNoFrame(t *testing.T) {
 		})
 	}
 }
+
+func TestStallOfAFanoutServerThatHasReportedAFullLinkCostsAtMostTwoBatches(t *testing.T) {
+	f := startSettledGroupInThreeSites(t, 3, 100)
+	stalling := f.Servers[0]
+	stalling.Node.Forwarder.SetLoad(fullLinkLoad{stalling.Node.Admission})
+	f.startTalking(f.findMemberInSite(f.Servers[1].Site()))
+	f.RunFor(2 * time.Second)
+	listenerCount := f.describeGroup(stalling).ListenerCount
+	f.stallServer(stalling, time.Second)
+	f.RunFor(2 * time.Second)
+	assert.LessOrEqual(t, int(f.checkHistory().LostFrames), 8*listenerCount)
+}
