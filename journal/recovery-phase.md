@@ -41,6 +41,12 @@ at the last instant that keeps the gap below 200 ms. The player computes that in
 | No regard for late batches on a link without losses | 4.3 times the traffic in unannounced queues, against a limit of 3.5 |
 | A train for a first handshake | I blamed it for the failures of `TestRingOnSharedCoresRecoversFromAConnectionSurge`. That test fails with half of its seeds without it, and the reconnection times are equal |
 
+## Outages
+
+With outages of 70 ms for 2% of the time, most violations were two outages with a short opening between them, in which only probes arrived: the budget was used up, or copies had ended.
+A link that is known to drop now has 50 kB of surplus instead of 20, and copies for 320 ms instead of 160. Four seeds had 4 violations instead of 16, lost 13% fewer frames, and needed
+no more datagrams. The two changes were not measured separately. Two of the four are starts of bursts, which a server repeats within a small budget.
+
 ## Costs
 
 - `five` at a quarter of its size: 1.02 to 1.04 datagrams per listener-frame, against 1.015. Lossless links send nothing more.

@@ -1,6 +1,10 @@
 package repair
 
-import "ringtalk/internal/base/clock"
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+)
 
 // The sizes on the link, in bytes. Every frame counts as one of 24 kbit/s, so that the budget is
 // proportional to the bit rate of the audio.
@@ -23,7 +27,7 @@ const (
 	UnknownDownlink LinkClass = iota
 	// UnknownBlind is such a link for a sender that repeats without a request: a talker, or a server at a burst's start.
 	UnknownBlind
-	// Dropping has lost datagrams. Its surplus also suffices for the attempts after a final phase.
+	// Dropping has lost datagrams. Its surplus also suffices for the attempts after a final phase, in several groups.
 	Dropping
 	// QueueingDownlink has recently stalled and lost little since, so its next long silence is probably a stall too.
 	// Its reserve suffices for one final phase.
@@ -36,7 +40,7 @@ const (
 var budgetSizes = [...]struct{ surplus, reserve int }{
 	UnknownDownlink:  {2500, 6500},
 	UnknownBlind:     {2500, 4000},
-	Dropping:         {20_000, 11_000},
+	Dropping:         {50_000, 11_000},
 	QueueingDownlink: {800, 5500},
 	QueueingBlind:    {800, 1200},
 }
@@ -70,6 +74,15 @@ func (b *Budget) charge(probeCount int, frameCount uint32) {
 
 func (b *Budget) getRemainingBytes() int {
 	return budgetSizes[b.Class].surplus + budgetSizes[b.Class].reserve - b.spentBytes
+}
+
+// getMaxCopyLateness returns how long after the last useful instant attempts have copies. On a link that is known to
+// drop, they also use a short interval between two outages.
+func (b *Budget) getMaxCopyLateness() time.Duration {
+	if b.Class == Dropping {
+		return 2 * maxOutageLateness
+	}
+	return maxOutageLateness
 }
 
 func (b *Budget) isQueueing() bool { return b.Class == QueueingDownlink || b.Class == QueueingBlind }

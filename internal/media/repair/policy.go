@@ -271,7 +271,7 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 			return attempt, untilFinalPhase
 		}
 		return attempt, situation.RoundTime
-	case lateness >= maxOutageLateness || budget.getRemainingBytes() <= 0:
+	case lateness >= budget.getMaxCopyLateness() || budget.getRemainingBytes() <= 0:
 		attempt.ProbeCount = 1
 		return attempt, max(lateness/3, wire.FrameDuration)
 	case lateness >= maxFinalLateness:

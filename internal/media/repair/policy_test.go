@@ -120,3 +120,19 @@ func TestOnlyTimelyRequestToAStandbyAsksForFramesWithoutASurplus(t *testing.T) {
 	situation := Situation{Slack: finalPhase + finalInterval, RoundTrip: 110 * time.Millisecond, Intensity: Minimal, IsRequest: true, IsPrecaution: true}
 	require.Positive(t, episode.PlanAttempt(clock.Time(time.Hour), situation, &budget).FrameCount)
 }
+
+// A probe that passes between two outages saves nothing, since its request follows during the second.
+func TestAttemptsOfTwoGroupsHaveCopiesThroughoutALongOutageOfADroppingLink(t *testing.T) {
+	budget, episodes := Budget{Class: Dropping}, [2]Episode{}
+	start := clock.Time(time.Hour)
+	for now := start; now.Sub(start) < initialSlack+300*time.Millisecond; now = now.Add(time.Millisecond) {
+		situation := Situation{
+			Slack: initialSlack - now.Sub(start), RoundTrip: 110 * time.Millisecond, RoundTime: 50 * time.Millisecond, IsRequest: true,
+		}
+		for index := range episodes {
+			if now >= episodes[index].NextAttempt {
+				require.Positive(t, episodes[index].PlanAttempt(now, situation, &budget).FrameCount, situation.Slack)
+			}
+		}
+	}
+}
