@@ -276,6 +276,10 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		return dueAt
 	}
 	attempt := episode.PlanAttempt(now, situation, budget)
+	if r.env.Scheduler.HasBacklog() {
+		// The frames probably wait for this process, and so would each probe. Only a NACK without a copy needs one.
+		attempt.ProbeCount, attempt.RequestCount = 1-int(min(attempt.FrameCount, 1)), 1
+	}
 	r.sendNacks(target.Session(), missing.Span, attempt)
 	target.nackedAt = now
 	return episode.NextAttempt
