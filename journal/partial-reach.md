@@ -35,3 +35,10 @@ The new seeds from 10,000,000,000 showed these:
 
 Only for a handset with fewer than two usable parents: one session, one refresh per group every 12 s, and the start of each burst. The backup receives each batch from a replica.
 A proxied registration is refreshed every 4 s, and dials one replica each time in order to return to it. A handset of protocol 4 gets neither.
+
+## Other finds of the seeds
+
+- A handset without groups whose bootstrap list had one server of its site knew no other after that server's crash (seed 10,000,000,322). A registrar now names an
+  alternate to a handset that uses no other server. It is dialed only after three unanswered attempts.
+- A handset that reached two replicas, and a talker at the third, lost 2.1 s when the forwarding one was isolated, because that one answered (seed 10,000,000,365).
+  If a hint has shown that the burst comes from an unreachable replica, a silence now moves the bridge to the other replica.

@@ -4017,6 +4017,7 @@ type RegistrationRequest struct {
 	Quality           *QualityReport         `protobuf:"bytes,3,opt,name=quality,proto3" json:"quality,omitempty"`                                               // Absent in an acknowledgement.
 	User              *UserReport            `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`                                                    // Absent in an acknowledgement.
 	AcceptsProxy      bool                   `protobuf:"varint,15,opt,name=accepts_proxy,json=acceptsProxy,proto3" json:"accepts_proxy,omitempty"`               // A replica of the record has not answered, so any server may pass the request to one.
+	NeedsAlternate    bool                   `protobuf:"varint,16,opt,name=needs_alternate,json=needsAlternate,proto3" json:"needs_alternate,omitempty"`         // The handset uses no other server.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -4082,6 +4083,13 @@ func (x *RegistrationRequest) GetUser() *UserReport {
 func (x *RegistrationRequest) GetAcceptsProxy() bool {
 	if x != nil {
 		return x.AcceptsProxy
+	}
+	return false
+}
+
+func (x *RegistrationRequest) GetNeedsAlternate() bool {
+	if x != nil {
+		return x.NeedsAlternate
 	}
 	return false
 }
@@ -4564,7 +4572,9 @@ type RegistrationResponse struct {
 	// Unless 0, the time since two servers were last down together. From protocol version 5.
 	OutageAgeMs uint32 `protobuf:"varint,21,opt,name=outage_age_ms,json=outageAgeMs,proto3" json:"outage_age_ms,omitempty"`
 	// The sender is a proxy, and registrars has the replicas at which the handset could register directly.
-	IsProxied     bool `protobuf:"varint,22,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
+	IsProxied bool `protobuf:"varint,22,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
+	// With needs_alternate: another server of the sender's site, which may be missing from the bootstrap addresses.
+	Alternate     *RegistrarAddress `protobuf:"bytes,23,opt,name=alternate,proto3" json:"alternate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4646,6 +4656,13 @@ func (x *RegistrationResponse) GetIsProxied() bool {
 		return x.IsProxied
 	}
 	return false
+}
+
+func (x *RegistrationResponse) GetAlternate() *RegistrarAddress {
+	if x != nil {
+		return x.Alternate
+	}
+	return nil
 }
 
 type PresenceRequest struct {
@@ -5845,13 +5862,14 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8e\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb7\x02\n" +
 	"\x13RegistrationRequest\x12F\n" +
 	"\x10profile_revision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x0fprofileRevision\x12-\n" +
 	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\x121\n" +
 	"\aquality\x18\x03 \x01(\v2\x17.ringtalk.QualityReportR\aquality\x12(\n" +
 	"\x04user\x18\x0e \x01(\v2\x14.ringtalk.UserReportR\x04user\x12#\n" +
-	"\raccepts_proxy\x18\x0f \x01(\bR\facceptsProxy\"\xe3\x01\n" +
+	"\raccepts_proxy\x18\x0f \x01(\bR\facceptsProxy\x12'\n" +
+	"\x0fneeds_alternate\x18\x10 \x01(\bR\x0eneedsAlternate\"\xe3\x01\n" +
 	"\x0eProxiedRequest\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\fR\ahandset\x12\x19\n" +
 	"\bproxy_id\x18\x02 \x01(\x06R\aproxyId\x12!\n" +
@@ -5886,7 +5904,7 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12G\n" +
 	"\x11selection_profile\x18\x06 \x01(\v2\x1a.ringtalk.SelectionProfileR\x10selectionProfile\x12*\n" +
-	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\xe2\x02\n" +
+	"\x05calls\x18< \x03(\v2\x14.ringtalk.RecentCallR\x05calls\"\x9c\x03\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
@@ -5898,7 +5916,8 @@ const file_directory_proto_rawDesc = "" +
 	"siteServer\x12\"\n" +
 	"\routage_age_ms\x18\x15 \x01(\rR\voutageAgeMs\x12\x1d\n" +
 	"\n" +
-	"is_proxied\x18\x16 \x01(\bR\tisProxied\"\x8f\x02\n" +
+	"is_proxied\x18\x16 \x01(\bR\tisProxied\x128\n" +
+	"\talternate\x18\x17 \x01(\v2\x1a.ringtalk.RegistrarAddressR\talternate\"\x8f\x02\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -6125,17 +6144,18 @@ var file_directory_proto_depIdxs = []int32{
 	46,  // 104: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
 	47,  // 105: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
 	46,  // 106: ringtalk.RegistrationResponse.site_server:type_name -> ringtalk.RegistrarAddress
-	73,  // 107: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
-	39,  // 108: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	39,  // 109: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	14,  // 110: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,   // 111: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	57,  // 112: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	46,  // 107: ringtalk.RegistrationResponse.alternate:type_name -> ringtalk.RegistrarAddress
+	73,  // 108: ringtalk.PresenceResponse.evidence:type_name -> ringtalk.PresenceEvidence
+	39,  // 109: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	39,  // 110: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	14,  // 111: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,   // 112: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	57,  // 113: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

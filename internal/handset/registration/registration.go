@@ -3,6 +3,7 @@
 package registration
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -78,6 +79,8 @@ type Registration struct {
 	acceptsProxy bool
 	// isProxied says that registrar passes the requests to a replica.
 	isProxied bool
+	// alternate is the latest RegistrationResponse.alternate, or nil.
+	alternate *wire.RegistrarAddress
 	// nextSharedAt is the earliest time at which RefreshWithSubscribe has an effect.
 	nextSharedAt clock.Time
 }
@@ -155,6 +158,9 @@ func (r *Registration) sendRequest() {
 		r.acceptsProxy = true
 		r.exchange.ResetAttempts() // The search for a proxy starts without backoff.
 	}
+	if !r.isRegistered && (r.acceptsProxy || r.exchange.AttemptCount() >= attemptsPerServer) {
+		r.dialServer(r.alternate)
+	}
 	policy := retryPolicy
 	if r.isRegistered && r.isProxied {
 		policy.IsBackground = false // The unreachable servers make the link look silent.
@@ -191,6 +197,7 @@ func (r *Registration) isUnreachable(candidate *transport.Session) bool {
 func (r *Registration) buildRequest(acceptsProxy bool) *wire.RegistrationRequest {
 	return &wire.RegistrationRequest{
 		ProfileRevision: r.revision, Quality: r.reporter.BuildReport(), User: r.BuildUserReport(), AcceptsProxy: acceptsProxy,
+		NeedsAlternate: r.registrar != nil && !r.pool.UsesOtherServer(r.registrar.Peer().ID, r.site.session),
 	}
 }
 
@@ -238,6 +245,7 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 		if response.IsRegistered {
 			r.site.follow(response.SiteServer)
 			r.isProxied, r.acceptsProxy = response.IsProxied, response.IsProxied
+			r.alternate = cmp.Or(response.Alternate, r.alternate)
 			r.handleSuccess(session)
 			r.tryDirectRegistration(response.Registrars)
 		} else {
@@ -270,9 +278,13 @@ func (r *Registration) tryDirectRegistration(replicas []*wire.RegistrarAddress) 
 			return
 		}
 	}
-	replica := replicas[r.env.Random.IntN(len(replicas))]
-	if address, err := netip.ParseAddrPort(replica.Address); err == nil {
-		r.pool.Release(r.pool.Acquire(wire.ParseID(replica.Id), address)) // The pool retains it beyond the next refresh.
+	r.dialServer(replicas[r.env.Random.IntN(len(replicas))])
+}
+
+// dialServer opens a session to server, which may be nil. The pool retains it beyond the next request.
+func (r *Registration) dialServer(server *wire.RegistrarAddress) {
+	if address, err := netip.ParseAddrPort(server.GetAddress()); err == nil {
+		r.pool.Release(r.pool.Acquire(wire.ParseID(server.Id), address))
 	}
 }
 

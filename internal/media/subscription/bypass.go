@@ -15,9 +15,35 @@ const (
 	bypassPollInterval = 20 * time.Millisecond
 )
 
+// bridgeState describes the bursts of a replica that this node cannot reach, which the primary forwards.
+type bridgeState struct {
+	// token is the latest burst that a hint has attributed to such a replica.
+	token      uint64
+	replacedAt clock.Time
+}
+
+// replaceBridge lets another replica forward a burst that does not arrive. The primary may answer although it is cut off,
+// which takes it up to 2 s to notice.
+func (r *Receiver) replaceBridge(now clock.Time) {
+	primary := r.getPrimary()
+	if primary == nil || !r.config.Self.IsZero() || r.route.GetDelegated() {
+		return
+	}
+	for _, other := range r.parents {
+		if other != primary && other.isAssigned && other.canDeliver() {
+			r.bridge.replacedAt, other.bypassedUntil = now, 0
+			r.bypassParent(now, primary)
+			return
+		}
+	}
+}
+
 // checkSilentSource runs while a burst makes no progress, and returns when it must run again. If another replica answers
 // and the source does not, the source is bypassed. That outlasts its answers, since its path may be slow or flapping.
 func (r *Receiver) checkSilentSource(now clock.Time) clock.Time {
+	if r.bridge.token == r.buffer.burst.Token && r.bridge.replacedAt <= r.buffer.lastArrival {
+		r.replaceBridge(now)
+	}
 	source := r.findParent(r.source)
 	switch {
 	case source == nil || r.route.GetDelegated() || source.unansweredCount == 0 || source.isBypassed(now) || source.IsLoaded():

@@ -50,6 +50,7 @@ type Receiver struct {
 	// isStartRegular says that the first batch of the burst was neither delayed nor a repair.
 	isStartRegular bool
 	repair         repairState
+	bridge         bridgeState
 }
 
 // NewReceiver returns a receiver that owns subscription.
@@ -234,7 +235,11 @@ func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
 		return
 	}
 	if !replica.isResponsive() {
-		if hint.Token > r.buffer.burst.Token {
+		isFirstHint := hint.Token > r.bridge.token
+		if r.bridge.token = max(r.bridge.token, hint.Token); hint.Token > r.buffer.burst.Token {
+			if isFirstHint {
+				r.replaceBridge(now)
+			}
 			r.ProbeParents() // The replica that should forward the burst may have failed.
 			r.repeatUnconfirmedRequests(now)
 		}

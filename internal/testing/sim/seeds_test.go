@@ -128,6 +128,14 @@ func TestFormerlyFailingSeedsPass(t *testing.T) {
 	}
 }
 
+func TestFormerlyFailingReachFaultSeedsPass(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []uint64{13, 82, 140, 177, 314, 322, 365, 539} {
+		seed := FirstReachFaultSeed + offset
+		assert.NoError(t, RunSeed(seed, SeedOptions{StubsCryptography: true}).Err, "reproduce with: ringtalk sim --stub-cryptography --seed %d --log", seed)
+	}
+}
+
 func TestSeedReproducesExecution(t *testing.T) {
 	for seed := range uint64(12) {
 		first, second := RunSeed(seed, SeedOptions{}), RunSeed(seed, SeedOptions{Output: Output{Log: io.Discard}})

@@ -24,6 +24,7 @@ type proxiedSession struct {
 	isRegistered bool
 	// acknowledgedIDs are the quality intervals that the next response acknowledges.
 	acknowledgedIDs []uint64
+	alternate       *wire.RegistrarAddress
 }
 
 type proxyTable struct {
@@ -60,6 +61,20 @@ func (r *Registrar) listUsableReplicas(handsetID wire.ID) []wire.ID {
 	})
 }
 
+// selectAlternate returns RegistrationResponse.alternate.
+func (r *Registrar) selectAlternate(handsetID wire.ID, request *wire.RegistrationRequest) *wire.RegistrarAddress {
+	ring := r.Overlay
+	if !request.NeedsAlternate {
+		return nil
+	}
+	isLivePeer := func(server wire.ID) bool { return server != ring.SelfID() && ring.IsAlive(server) }
+	peers := ring.ListSuccessorsWhere(handsetID, ring.Self().Site, 1, isLivePeer)
+	if len(peers) == 0 {
+		return nil
+	}
+	return r.describeServers([]wire.ID{peers[0].ID})[0]
+}
+
 // tryProxyRequest passes request to a replica, and reports whether it did. A request that follows an unanswered one
 // goes to the next replica.
 func (r *Registrar) tryProxyRequest(session *transport.Session, request *wire.RegistrationRequest) bool {
@@ -86,6 +101,7 @@ func (r *Registrar) tryProxyRequest(session *transport.Session, request *wire.Re
 		proxied.replica = replicas[(index+1)%len(replicas)]
 	}
 	proxied.acknowledgedIDs, proxied.isRegistered = r.handleQuality(session, request.Quality, proxied.isRegistered), false
+	proxied.alternate = r.selectAlternate(session.Peer().ID, request)
 	request.Quality = &wire.QualityReport{Site: request.Quality.GetSite()}
 	r.sendToReplica(proxied, &wire.ProxiedRequest{Registration: request})
 	return true
@@ -136,7 +152,7 @@ func (r *Registrar) handleProxiedMessage(sender *transport.Session, message *wir
 		r.requestRefresh(proxied)
 		proxied.isRegistered = false
 	default:
-		response.IsProxied, response.AcknowledgedIntervals = true, proxied.acknowledgedIDs
+		response.IsProxied, response.AcknowledgedIntervals, response.Alternate = true, proxied.acknowledgedIDs, proxied.alternate
 		response.Registrars = r.describeServers(r.listUsableReplicas(proxied.session.Peer().ID))
 		proxied.isRegistered, proxied.acknowledgedIDs = true, nil
 		proxied.session.SendProto(kind, response)

@@ -56,6 +56,7 @@ type binding struct {
 	refreshedAt clock.Time
 	user        presence.User
 	siteServer  *wire.RegistrarAddress
+	alternate   *wire.RegistrarAddress
 	// acknowledged is the revision of the profile that the handset has.
 	acknowledged *wire.DirectoryRevision
 	pushTimer    *clock.Timer
@@ -119,13 +120,14 @@ func (r *Registrar) register(path HandsetPath, request *wire.RegistrationRequest
 	b.refreshedAt, b.acknowledged = r.Env.Scheduler.Now(), request.ProfileRevision
 	if !request.IsAcknowledgement {
 		b.user, b.siteServer = presence.DecodeUser(request.User), r.selectSiteServer(path, request.Quality.GetSite())
+		b.alternate = r.selectAlternate(path.HandsetID, request)
 	}
 	if r.findUnacknowledgedProfile(b) != nil {
 		b.pushCount = 0
 		r.pushProfile(b)
 	} else if !request.IsAcknowledgement && !path.isValidatingAddress() {
 		path.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
-			IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs, SiteServer: b.siteServer,
+			IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs, SiteServer: b.siteServer, Alternate: b.alternate,
 			OutageAgeMs: r.getOutageAgeMillis(path),
 		})
 	}
@@ -265,7 +267,7 @@ func (r *Registrar) pushProfile(b *binding) {
 		return
 	}
 	b.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{
-		IsRegistered: true, Profile: profile, SiteServer: b.siteServer,
+		IsRegistered: true, Profile: profile, SiteServer: b.siteServer, Alternate: b.alternate,
 	})
 	b.pushTimer.ResetAfter(pushRetryInterval << b.pushCount)
 	b.pushCount++
