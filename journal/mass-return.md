@@ -128,3 +128,16 @@ The test of surge-4 passed. But after a restart of all servers on links of 6,000
 It was not kept, and it left surge-2 as it was. A slower poll would not fit into the 1 s of P3.
 In that workload, 7,200 handshakes of about ten datagrams need the three links for 4 s. No press after the start gets `no_quorum`:
 those of K55 are of the outage itself, as are most of its missed bursts.
+
+## A restart of all servers, on real processes
+
+23 vCPUs, with steal time of at most 12% of one. Each row has seeds 201 to 203, except the last.
+
+| Workload | Valid | Violations | `no_quorum` after the start | Last alarm of the outage |
+|---|---|---|---|---|
+| 9 servers, 2,500 handsets, half of them pages, 30 presses/s, down for 9 s | 3 of 3 | 0 | 0 | 0.9 s after the start |
+| 12 servers, 1,800 handsets, 36 presses/s, down for 5 s | 3 of 3 | 0 | 0 | Within 0.9 s |
+| `restart_all_small.json`, mostly cut to 26 s, at several commits | 0 of 5 | 12 to 249 | 0, 0, 4, 0, 2 | 1.1 to 1.5 s |
+
+In the last row, the handshakes of 30 servers and of the generator fill all cores for 3 s, and the generator lags by 80 to 190 ms. Sixteen loops instead of ten did not help.
+X25519 was 11% of the generator's time in such a run, so the next step would be to resume sessions with symmetric keys.
