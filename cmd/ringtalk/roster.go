@@ -50,7 +50,7 @@ func (f *rosterImport) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.unlisted.Revokes, "revoke-unlisted", false,
 		"revoke the handsets that have no row: for an import, all but operators and those with an expiry date; for mutual aid, only those with the tag")
 	flags.BoolVar(&f.isConfirmed, "confirm", false,
-		"apply a file that lifts restrictions, revokes over a tenth of the handsets, or gives a member's name to a contractor")
+		"apply a file that lifts restrictions, revokes most handsets, or gives a member's name to a contractor")
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
 	flags.Func("column", "`COLUMN=HEADING` reads a column from another heading; repeat it to join headings, and omit HEADING to ignore the column", f.mapping.Add)
 }

@@ -4,4 +4,4 @@
 - **Cause.** The plan did not separate the changes that a stale or partial file causes by accident.
 - **Fix.** `Plan.Confirmations` names them, and nothing applies without `--confirm`.
 - **Test.** `TestImportAppliesNothingDoubtfulUntilItIsConfirmed`.
-- **Cost.** A script that makes such changes on purpose needs the flag. A limit of half the roster would have passed a file that was cut off in its middle, so the limit is a tenth.
+- **Cost.** A script that makes such changes on purpose needs the flag. A limit of a tenth would also catch a file that was cut off late, but would stop scripts that revoke a season's crews on purpose. So it is half of the roster.

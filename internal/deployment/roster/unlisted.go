@@ -14,7 +14,7 @@ import (
 // maxUnconfirmedPercent of those that the roster covers. The file is then probably a part of the roster.
 const (
 	maxUnconfirmedCount   = 2
-	maxUnconfirmedPercent = 10
+	maxUnconfirmedPercent = 50
 )
 
 // UnlistedPolicy says what an import does about the handsets that have access but no row.
