@@ -31,6 +31,9 @@ const (
 	// A hub is watched for hubLifetime after a server last named it, since it may only be cut off or restarting.
 	hubLifetime        = time.Minute
 	maxWatchedHubCount = 16
+	// Each subscription costs a copy of all recent alarms, and in a large ring every server names other ones. So a server
+	// keeps its position in a full list for minWatchDuration, unless it has not answered within refreshInterval.
+	minWatchDuration = 10 * time.Second
 )
 
 // watchedServer is one of a console's subscriptions.
@@ -51,7 +54,7 @@ type watchedServer struct {
 // knownHub is an element of AlarmWatchStatus.alternates or unreachable_servers.
 type knownHub struct {
 	*wire.AlarmServer
-	listedAt clock.Time
+	addedAt, listedAt clock.Time
 }
 
 func (c *Console) findServer(id wire.ID) *watchedServer {
@@ -124,14 +127,29 @@ func findHub(hubs []knownHub, id wire.ID) (index int) {
 func (c *Console) addHubs(hubs []knownHub, alternates []*wire.AlarmServer, maxCount int) []knownHub {
 	now := c.env.Scheduler.Now()
 	for _, alternate := range alternates {
-		if index := findHub(hubs, wire.ParseID(alternate.Id)); index >= 0 {
-			hubs = slices.Delete(hubs, index, index+1)
-		} else if len(hubs) < maxCount { // Lists that displace each other would otherwise cause a refresh each.
+		c.alternatesDueAt = now.Add(alternatesInterval)
+		index, addedAt := findHub(hubs, wire.ParseID(alternate.Id)), now
+		switch {
+		case index >= 0:
+			addedAt = hubs[index].addedAt
+		case len(hubs) < maxCount: // Lists that displace each other would otherwise cause a refresh each.
 			c.timer.ResetIfEarlier(now)
+		default:
+			if index = slices.IndexFunc(hubs, c.isReplaceable); index < 0 {
+				continue
+			}
 		}
-		hubs, c.alternatesDueAt = append(hubs, knownHub{alternate, now}), now.Add(alternatesInterval)
+		if index >= 0 {
+			hubs = slices.Delete(hubs, index, index+1)
+		}
+		hubs = append(hubs, knownHub{alternate, addedAt, now})
 	}
-	return hubs[max(len(hubs)-maxCount, 0):]
+	return hubs
+}
+
+func (c *Console) isReplaceable(hub knownHub) bool {
+	server, age := c.findServer(wire.ParseID(hub.Id)), c.env.Scheduler.Since(hub.addedAt)
+	return age >= minWatchDuration || age > refreshInterval && (server == nil || server.status == nil)
 }
 
 // searchUnlessAnswered tries any other server while none has answered the previous refresh.
