@@ -130,6 +130,51 @@ func TestDeposedLeaderNeitherConfirmsNorRepeatsProposals(t *testing.T) {
 	require.EqualValues(t, 1, c.mustFetch(leader, 0))
 }
 
+// Raft keeps a ReadIndex that precedes the first commit of a term, and starts it at the first commit of any later one.
+func TestReadOfAnEarlierLeadershipConfirmsNoLaterRead(t *testing.T) {
+	c, failed, first, second := startRange(t)
+	c.mustStore(failed, 0)
+	c.network.RunFor(time.Second)
+	c.killServers(failed)
+	runUntil := func(condition func() bool) {
+		for deadline := c.network.Now() + 10*time.Second; !condition(); c.network.RunFor(time.Millisecond) {
+			require.Less(t, c.network.Now(), deadline)
+		}
+	}
+	runUntil(func() bool { return first.GetRange(0).IsLeader() || second.GetRange(0).IsLeader() })
+	leader, follower := first, second
+	if second.GetRange(0).IsLeader() {
+		leader, follower = second, first
+	}
+	r := leader.GetRange(0)
+	require.Less(t, r.applied.term, r.Term())
+	c.partitionServer(leader, follower)
+	for range 20 {
+		leader.computer.Call(func() { r.ConfirmLeadership(func(error) {}) })
+		c.network.RunFor(10 * time.Millisecond)
+	}
+	runUntil(func() bool { return !r.IsLeader() })
+	c.network.Heal()
+	runUntil(func() bool { return r.IsLeader() && r.applied.term == r.Term() })
+
+	// The follower has answered all that the commit sent, and receives nothing after the read begins.
+	c.network.RunFor(c.network.SiteDelay * 3 / 2)
+	c.network.Block(leader.computer, follower.computer)
+	_, err := c.runCall(leader, func(o *outcome) { r.ConfirmLeadership(o.setError) })
+	require.ErrorIs(t, err, ErrNotLeader)
+}
+
+func TestReadBeforeTheFirstCommitOfATermCompletesAfterIt(t *testing.T) {
+	c, failed, first, second := startRange(t)
+	c.killServers(failed)
+	require.True(t, c.network.RunUntil(func() bool { return first.GetRange(0).IsLeader() || second.GetRange(0).IsLeader() }, 5*time.Second))
+	r := c.findLeader(0)
+	require.Less(t, r.applied.term, r.Term())
+	_, err := c.runCall(c.findServer(r.host.selfID), func(o *outcome) { r.ConfirmLeadership(o.setError) })
+	require.NoError(t, err)
+	require.Equal(t, r.Term(), r.applied.term)
+}
+
 func TestLeaderWithFailedDiskHandsOver(t *testing.T) {
 	for name, injectFault := range map[string]func(*testServer){
 		"stalled": func(server *testServer) { server.memoryDisk.SetStalled(true) },

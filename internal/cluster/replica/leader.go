@@ -34,7 +34,6 @@ type leadership struct {
 	// proposals are in the log, in order. heldProposals wait for a leadership transfer to end.
 	proposals, heldProposals []proposal
 	reads                    []read
-	readBatch                uint64
 	// hasUrgentRead makes the next ReadIndex ask every follower.
 	hasUrgentRead bool
 	// omittedFollower gets no heartbeat from the Ready in progress, or is zero.

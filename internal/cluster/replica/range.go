@@ -44,6 +44,8 @@ type Range struct {
 	election election
 	// leadership is nil unless Raft has made this replica the leader.
 	leadership *leadership
+	// readBatch numbers the ReadIndex requests of all leaderships, so that none confirms a later read.
+	readBatch uint64
 	// takeoverTerm is the term that follows this replica's latest offer to take over a handoff.
 	takeoverTerm uint64
 	// recovery is nil unless the replica is consulting its peers after a restart.

@@ -43,18 +43,19 @@ func (r *Range) ConfirmLeadershipThriftily(done func(error)) {
 	case mutation.IsRemoved(mutation.EpochFence):
 		r.host.deferCall(func() { done(nil) })
 	default:
-		l.reads = append(l.reads, read{batch: l.readBatch + 1, startedAt: r.host.env.Scheduler.Now(), done: done})
+		l.reads = append(l.reads, read{batch: r.readBatch + 1, startedAt: r.host.env.Scheduler.Now(), done: done})
 		r.scheduleRetransmission()
 		r.scheduleReady()
 	}
 }
 
-// startReads starts one ReadIndex for all reads that have none.
+// startReads starts one ReadIndex for all reads that have none. It waits for the first commit of the term, because Raft
+// would keep an earlier ReadIndex beyond this leadership.
 func (r *Range) startReads() {
-	if l := r.leadership; l != nil && len(l.reads) > 0 && l.reads[len(l.reads)-1].batch > l.readBatch {
-		l.readBatch++
+	if l := r.leadership; l != nil && len(l.reads) > 0 && l.reads[len(l.reads)-1].batch > r.readBatch && r.applied.term == r.Term() {
+		r.readBatch++
 		l.omittedFollower, l.hasUrgentRead = r.selectOmittedFollower(), false
-		r.callRaft(func(node *raft.RawNode) { node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.readBatch)) })
+		r.callRaft(func(node *raft.RawNode) { node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.readBatch)) })
 	}
 }
 
