@@ -19,7 +19,9 @@ test("the console's and the servers' searches list the closest name first, and n
 
   await dispatcher.clickButton("Add groups");
   const listChoices = async () => {
-    await page.locator("dialog .choice").last().scrollIntoViewIfNeeded();
+    // The last row can be in view without the button below it, which loads the next ones.
+    const lastChoice = page.locator("dialog .choice").last();
+    await lastChoice.evaluate((element) => element.scrollIntoView({ block: "start" }));
     return listLabels("dialog .choice")();
   };
   await expect.poll(async () => (await listChoices()).slice(0, 130)).toEqual(names.slice(0, 130));
