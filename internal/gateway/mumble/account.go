@@ -64,9 +64,11 @@ type account struct {
 
 	// selection is the user's. It outlasts the session and the process.
 	selection client.Selection
-	// talkGroup is the channel of the latest session. endedAt is the end of that, or zero. Both outlast them too.
+	// talkGroup is the last channel that reached the client. endedAt is the end of that, or zero. Both outlast them too.
 	talkGroup string
 	endedAt   time.Time
+	// sentTalkGroup is the last channel that was sent. The client may show it, although no acknowledgement has arrived.
+	sentTalkGroup string
 	// profile is the latest one that a server has sent, or nil. It outlasts them too.
 	profile *client.Profile
 	history listeningHistory

@@ -42,6 +42,14 @@ func TestPrivateSpeechThatADeadZoneDelaysStaysInItsCall(t *testing.T) {
 	assert.Empty(t, gatewaytest.FetchPackets(t.Context(), f.crew, "north", "ann"))
 }
 
+// In a dead zone a call times out at the gateway, but the user who reconnects still talks for it.
+func TestMoveThatNeverReachedTheClientLeavesItsChannelForTheNextSession(t *testing.T) {
+	u := uplink{moves: []move{{previous: "south", deliveredAt: new(time.Now())}, {previous: "call", deliveredAt: new(time.Time)}}}
+	assert.Equal(t, "call", u.findShownGroup("north"))
+	*u.moves[1].deliveredAt = time.Now()
+	assert.Equal(t, "north", u.findShownGroup("north"))
+}
+
 func TestOutagesWithinABacklogSettleNoMove(t *testing.T) {
 	now := time.Now()
 	u := uplink{moves: []move{{previous: "call", deliveredAt: new(now)}}}

@@ -96,7 +96,21 @@ func (s *session) trackMove(previous string) {
 		u.moves = slices.Delete(u.moves, 1, 2)
 	}
 	u.moves = append(u.moves, move{previous, time.Now(), deliveredAt, s.connection.getSentOffset()})
-	s.awaitDelivery(func() { *deliveredAt = time.Now() })
+	s.saveTalkGroup()
+	s.awaitDelivery(func() {
+		*deliveredAt = time.Now()
+		s.saveTalkGroup()
+	})
+}
+
+// findShownGroup returns the channel before the first move that the client has not received, or current if it has all.
+func (u *uplink) findShownGroup(current string) string {
+	for _, moved := range u.moves {
+		if moved.deliveredAt.IsZero() && moved.previous != "" {
+			return moved.previous
+		}
+	}
+	return current
 }
 
 // detectReusedNames clears the previous group of each move whose name a new membership in profile has taken.

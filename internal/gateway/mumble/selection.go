@@ -36,10 +36,13 @@ func (s *session) updateChannels() {
 	s.uplink.detectReusedNames(s.handset.Profile())
 }
 
-// announceFirstChannel follows a login. previous is the channel of the session that ended absence ago. The user of a
-// client that has reconnected by itself may still be talking for that.
-func (s *session) announceFirstChannel(previous string, absence time.Duration) {
+// announceFirstChannel follows a login. previous and sent are talkGroup and sentTalkGroup of the session that ended absence
+// ago. The user of a client that has reconnected by itself may still be talking for either.
+func (s *session) announceFirstChannel(previous, sent string, absence time.Duration) {
 	group := s.view.ownGroup
+	if group == previous {
+		previous = sent
+	}
 	hasMoved := previous != "" && group != previous
 	if hasMoved || wire.IsCallGroup(group) {
 		s.sendText(s.describeChannel())
@@ -99,12 +102,19 @@ func (s *session) showSelection() (isRequested bool) {
 	if talkGroup != "" {
 		groups = append(groups, talkGroup)
 	}
-	if talkGroup != s.talkGroup {
+	s.selection = selection
+	s.view.setChannels(groups, talkGroup, s.name)
+	s.saveTalkGroup()
+	return isRequested
+}
+
+// saveTalkGroup keeps the channel that the client shows for the next session.
+func (s *session) saveTalkGroup() {
+	s.sentTalkGroup = s.view.ownGroup
+	if group := s.uplink.findShownGroup(s.view.ownGroup); group != s.talkGroup {
+		s.talkGroup = group
 		s.proxies.SaveRequests.RequestSave()
 	}
-	s.selection, s.talkGroup = selection, talkGroup
-	s.view.setChannels(groups, talkGroup, s.name)
-	return isRequested
 }
 
 func (s *session) selectChannel(channel uint32) {

@@ -52,7 +52,7 @@ func (s *session) start() {
 	if err := s.handset.SetSelection(s.selection); err != nil {
 		s.logger.Error("cannot join all groups", "error", err)
 	}
-	previous, absence := s.talkGroup, time.Since(s.endedAt)
+	previous, sent, absence := s.talkGroup, s.sentTalkGroup, time.Since(s.endedAt)
 	s.handset.ResumeTalk(previous, absence)
 	s.endedAt = time.Time{}
 	s.reportUserState()
@@ -71,7 +71,7 @@ func (s *session) start() {
 	s.connection.sendMessage(&protocol.ServerConfig{
 		AllowsHtml: new(true), MaxTextLength: new(uint32(maxTextLength)), MaxImageLength: new(uint32(maxTextLength)),
 	})
-	s.announceFirstChannel(previous, absence)
+	s.announceFirstChannel(previous, sent, absence)
 	s.announceConnection()
 	s.announceAlarms(floorproxy.NeedsRepetition)
 }
