@@ -29,6 +29,7 @@ The new seeds from 10,000,000,000 showed these:
 
 - The 3 s first counted from the moment at which only one parent was usable. A replica that returned to its server then left the handset with one path for 3 s (2 of 150 seeds). They now count per silent parent.
 - A silent backup was dropped, and named again only at the next refresh, up to 12 s after its return (1 of 150). It now stays while nothing replaces it.
+- A backup that restarted gracefully was named again only at the next refresh (1 of 700). A server now announces the return of another in its site.
 - The proxy was first requested after three attempts at a replica. With the backoff of a link that looks silent, that took up to 10 s.
 
 ## Costs

@@ -39,13 +39,28 @@ func (t *stream) addBackups(parents []overlay.Member, reply *wire.SubscribeReply
 	}
 }
 
-// announceDeparture makes the handsets that depend on this server refresh, if it is leaving. No route may name it.
-func (t *stream) announceDeparture() {
-	if t.service.ring.Self().State == overlay.StateActive {
-		return
+// mayBackupsHaveChanged reports whether the latest ring changes include the departure of this server, or the return of
+// another in its site. No route need show either.
+func (s *Service) mayBackupsHaveChanged() bool {
+	self := s.ring.Self()
+	for server := range s.changedServers {
+		member, _ := s.ring.GetMember(server)
+		isActive := member.State == overlay.StateActive
+		if server == self.ID && !isActive || server != self.ID && isActive && member.Site == self.Site && s.ring.IsAlive(server) {
+			return true
+		}
 	}
+	return false
+}
+
+// refreshBackupUsers makes the handsets that need a backup fetch a new reply.
+func (t *stream) refreshBackupUsers() {
 	for _, child := range t.subscribers {
-		if child.needsBackup {
+		switch {
+		case !child.needsBackup:
+		case t.service.ring.Self().State == overlay.StateActive:
+			child.requestPacedRefresh()
+		default:
 			child.requestRefresh()
 		}
 	}

@@ -69,11 +69,12 @@ func (s *Service) recordChange(server wire.ID) {
 func (s *Service) updateAffectedStreams() {
 	isReplicaChanged := func(replica overlay.Replica) bool { return s.changedServers[replica.Server] }
 	isMemberChanged := func(member overlay.Member) bool { return s.changedServers[member.ID] }
-	usesHomeServer := func(child *subscriber) bool { return child.useHomeServer }
+	refreshesBackups := s.mayBackupsHaveChanged()
+	dependsOnRing := func(child *subscriber) bool { return child.useHomeServer || refreshesBackups && child.needsBackup }
 	var affected []*stream
 	for _, t := range s.streams {
 		if (len(t.subscribers) > 0 || t.upstream != nil) && (s.changedServers[s.ring.SelfID()] ||
-			slices.ContainsFunc(t.subscribers, usesHomeServer) ||
+			slices.ContainsFunc(t.subscribers, dependsOnRing) ||
 			slices.ContainsFunc(t.layout.descriptor.Replicas, isReplicaChanged) ||
 			slices.ContainsFunc(t.layout.fanoutServers, isMemberChanged)) {
 			affected = append(affected, t)
@@ -82,8 +83,8 @@ func (s *Service) updateAffectedStreams() {
 	slices.SortFunc(affected, func(a, b *stream) int { return a.group.Compare(b.group) })
 	for _, t := range affected {
 		t.refreshHomeSubscribers()
-		if s.changedServers[s.ring.SelfID()] {
-			t.announceDeparture()
+		if refreshesBackups {
+			t.refreshBackupUsers()
 		}
 		if s.hasDeparture || !t.tryPostponeUpdate() {
 			t.scheduleUpdate()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -78,4 +80,59 @@ func TestHandsetThatReachesOneSiteGetsAnIncidentAfterTheFaultOfEitherServer(t *t
 			}
 		}
 	}
+}
+
+// startProxiedRegistration returns a handset without groups that reaches only a server without a replica of its record.
+func startProxiedRegistration(t *testing.T) (f *fixture, crew *sim.Handset, proxy *sim.Server) {
+	f = startConfiguredCluster(t, sim.Config{ServerCount: 6, RangeCount: 4})
+	f.members = f.AddHandsets(2, handset.RelayConfig{})
+	crew = f.members[0]
+	record := f.LocateRange(wire.HandsetID(crew.Name()).Range(4))
+	proxy = f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return !record.HasReplica(server.ID) })]
+	for _, server := range f.Servers {
+		if server != proxy {
+			f.Block(crew.Host, server.Host)
+		}
+	}
+	f.RunFor(time.Minute)
+	require.Equal(t, 1, f.countBindings(crew))
+	return f, crew, proxy
+}
+
+func (f *fixture) countBindings(member *sim.Handset) (count int) {
+	for _, server := range f.Servers {
+		if server.IsRunning() {
+			count += len(server.Node.Directory.ListRegisteredPaths(wire.HandsetID(member.Name())))
+		}
+	}
+	return count
+}
+
+func TestCallReachesAHandsetThroughItsProxy(t *testing.T) {
+	f, crew, _ := startProxiedRegistration(t)
+	require.NoError(t, f.SetCallPolicy(directory.CallsWithAnyone))
+	f.changeHandsets(directory.HandsetChange{Name: crew.Name()}, directory.HandsetChange{Name: f.members[1].Name()})
+	isPeerReached, err := f.startCall(f.members[1], crew.Name())
+	require.NoError(t, err)
+	require.True(t, isPeerReached)
+}
+
+func TestProxiedBindingExpiresAfterTheCrashOfItsProxy(t *testing.T) {
+	f, crew, proxy := startProxiedRegistration(t)
+	f.InjectServerFault(workload.ActionKill, proxy)
+	f.requireWithin(time.Minute, func() bool { return f.countBindings(crew) == 0 })
+}
+
+func TestHandsetLeavesItsProxyOnceItReachesAReplica(t *testing.T) {
+	f, crew, proxy := startProxiedRegistration(t)
+	for _, server := range f.Servers {
+		if server != proxy {
+			f.Unblock(crew.Host, server.Host)
+		}
+	}
+	f.RunFor(20 * time.Second)
+	require.Equal(t, 1, f.countBindings(crew))
+	f.InjectServerFault(workload.ActionKill, proxy)
+	require.NoError(t, f.StoreGroups(&sim.Group{Name: "storm", IsIncident: true, Members: []string{crew.Name()}}))
+	f.requireWithin(time.Second, func() bool { return len(crew.Core.Profile().Incidents) == 1 })
 }

@@ -130,7 +130,7 @@ func TestFormerlyFailingSeedsPass(t *testing.T) {
 
 func TestFormerlyFailingReachFaultSeedsPass(t *testing.T) {
 	t.Parallel()
-	for _, offset := range []uint64{13, 82, 140, 177, 314, 322, 365, 539} {
+	for _, offset := range []uint64{13, 82, 140, 177, 314, 322, 365, 539, 1562} {
 		seed := FirstReachFaultSeed + offset
 		assert.NoError(t, RunSeed(seed, SeedOptions{StubsCryptography: true}).Err, "reproduce with: ringtalk sim --stub-cryptography --seed %d --log", seed)
 	}
