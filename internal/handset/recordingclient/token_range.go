@@ -332,10 +332,11 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	case info.IsComplete():
 		r.queryAfter(floor.MaxFrameLifetime)
 		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
-		// After a pause of the talker, nothing shows when the last batch is due.
-		lacksOnlyEnd := !r.hasEnd && r.frameCount > 0 && r.getPlayedCount() >= r.frameCount
+		// After a pause of the talker, only the end of its hold bounds when the last batch can play.
+		mayPlayEnd := !r.hasEnd && r.frameCount > 0 && r.getPlayedCount() >= r.frameCount &&
+			(r.endedAt == 0 || c.env.Scheduler.Since(r.endedAt) < floor.MaxFrameLifetime)
 		// A join that follows a leave gets the frames that have not expired.
-		if r.isNoticePostponed = lacksOnlyEnd || r.group.hasLeft && c.env.Scheduler.Since(r.group.joinedAt) < slowJoinDuration ||
+		if r.isNoticePostponed = mayPlayEnd || r.group.hasLeft && c.env.Scheduler.Since(r.group.joinedAt) < slowJoinDuration ||
 			r.group.joinedAt == 0; !r.isNoticePostponed {
 			r.reportMissed(info)
 		}
