@@ -26,6 +26,8 @@ type backupState struct {
 	hasShortage bool
 	// attemptCount selects among the named servers, some of which may be unreachable.
 	attemptCount int
+	// named has the servers of the latest reply that named any.
+	named []*wire.Parent
 }
 
 func (p *parent) isUsable() bool { return p.mayReachReplicas() && !p.report.isLeaving }
@@ -92,7 +94,10 @@ func (s *Subscription) selectBackups(now clock.Time) {
 
 // addBackup subscribes to one of the servers that a parent has named, unless there are enough.
 func (s *Subscription) addBackup(named []*wire.Parent) {
-	named = slices.DeleteFunc(named, func(server *wire.Parent) bool { return s.HasParent(wire.ParseID(server.Id)) })
+	if len(named) > 0 {
+		s.backups.named = named
+	}
+	named = slices.DeleteFunc(slices.Clone(named), func(server *wire.Parent) bool { return s.HasParent(wire.ParseID(server.Id)) })
 	isPath := func(p *parent) bool { return p.canDeliver() || !p.isAssigned && p.isUsable() }
 	if !s.backups.isNeeded || len(named) == 0 || s.countParents(isPath) >= requiredPathCount {
 		return

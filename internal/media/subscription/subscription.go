@@ -457,6 +457,7 @@ func (s *Subscription) discoverParents(now clock.Time) {
 		}
 		backoff := s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, retryCount)
 		s.nextDiscovery = now.Add(backoff + s.drawRetryDelay(now))
+		s.addBackup(s.backups.named) // The parent and its backup may have failed together.
 		s.config.Discover(s.discoveryAttempt)
 		s.discoveryAttempt++
 	}
