@@ -85,5 +85,15 @@ Seeds 21, 22 and 23, four runs side by side on 20 cores, with 0.01 cores of stea
 | The same with pages | **4.6**, **8.2**, 0.4% | **51**, **190**, 0 |
 
 The worst run without pages granted 213 presses in the surge's first second, since each idle server assumed the whole core, and gave four presses `no_quorum`. The two with pages each lost their audio
-in one episode of 1.5 s in the middle of the surge, in which the servers' processor time rose from 0.65 to 0.9 cores or more. A garbage collection is the suspected cause. Earlier versions and the start
-had no such episode in four runs of each workload, so a regression is not excluded.
+in one episode of 1.5 s in the middle of the surge, in which the servers' processor time rose from 0.65 to 0.9 cores or more. Repeated beside 6884378c, the same three seeds missed 0.2, 0.6 and 0.3% with 0, 0 and 1 violations,
+against 2.6, 3.1 and 0.6% with 32, 10 and 0 (0.04 cores of steal time). Both versions have such episodes, in about one run of three. Garbage collections are the suspected cause:
+each marked for 0.4 to 0.85 s, and two of the three servers often began theirs within 10 ms of each other.
+
+## Attempts at the issues that remain
+
+| Issue | Attempt | Result |
+|---|---|---|
+| K51, K52 | The queue and the early cut; a wait of 60 ms instead of 120; fewer probes of talkers | Their tests still fail. With 60 ms, 40% missed and four `no_quorum` |
+| capacity-3 | The cut also below 2,000 packets/s, if the link never carried twice as much | 5 of 12 seeds still lose audio. In the worst ones, jitter has kept one server's trains from confirming any limit |
+| K93 | Eight probes per NACK at the reduced intensity | The longest gap was still 279 ms |
+| K103 | The queue | 2.4 times the traffic. Its servers know no limit, and announce nothing |
