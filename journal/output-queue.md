@@ -97,3 +97,4 @@ each marked for 0.4 to 0.85 s, and two of the three servers often began theirs w
 | capacity-3 | The cut also below 2,000 packets/s, if the link never carried twice as much | 5 of 12 seeds still lose audio. In the worst ones, jitter has kept one server's trains from confirming any limit |
 | K93 | Eight probes per NACK at the reduced intensity | The longest gap was still 279 ms |
 | K103 | The queue | 2.4 times the traffic. Its servers know no limit, and announce nothing |
+| fix-130 | Frames to a listener with a round trip of 200 ms or more bypass the queue | A mean of 62 violations instead of 17 |
