@@ -105,6 +105,15 @@ func TestIncidentWaitsThroughFurtherPressesOfAnEmergency(t *testing.T) {
 	require.Equal(t, "storm", f.selection.GetTalkGroup())
 }
 
+func TestPageHearsTheGroupOfItsOpenAlarmWhateverIsSelected(t *testing.T) {
+	f, _ := startReadBackFixture(t)
+	f.talk.tracksUser = false
+	f.ownAlarms = []Alarm{{Group: "north", State: AlarmStored}}
+	selection := Selection{Selected: "south"}
+	f.updateTalkGroup(&selection, false)
+	require.Equal(t, "north", selection.listGroups()[0])
+}
+
 func TestAnswerToAnEmergencyOutranksANewIncident(t *testing.T) {
 	for _, tracksUser := range []bool{true, false} {
 		f, _ := startReadBackFixture(t)

@@ -146,7 +146,7 @@ func (s *scanner) updateTalkGroup(selection *Selection, isUserChoice bool) {
 		selection.talkGroup = t.GetGroup()
 	}
 	selection.emergencyGroup = t.GetOpenEmergencyGroup()
-	if !t.tracksUser && selection.hasIncident(selection.Selected) { // A page has the state machine, but no priority scan.
+	if !t.tracksUser { // A page has the state machine, but no priority scan.
 		selection.emergencyGroup = s.findAlarmGroup()
 	}
 	if selection.emergencyGroup == selection.Selected {
