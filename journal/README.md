@@ -30,6 +30,12 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [alarms](alarms.md) | An alarm has a random ID, is stored on every server and merges without consensus | |
 | [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | [admission-budget](admission-budget.md), in part |
 | [surge-onset](surge-onset.md) | The cost of starting a burst is counted for two samples | |
+| [stalling-voters](stalling-voters.md) | Failed voters keep their votes, and elections follow the delays of the voters that they need | |
+| [stalling-servers](stalling-servers.md) | Audio leaves a stopped server in time, and short stalls move nobody | |
+| [partial-reach](partial-reach.md) | A handset that reaches few sites keeps a backup, and registers through a proxy | |
+| [recovery-phase](recovery-phase.md) | One long train outlasts a run of losses before its gap reaches 200 ms | |
+| [repair-collapse](repair-collapse.md) | Repairs yield when they keep shared processors full | |
+| [output-queue](output-queue.md) | A server's output passes one paced priority queue | |
 | [mass-return](mass-return.md) | A site's return costs each stream one subscription, and servers on shared cores announce saturation early | |
 | [replica-choice](replica-choice.md) | The grant names a replica that has room, and a ledger counts each burst | |
 | [admission-budget](admission-budget.md) | Listener streams spend one budget, which also reflects packet limits, CPU quotas and busy neighbors | |
@@ -112,6 +118,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | Entry | Outcome | Replaced by |
 |---|---|---|
 | [browser-failover](browser-failover.md) | A page keeps two gateways, numbers its own presses and alone releases the floor | [browser-gateway](browser-gateway.md), in part |
+| [page-repair](page-repair.md) | A page's link repairs in time on slow, lossy links | |
 | [page-placement](page-placement.md) | A page learns its group's servers before its handshakes, which saves a third of all datagrams | |
 | [page-link](page-link.md) | Of five transports, pages use an ordered stream over SRTP with fast repair | |
 | [page-playout](page-playout.md) | A page plays at the delay that its arrivals need | |
@@ -169,4 +176,5 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, tes
 | [measurements](measurements.md) | Every series of runs on one machine, and the defects that each found | |
 | [full-scale](full-scale.md) | Every series of storm runs on separate machines, and what each taught | |
 | [time-breakdown](time-breakdown.md) | Where the time of the target, the storm and the largest ring goes, and what stands in the way | |
+| [storm-runs](storm-runs.md) | The storm and the target after the work at the limits, and where their time goes | |
 | [target-runs](target-runs.md) | The target with fewer datagrams, on generator hosts that a probe selected | |
