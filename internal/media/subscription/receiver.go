@@ -47,6 +47,8 @@ type Receiver struct {
 	originalArrivedAt clock.Time
 	// isLatestBatchLate says that the source's latest such batch has waited in a queue.
 	isLatestBatchLate bool
+	// timelyBatchAt is when the latest one arrived that had not.
+	timelyBatchAt clock.Time
 	// isStartRegular says that the first batch of the burst was neither delayed nor a repair.
 	isStartRegular bool
 	repair         repairState
@@ -202,13 +204,16 @@ func (r *Receiver) observeArrival(now clock.Time, source *parent, batch *wire.Fr
 	excess := age - r.minArrival
 	switch r.isLatestBatchLate = excess > path.MinQueueingDelay; {
 	case !r.isLatestBatchLate:
+		r.timelyBatchAt = now
 		r.config.Link.GetBudget(path.Downlink).Refill()
 	case r.env.Scheduler.HasStalled(wire.FrameDuration) && r.env.Scheduler.PeakLateness() >= excess: // The batch waited for this process.
 	case origin != FromRelay:
 		source.ObserveQueue(excess, batch.Flags&wire.BatchIsDelayed == 0)
 		// A process that keeps stalling cannot compare the replies.
 		isStalling := r.config.Link.IsMostlyLate() && r.env.Scheduler.HasStalled(path.OwnStallMemory)
-		if r.route.GetDelegated() && !source.HasBacklog() && !isStalling {
+		// A shorter delay costs no frame. All listeners share it, so their probes would cost more than many batches.
+		isLasting := now.Sub(r.timelyBatchAt) > probeSilence
+		if r.route.GetDelegated() && !source.HasBacklog() && !isStalling && isLasting {
 			r.ProbeParents() // The fan-out server may be the cause.
 		}
 	}

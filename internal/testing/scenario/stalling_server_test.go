@@ -149,3 +149,18 @@ func TestStallOfAFanoutServerThatHasReportedAFullLinkCostsAtMostTwoBatches(t *te
 	f.RunFor(2 * time.Second)
 	assert.LessOrEqual(t, int(f.checkHistory().LostFrames), 8*listenerCount)
 }
+
+func TestOneLateBatchMakesNoListenerOfALargeGroupProbeItsStandbys(t *testing.T) {
+	f := startSettledGroupInThreeSites(t, 3, 300)
+	stalling, other := f.Servers[0], f.Servers[2]
+	f.startTalking(f.findMemberInSite(f.Servers[1].Site()))
+	f.RunFor(3 * time.Second)
+	countReceived := func(stall time.Duration) int {
+		before := other.Node.Endpoint.Stats().DatagramsReceived
+		f.stallServer(stalling, stall)
+		f.RunFor(500*time.Millisecond - stall)
+		return int(other.Node.Endpoint.Stats().DatagramsReceived - before)
+	}
+	usualCount, listenerCount := countReceived(0), f.describeGroup(stalling).ListenerCount
+	assert.Less(t, countReceived(135*time.Millisecond), usualCount+listenerCount/2)
+}
