@@ -20,6 +20,9 @@ Twelve servers with links of 48,000 packets/s carry 6,000 handsets and an incide
 | Healthy servers carried 700 listeners instead of 217, and refused presses | Listeners left a server for any stall of 30 ms, or for one late reply, and lost their relays | They tolerate 200 ms, and a reported stall explains a late reply |
 | Up to 8,000 route notices in 250 ms, then twice the frames for 2 s | A stall of 250 ms makes peers declare a server down. They then chose another fan-out server, and changed back. A new capacity in any server's record counted as a change too | A fan-out server keeps its place for 4 s, records are compared by process, and only a primary that leaves notifies without a pace |
 | Refusals within 500 ms of the start of an incident's burst | A limited link counted that burst as load, as startup and as headroom | It counts once |
+| A burst's last frames were lost | They expire a round trip earlier at a substitute, and the wait for the 120 ms used the rest | That wait does not apply to them. 4 of 40 scripted seeds lost frames before, and none after |
+| Every late batch made all listeners of a large group probe three parents | | They probe after 250 ms without a timely batch. Two seeds missed 0.16 and 0.01% instead of 0.26 and 0.06%, with 2% fewer datagrams |
+| A listener's one timely NACK to its standby asked for no frames | It preceded the final phase, and the budget had no surplus | At the least intensity it always asks |
 | Refusals by one replica | [capacity-2](bugs/bug-capacity-2-stalling-replicas.md) | |
 
 The changes were measured in groups, because a full run takes minutes. Each test in `stalling_server_test.go` shows one change alone; without it, the tests lose 52 to 390 frames or move listeners.
@@ -36,6 +39,7 @@ Missed bursts in the simulator, with a third of the handsets and of the capacity
 
 With all changes, the full workload missed 0.17, 0.01 and 0.06% in the simulator (6884378c: 0.69%). A harsher one, with four servers that stall for 50 ms and a controller for 250 ms, missed 0.07 to 0.26%.
 On real processes and 32 quiet cores, one run of b949d626, which lacks the last changes, missed 0.33% with one refusal (7d72c679: 2.2%).
+On 23 shared cores, 60% of the workload missed 0.18% without a refusal. The whole of it missed 0.79%: 0.29% for lost frames, and the rest for two refusals while servers saw other jobs on their cores. Steal time was at most 5% of one core.
 
 ## Wrong guesses and failed attempts
 
@@ -43,11 +47,13 @@ On real processes and 32 quiet cores, one run of b949d626, which lacks the last 
 - **Asking the standby whatever the source's backlog** doubled the answers while all links had queues. That run collapsed for 2 s and missed 4.4%. The listener now waits for the source to stop.
 - **Early failover only to a substitute without reported stalls** changed `busy_stalls` by no more than its noise, and lost whole bursts when the substitute had stalls of 125 ms.
 - **Not subtracting an incident's headroom from its own margin** makes its batches larger than its relays can afford. Subtracting it was tried in the run that collapsed, and was not kept: smaller batches cost a third more datagrams.
+- **The generator's garbage collection** explained more than any server's stall. It delayed all talkers at once, and every listener then sent a train of NACKs. Runs with a lag of 36 ms or more at the
+  99th percentile missed 2.7 to 4.4%, which I first took for the effect of my changes. Without a collection during the load, the lag is 4 ms.
 - The first real runs refused 30% of the pairs. The servers took other jobs on their cores for neighbors, and halved their capacity.
 
 ## What stands in the way
 
-- The generator. When its loops fall behind by 80 ms, all talkers are late at once, and every listener sends a train of NACKs. Runs with a lag of 11 to 13 ms at the 99th percentile missed 1 to 2%, and those with 36 ms or more missed 4%.
+- Overhead. A sixth to a third of a server's datagrams are NACKs, probes and their answers, most of them trains for frames that are merely late. They count as load, so presses are refused at about half of the link's rate.
 - A stopped process reads its socket all at once. `bench` charges those datagrams to the link when they are read, although a real link has carried them during the stall, so it drops output that a real link and the simulator carry. The server's own prediction of its link makes the same error.
 - A run of losses that begins just as a server stops needs two repairs in sequence.
 - `busy_stalls`, in which all three servers stall at two thirds of their capacity, gains nothing: no server has room for another's streams.

@@ -35,6 +35,9 @@ func (s *burstSender) selectPaths() (targets []path.Candidate, requiredCount int
 	if s.call.subscription.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
 		requiredCount = 2
 	}
+	if s.buffer.HasEnded() {
+		return s.call.uplink.SelectTailPaths(requiredCount), requiredCount
+	}
 	return s.call.uplink.SelectTalkPaths(requiredCount), requiredCount
 }
 

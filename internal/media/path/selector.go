@@ -29,6 +29,8 @@ type Candidate struct {
 	IsCutOff bool
 	// IsPartial means that the peer cannot yet do the job alone.
 	IsPartial bool
+	// IsUrgent means that the message has no time to find out whether an overdue peer has stopped.
+	IsUrgent bool
 	// ToleratedStall is the longest stall of the peer that is no reason to avoid it.
 	ToleratedStall time.Duration
 	rank           int
@@ -124,7 +126,8 @@ func (c Candidate) needsSubstitute(substitute Candidate) bool {
 	mayBeStalled := c.link.IsDelayed() && c.link.IsProneToStalls() && !c.IsOvertaken()
 	mayBothBeSlow := substitute.mayBeCongested() && (c.isNearCapacity() || c.link.IsDelayed())
 	isSubstitutePrompt := now >= substitute.congestion.delayedUntil && substitute.stall <= MaxHarmlessStall && !substitute.HasFullLink()
-	if !mayBeStalled && isSubstitutePrompt && now >= c.GetStopTime() && !c.HasFullLink() {
+	mayHaveStopped := now >= c.GetStopTime() || c.IsUrgent && !c.HasBacklog()
+	if !mayBeStalled && isSubstitutePrompt && mayHaveStopped && !c.HasFullLink() {
 		return true
 	}
 	if mayBeStalled || mayBothBeSlow {

@@ -113,6 +113,15 @@ func (u Uplink) PreferReplica(replica wire.ID) {
 // acknowledge on time and have all their listeners. Audio therefore moves to another replica without
 // a failure detector or an election. The result is valid until the next call of any method.
 func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
+	return u.selectTalkPaths(requiredCount, false)
+}
+
+// SelectTailPaths is SelectTalkPaths for the last frames of a burst, which expire earlier on a substitute.
+func (u Uplink) SelectTailPaths(requiredCount int) []path.Candidate {
+	return u.selectTalkPaths(requiredCount, true)
+}
+
+func (u Uplink) selectTalkPaths(requiredCount int, isUrgent bool) []path.Candidate {
 	s := u.subscription
 	for _, parent := range s.parents {
 		if parent.hasSession() && !s.route.GetDelegated() && parent.report.isCold && s.env.Scheduler.Now() >= parent.report.warmAt {
@@ -128,6 +137,9 @@ func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 			candidate.ToleratedStall = s.toleratedStall
 			candidates[0] = candidate
 		}
+	}
+	for index := range candidates {
+		candidates[index].IsUrgent = isUrgent
 	}
 	selected := path.Select(candidates, requiredCount)
 	if old := s.findUnreplacedIngress(); old != nil {
