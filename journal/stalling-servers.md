@@ -39,7 +39,7 @@ Missed bursts in the simulator, with a third of the handsets and of the capacity
 
 With all changes, the full workload missed 0.17, 0.01 and 0.06% in the simulator (6884378c: 0.69%). A harsher one, with four servers that stall for 50 ms and a controller for 250 ms, missed 0.07 to 0.26%.
 On real processes and 32 quiet cores, one run of b949d626, which lacks the last changes, missed 0.33% with one refusal (7d72c679: 2.2%).
-On 23 shared cores, 60% of the workload missed 0.18% without a refusal. The whole of it missed 0.79%: 0.29% for lost frames, and the rest for two refusals while servers saw other jobs on their cores. Steal time was at most 5% of one core.
+On 23 shared cores, 60% of the workload missed 0.18% without a refusal. The whole of it missed 0.79 and 1.27%: 0.29 and 0.45% for lost frames, and the rest for two and three refusals while servers saw other jobs on their cores. Steal time was 1, 5 and 18% of one core.
 
 ## Wrong guesses and failed attempts
 

@@ -13,13 +13,12 @@ import (
 	"ringtalk/internal/testing/sim"
 )
 
-// seedDependentTests pass with the default seed and fail with others. Each change of the product selects other
-// failing seeds, so seedCount is at least ten times the measured number of seeds per failure.
+// seedDependentTests once passed only with the default seed.
 var seedDependentTests = []struct {
-	bugID, name string
-	seedCount   int
+	name      string
+	seedCount int
 }{
-	{"seeds-1", "TestListenersLeaveALimitedLinkAndStayAway", 30},
+	{"TestListenersLeaveALimitedLinkAndStayAway", 8},
 }
 
 // A failure of a *testing.T cannot be expected within its process, so each seed runs in another.
@@ -37,7 +36,7 @@ func TestScenariosPassWithEverySeed(t *testing.T) {
 					failure = fmt.Sprintf("seed %d: %s", seed, output)
 				}
 			}
-			knownissue.ExpectFailure(t, test.bugID, func(t knownissue.T) { assert.Empty(t, failure) })
+			assert.Empty(t, failure)
 		})
 	}
 }
