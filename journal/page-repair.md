@@ -37,6 +37,24 @@ in another site, and each row adds to those above it. They precede the model's 5
 | A new connection could rest on two slow round trips for 8 s. One had an estimated delay of 162 ms instead of 45, and its frames expired that much sooner | It pings five times at once | Seen once per run or less; not measured |
 | Batches of five caused keepalives and reports, and so looked like congestion | Both ends follow the batch's size | From reading; not measured |
 
+## Runs
+
+They had 23 cores that other jobs shared, and the later ones include that day's other changes. **The goals of 0.3% and no violation are not met.**
+
+| Workload | Code | Missed, % | Violations | Steal, % of a core | Generator's lag p99, ms |
+|---|---|---|---|---|---|
+| `pages_lossy` | Before | 2.2, 4.0, 4.7 | 27, 57, 50 | 18, 1, 0 | 3, 4, 6 |
+| | After the first change | 0.86, 0.97, 0.71 | 4, 8, 0 | 6, 3, 0 | 5, 10, 5 |
+| | After the backlogs' copies | 0.19, 0.71, 0.92 | 4, 2, 5 | 0, 0, 122 | 7, 10, 19 |
+| `pages` at 0.7 of its size | After | 0.032 | 0 | 0 | 4 |
+| `pages`, one quiet run on 32 cores | After | 0.053 | 1 | | |
+| `pages` at 1.05, one core per server | Before | 1.4 (0.26 of the admitted; 9 refusals) | 1 | 4 | 7 |
+| | After, same seed | 6.8 (0.65; 26) | 5 | 8 | 6 |
+| | After, another seed | 41 (11; 275) | 908 | 108 | 27 |
+
+With one core per server the result is worse than before, in one pair of runs. Most of its misses were late at the gateway during the drain, and the repair budget ran out. The suspect is
+the precaution for late batches, which adds datagrams until the gateway notices its congestion. Limiting it to slow links is untried.
+
 ## Not built, or dropped
 
 | Option | Result |
