@@ -86,7 +86,8 @@ func (m *model) applyStep(next step) (result outcome) {
 	case "setFallback":
 		m.fallback = next
 	case "hearCall":
-		isNewBurst := burst != m.heardCall || now-m.heardCallAt >= CallAnswerTimeout.Milliseconds()
+		hasOpenEmergency := m.emergency != "" && m.emergencyEnd == noDeadline
+		isNewBurst := burst != m.heardCall || now-m.heardCallAt >= CallAnswerTimeout.Milliseconds() && !hasOpenEmergency
 		if m.heardCall, m.heardCallAt = burst, now; isNewBurst || m.callEnd != 0 && m.call == next.Group {
 			m.call, m.callEnd = next.Group, now+CallAnswerTimeout.Milliseconds()
 		}

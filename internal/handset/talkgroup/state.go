@@ -195,7 +195,8 @@ func (s *State) RemoveGroups(isRemoved func(group string) bool) {
 
 // HearCall takes each frame of a private call that the output has taken, if the user answers calls by pressing.
 func (s *State) HearCall(now time.Duration, burst Burst) {
-	if burst != s.lastCall || now >= s.lastCallEnd || burst.Group == s.call.group {
+	isReplayedAgain := now >= s.lastCallEnd && s.GetOpenEmergencyGroup() == "" // An emergency's speech pauses a replay.
+	if burst != s.lastCall || isReplayedAgain || burst.Group == s.call.group {
 		s.call = claim{burst.Group, now + CallAnswerTimeout}
 	}
 	s.lastCall, s.lastCallEnd = burst, now+CallAnswerTimeout

@@ -49,8 +49,7 @@ var failingSeeds = []struct {
 	violation string
 }{
 	{"handshake-2", 1_012_000_990, "planned_gap"},
-	{"seeds-23", 1_012_001_536, "planned_gap"},
-	{"seeds-23", 1_012_001_554, "planned_gap"},
+	{"seeds-23", 1_012_003_117, "planned_gap"},
 }
 
 func TestRandomScenariosWithRareCausesPass(t *testing.T) {

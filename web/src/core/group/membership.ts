@@ -145,7 +145,7 @@ export class Membership {
       this.isAssigned(group) ||
       this.isFollowedIncident(group) ||
       this.calls.isActive(group) ||
-      (group === this.talk.claims.emergency?.group && this.talk.claims.emergency.expiresAt === Infinity) ||
+      group === this.talk.openEmergencyGroup ||
       isWorkingGroup
     );
   }

@@ -135,7 +135,9 @@ export class TalkGroupState {
   }
 
   hearCall(now: number, burst: HeardBurst): void {
-    const isNewBurst = !isSameBurst(burst, this.lastCall) || now >= this.lastCallEnd;
+    // An emergency's speech pauses a replay.
+    const isReplayedAgain = now >= this.lastCallEnd && this.openEmergencyGroup === undefined;
+    const isNewBurst = !isSameBurst(burst, this.lastCall) || isReplayedAgain;
     this.lastCall = burst;
     this.lastCallEnd = now + CALL_ANSWER_TIMEOUT_MS;
     if (isNewBurst || burst.group === this.claims.call?.group)
