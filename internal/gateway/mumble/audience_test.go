@@ -48,6 +48,8 @@ func TestMoveThatNeverReachedTheClientLeavesItsChannelForTheNextSession(t *testi
 	assert.Equal(t, "call", u.findShownGroup("north"))
 	*u.moves[1].deliveredAt = time.Now()
 	assert.Equal(t, "north", u.findShownGroup("north"))
+	u.groupBeforeLogin = "storm"
+	assert.Equal(t, "storm", u.findShownGroup("north"), "the answer to the login is a move too")
 }
 
 func TestOutagesWithinABacklogSettleNoMove(t *testing.T) {

@@ -105,6 +105,9 @@ func (s *session) trackMove(previous string) {
 
 // findShownGroup returns the channel before the first move that the client has not received, or current if it has all.
 func (u *uplink) findShownGroup(current string) string {
+	if u.groupBeforeLogin != "" {
+		return u.groupBeforeLogin
+	}
 	for _, moved := range u.moves {
 		if moved.deliveredAt.IsZero() && moved.previous != "" {
 			return moved.previous

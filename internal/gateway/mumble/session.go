@@ -54,7 +54,7 @@ func (s *session) start() {
 	}
 	previous, sent, absence := s.talkGroup, s.sentTalkGroup, time.Since(s.endedAt)
 	s.handset.ResumeTalk(previous, absence)
-	s.endedAt = time.Time{}
+	s.endedAt, s.uplink.groupBeforeLogin = time.Time{}, previous
 	s.reportUserState()
 	s.history.reportGap(s.handset)
 	// A client sends no voice, even inside TLS, until it has a key for UDP.
@@ -72,6 +72,10 @@ func (s *session) start() {
 		AllowsHtml: new(true), MaxTextLength: new(uint32(maxTextLength)), MaxImageLength: new(uint32(maxTextLength)),
 	})
 	s.announceFirstChannel(previous, sent, absence)
+	s.awaitDelivery(func() {
+		s.uplink.groupBeforeLogin = ""
+		s.saveTalkGroup()
+	})
 	s.announceConnection()
 	s.announceAlarms(floorproxy.NeedsRepetition)
 }

@@ -47,6 +47,8 @@ type uplink struct {
 	held              *heldSpeech
 	// A transmission that starts before loginMoveEnd may be meant for the channel of the previous session.
 	loginMoveEnd time.Time
+	// groupBeforeLogin is that channel until the answer to the login has reached the client.
+	groupBeforeLogin string
 	// openingTimes has Membership.OpenedAt for each group of the latest profile.
 	openingTimes map[string]time.Time
 	// seriesStarts has the starts of the client's last two series of messages, the earlier first.
