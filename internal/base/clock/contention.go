@@ -32,6 +32,8 @@ type contentionMeter struct {
 	waitingSince Time
 	// wasDelaying says that the previous sample had spare time and a ContentionDelay. A single stall has one such sample.
 	wasDelaying bool
+	// hadSpareTime is the argument of the latest SampleAmbientLateness.
+	hadSpareTime bool
 	// lateRunLength counts the latest waits of at least minBacklogLateness.
 	lateRunLength int
 	backlogUntil  Time
@@ -65,6 +67,15 @@ func (s *Scheduler) ContentionDelay() time.Duration {
 	return max(s.MeanLateness()-s.contention.ambient*3/2, 0) // The margin covers the variation of stalls.
 }
 
+// SaturationDelay is ContentionDelay, or zero if the processors had spare time at the latest sample. Repeated stalls
+// raise ContentionDelay until the ambient lateness has followed them.
+func (s *Scheduler) SaturationDelay() time.Duration {
+	if s.contention.hadSpareTime {
+		return 0
+	}
+	return s.ContentionDelay()
+}
+
 // HasBacklog reports whether the driver has recently had more work than time. Unlike a stall, that delays every event.
 func (s *Scheduler) HasBacklog() bool { return s.now < s.contention.backlogUntil }
 
@@ -72,7 +83,7 @@ func (s *Scheduler) HasBacklog() bool { return s.now < s.contention.backlogUntil
 // shortage explains MeanLateness. A server's driver calls it a few times per second.
 func (s *Scheduler) SampleAmbientLateness(hadSpareTime bool) {
 	var sample time.Duration
-	if hadSpareTime {
+	if s.contention.hadSpareTime = hadSpareTime; hadSpareTime {
 		sample = s.MeanLateness()
 	}
 	sampleCount := time.Duration(ambientSampleCount)

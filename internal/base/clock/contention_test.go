@@ -31,6 +31,15 @@ func TestContentionDelayIsTheMeanWaitForTheDriver(t *testing.T) {
 	}
 }
 
+func TestStallsBesideIdleProcessorsAreNoSaturation(t *testing.T) {
+	for _, hasSpareTime := range []bool{true, false} {
+		scheduler := clock.NewScheduler(1)
+		runIterations(scheduler, 50*time.Millisecond, 500*time.Millisecond, hasSpareTime)
+		assert.Positive(t, scheduler.ContentionDelay())
+		assert.Equal(t, hasSpareTime, scheduler.SaturationDelay() == 0)
+	}
+}
+
 func TestTimerForAPastDeadlineShowsNoContention(t *testing.T) {
 	scheduler := clock.NewScheduler(1)
 	scheduler.Advance(clock.Time(time.Minute))
