@@ -643,3 +643,31 @@ The link models ran in the simulator with the seeds 8301 to 8303. `storm_cellula
 | The same in 16 further seeds: violations; mean missed % | 188; 11.4 | 175; 11.6 |
 
 The 70 violations of seed 8302 were not traced.
+
+## At the limits, against 7d72c679
+
+Real processes on 32 vCPUs, alternating. Each row is one run of each version with a new seed, so none meets the criterion of three. A vCPU wait covers the two workloads of one call.
+
+| Workload, code | vCPU wait, s: old; new | Missed, %: old; new | Violations: old; new | Other |
+|---|---|---|---|---|
+| `storm_small`, b949d626 | 104; 9.6 | 2.2; 0.018 | 69; 0 | 14 of the 15 pairs are one burst's end at a pause |
+| `uneven_hosts`, b949d626 | The same | 2.2; 0.33 | 0; 0 | `overloaded`: 26; 1 |
+| `uneven_hosts`, e4827a77 | 1.0; 0.6 | 7.0; 0.15 | 0; 0 | `overloaded`: 11; 0 |
+| `target_density`, e4827a77 | The same | 0.05; 0 | 0; 0 | Datagrams 1.81; 0.99, and µs 94; 40 |
+| `storm_cellular`, b949d626 | 254; 18 | 35 (invalid); 0.21 | 20,081; 1 | |
+| `pages_lossy`, b949d626 | The same | 1.4; **7.0** | 15; **55** | The generator stalled for 160 ms in the new run |
+| `pages_lossy`, e4827a77 | 1.9; 2.7 | 1.07; 0.20 | 15; 1 | Datagrams 1.26; 1.39 |
+| `pages`, e4827a77 | The same | 0.044; 0.045 | 0; 0 | |
+| `pages` on 16 cores, b949d626 | 630; 0.8 | 57 (invalid); 0.053 | 5,748; 1 | |
+| `target_small` beside it | The same | 24 (invalid); 0.54 | 86; 0 | 0.21% without killed talkers |
+| `pages` with one core per server, e4827a77 | 4.7; 1.3 | 3.1; 0.032 | 0; 0 | `overloaded`: 33; 0 |
+| `restart_all_small`, e4827a77 | The same | 12.8; 13.1 | 5; 0 | `no_quorum`: 325; 317, which the checker all accepts |
+
+The link models, simulated with seeds 7211 and 7212, at 6884378c and e4827a77. `conversation` and `delay_spikes` are unchanged. **Two became worse:**
+
+| Model | Before | After |
+|---|---|---|
+| `lte_trace`: violations of P3 | 5, 3 | 15, 8. A link's first stall probably gets the [recovery phase](recovery-phase.md) |
+| `busy_stalls`: missed, %; `overloaded` | 8.0, 10.2; 3, 0 | 11.8, 11.8; 44, 33. Of the admitted bursts it misses less: 5.4 and 7.1%, against 7.6 and 10.2. Not traced |
+
+Four of 4,000 random scenarios from seed 1012000000 exceed a limit of audio loss at 8706ce41. Two of them (1012000963, 1012002049) pass at 6884378c, and two that failed there now pass.
