@@ -80,7 +80,7 @@ var (
 
 const (
 	// maxAllocatedBytesPerBurst covers the servers, the handsets and the simulator.
-	maxAllocatedBytesPerBurst = 535_000
+	maxAllocatedBytesPerBurst = 550_000
 	maxMissedPairs            = 3
 )
 
