@@ -407,3 +407,18 @@ A model that wrote none of the changes after `b532a367` reviewed them.
 
 With the named cause removed, the expected failures of media-1, repair-1, handshake-1, seeds-12 and surge-4 no longer fail. capacity-2, loss-1 and pause-1 have such a control
 as a test. The others were read. seeds-13 uses 55% of loss, where its row names 40%. Every row of `docs/known-issues.md` has an ID and a test.
+
+## The 25 tests that lost the most lines since 7d72c679
+
+A model that wrote none of them read each change, and ran nothing. These are less strict, and not restored:
+
+| Test | What is weaker |
+|---|---|
+| `replica/suspension_test.go` | A reboot resumes after the failed voter's removal, not after 10 s (K48) |
+| `budget_test.go` | `SubscribeReply` 3.8 per pair instead of 2.9, with the same total; allocation 550,000 bytes instead of 510,000 |
+| seeds-13 | At most 2 expired holds of 300, instead of an expected failure for none of 600 |
+| gateway-3, now `loss_model_test.go` | Its four failing seeds and the lossless control are gone, and 300 seeds cannot meet its remaining rate |
+| `fallback_lost_range_test.go` | Any offered fallback group counts, and two waits are 10 s longer |
+| `export_format_test.go`, `legacy_source_check_test.go` | No test shows that an export with members' inputs is marked as version 4 |
+
+The others moved with their assertions, or lost only cases of protocol 3. The placement tests that replace `steering_test.go` were not read.
